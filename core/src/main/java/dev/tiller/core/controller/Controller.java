@@ -135,7 +135,9 @@ public final class Controller {
   private CommandResult runGuarded(String subject, Supplier<CommandResult> decision) {
     Tip.Savepoint savepoint = tip.createSavepoint();
     try {
-      return decision.get();
+      CommandResult result = decision.get();
+      tip.checkDecisionSize(savepoint);
+      return result;
     } catch (RuntimeException exception) {
       tip.rollBack(savepoint);
       String detail = EntryApplier.describeFailure(exception);

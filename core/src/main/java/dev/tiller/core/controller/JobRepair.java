@@ -12,9 +12,13 @@ import dev.tiller.core.state.JobState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Repairs or quarantines a job whose primary records break an invariant. */
 final class JobRepair {
+  /** Keeps a repair within an entry. The scrubber's next pass finds the remaining damage. */
+  private static final int MAX_REPAIR_BYTES = 2 << 20;
+
   private JobRepair() {}
 
   /** Returns whether {@code job} was damaged. */
@@ -26,7 +30,7 @@ final class JobRepair {
     JobWrite.Builder write = JobWrite.newBuilder().setName(job.name());
     switch (damage.kind()) {
       case MISSING_JOB -> write.setJob(job.job().toBuilder().setVersion(1).setPurged(true));
-      case DUPLICATE_TASK -> stopDuplicateTasks(job, write);
+      case DUPLICATE_TASK -> rewriteSlots(job, write, JobRepair::stopDuplicateTasks);
       case MISSING_SPEC, MISSING_WORKER -> {
         quarantineJob(tip, job, damage.detail());
         return true;
@@ -49,26 +53,34 @@ final class JobRepair {
   /** Forgets the tasks that no worker can report or lose, when a user ends the quarantine. */
   static void dropUnreachableTasks(Tip tip, JobState job) {
     JobWrite.Builder write = JobWrite.newBuilder().setName(job.name());
-    for (Slot slot : job.slots().toList()) {
-      List<Task> tasks = new ArrayList<>(Slots.getLiveTasks(slot));
-      if (tasks.removeIf(task -> !JobDamage.hasWorker(tip.getState(), task))) {
-        write.addPutSlots(Slots.replaceLiveTasks(slot, tasks));
-      }
-    }
+    rewriteSlots(
+        job, write, tasks -> tasks.removeIf(task -> !JobDamage.hasWorker(tip.getState(), task)));
     commitRepair(tip, write);
   }
 
-  /** Keeps the newest task of each slot, which has the highest fencing token. */
-  private static void stopDuplicateTasks(JobState job, JobWrite.Builder write) {
+  /** Keeps the newest of a slot's {@code tasks}, which has the highest fencing token. */
+  private static boolean stopDuplicateTasks(List<Task> tasks) {
+    if (tasks.size() < 2
+        || tasks.subList(0, tasks.size() - 1).stream().allMatch(Slots::isStopping)) {
+      return false;
+    }
+    tasks.sort(Comparator.comparingLong(Task::getId));
+    for (int index = 0; index < tasks.size() - 1; index++) {
+      tasks.set(index, tasks.get(index).toBuilder().setStopReason(StopReason.DUPLICATE).build());
+    }
+    return true;
+  }
+
+  /** {@code editTasks} edits a slot's live tasks in place, and returns whether it changed them. */
+  private static void rewriteSlots(
+      JobState job, JobWrite.Builder write, Predicate<List<Task>> editTasks) {
+    int writeBytes = 0;
     for (Slot slot : job.slots().toList()) {
-      if (!slot.getPredecessorsList().stream().allMatch(Slots::isStopping)) {
-        List<Task> tasks = new ArrayList<>(Slots.getLiveTasks(slot));
-        tasks.sort(Comparator.comparingLong(Task::getId));
-        for (int index = 0; index < tasks.size() - 1; index++) {
-          tasks.set(
-              index, tasks.get(index).toBuilder().setStopReason(StopReason.DUPLICATE).build());
-        }
-        write.addPutSlots(Slots.replaceLiveTasks(slot, tasks));
+      List<Task> tasks = new ArrayList<>(Slots.getLiveTasks(slot));
+      if (writeBytes < MAX_REPAIR_BYTES && editTasks.test(tasks)) {
+        Slot repaired = Slots.replaceLiveTasks(slot, tasks).build();
+        write.addPutSlots(repaired);
+        writeBytes += repaired.getSerializedSize();
       }
     }
   }

@@ -172,7 +172,9 @@ final class JobScheduler {
       evaluateJob(Objects.requireNonNull(queue.pollJob()));
     }
     budget = queue.size() == 0 ? RECOVERED_JOBS_PER_STEP : 0;
-    for (; budget > 0 && queue.size() == 0 && !recoveredNames.isEmpty(); budget--) {
+    for (;
+        budget > 0 && queue.size() == 0 && !recoveredNames.isEmpty() && !tip.isEntryFull();
+        budget--) {
       evaluateJob(recoveredNames.remove());
     }
     dispatcher.flush();
@@ -300,6 +302,7 @@ final class JobScheduler {
     Tip.Savepoint savepoint = tip.createSavepoint();
     try {
       action.run();
+      tip.checkDecisionSize(savepoint);
     } catch (RuntimeException exception) {
       tip.rollBack(savepoint);
       JobState job = tip.getState().findJob(jobName);

@@ -76,7 +76,7 @@ final class LeaseMonitor {
   /** Does a bounded amount of work, and returns whether more is ready. */
   boolean expireLeases() {
     int budget = SCANNED_WORKERS_PER_STEP;
-    for (; budget > 0 && unscannedCount > 0; budget--) {
+    for (; budget > 0 && unscannedCount > 0 && !tip.isEntryFull(); budget--) {
       int workerId = nextWorkerId++;
       unscannedCount -= scannedWorkers.get(workerId) == null ? 0 : 1;
       WorkerState worker = tip.getState().findWorker(workerId);

@@ -16,8 +16,11 @@ public final class Tip {
   /** The controller stops adding to an entry of this size. One decision may exceed it. */
   private static final int FULL_ENTRY_BYTES = 128 * 1024;
 
+  /** Together with an entry that is almost full, this is within the log's limit of 4 MiB. */
+  private static final int MAX_DECISION_BYTES = 3_500 * 1024;
+
   /** A point in the open entry to which a failed decision is rolled back. */
-  record Savepoint(ClusterState state, int transactionCount) {}
+  record Savepoint(ClusterState state, int transactionCount, int entryBytes) {}
 
   private final int serverId;
   private final long term;
@@ -103,11 +106,21 @@ public final class Tip {
   }
 
   Savepoint createSavepoint() {
-    return new Savepoint(state, transactions.size());
+    return new Savepoint(state, transactions.size(), entryBytes);
+  }
+
+  /** Throws if the transactions since {@code savepoint} are too large to be proposed. */
+  void checkDecisionSize(Savepoint savepoint) {
+    int decisionBytes = entryBytes - savepoint.entryBytes();
+    if (decisionBytes > MAX_DECISION_BYTES) {
+      throw new IllegalStateException(
+          "decisionBytes=%d exceeds %d".formatted(decisionBytes, MAX_DECISION_BYTES));
+    }
   }
 
   void rollBack(Savepoint savepoint) {
     state = savepoint.state();
+    entryBytes = savepoint.entryBytes();
     transactions.subList(savepoint.transactionCount(), transactions.size()).clear();
   }
 

@@ -1,5 +1,8 @@
 package dev.tiller.server.consensus;
 
+import com.alipay.sofa.jraft.core.Replicator;
+import com.alipay.sofa.jraft.core.Scheduler;
+import com.alipay.sofa.jraft.core.TimerManager;
 import com.alipay.sofa.jraft.rpc.RaftRpcFactory;
 import com.alipay.sofa.jraft.rpc.RpcClient;
 import com.alipay.sofa.jraft.rpc.RpcServer;
@@ -12,6 +15,7 @@ import com.alipay.sofa.jraft.util.timer.Timeout;
 import com.alipay.sofa.jraft.util.timer.Timer;
 import com.alipay.sofa.jraft.util.timer.TimerTask;
 import java.util.Set;
+import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +66,31 @@ public final class JRaftExtensions {
     @Override
     public Timer createTimer(String name) {
       return new DefaultTimer(1, "raft-timer");
+    }
+
+    @Override
+    public Scheduler createScheduler(int threadCount, String name) {
+      return new BoundedDelayScheduler(threadCount, name);
+    }
+  }
+
+  /**
+   * A replicator computes each delay from two reads of the wall clock, so a step back between them
+   * would suspend its heartbeats for the length of the step. Only its wait for a new voter to catch
+   * up is meant to exceed the heartbeat interval, and JRaft repeats that while the voter answers.
+   */
+  private static final class BoundedDelayScheduler extends TimerManager {
+    BoundedDelayScheduler(int threadCount, String name) {
+      super(threadCount, name);
+    }
+
+    @Override
+    public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {
+      long maxDelay =
+          task.getClass().getNestHost() == Replicator.class
+              ? unit.convert(NodeSettings.HEARTBEAT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)
+              : Long.MAX_VALUE;
+      return super.schedule(task, Math.min(delay, maxDelay), unit);
     }
   }
 

@@ -5,7 +5,7 @@ import com.alipay.sofa.jraft.option.RaftOptions;
 
 /** JRaft's options. journal/failover.md explains the timeouts. */
 final class NodeSettings extends NodeOptions {
-  private static final int HEARTBEAT_INTERVAL_MILLIS = 50;
+  static final int HEARTBEAT_INTERVAL_MILLIS = 50;
   private static final int TRANSFER_TIMEOUT_MILLIS = 300;
 
   /** A new voter that is silent for this long while it catches up fails the membership change. */
