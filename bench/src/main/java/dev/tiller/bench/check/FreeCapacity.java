@@ -6,14 +6,13 @@ import dev.tiller.bench.trace.FaultKind;
 import dev.tiller.bench.trace.TraceConstraint;
 import dev.tiller.bench.trace.TraceJob;
 import dev.tiller.core.model.JobType;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 
-/** The capacity that each worker had free throughout an interval. */
+/** The capacity that each worker had free throughout an interval. Thread-safe. */
 final class FreeCapacity {
   /** The servers reserve a task's resources from before its start until after its stop. */
   private static final long RESERVATION_MARGIN_US = 250_000;
@@ -26,25 +25,19 @@ final class FreeCapacity {
       List<TraceConstraint> constraints,
       String distinctJobId) {}
 
-  private final Map<Shape, Optional<WorkerRecord>> hostsByShape = new HashMap<>();
+  private final Map<Shape, Optional<WorkerRecord>> hostsByShape = new ConcurrentHashMap<>();
   private final List<WorkerRecord> workers;
-  private final List<List<Run>> runsByWorker = new ArrayList<>();
-  private final List<Usage> peakUsages = new ArrayList<>();
+  private final List<List<Run>> runsByWorker;
+  private final List<Usage> peakUsages;
   private final BitSet unavailableWorkers = new BitSet();
 
   FreeCapacity(History history, List<List<Run>> allRunsByWorker, long fromUs, long toUs) {
     workers = List.copyOf(history.workers);
-    for (List<Run> allRuns : allRunsByWorker) {
-      List<Run> runs = allRuns.stream().filter(run -> isReserved(run, fromUs, toUs)).toList();
-      Usage peak = sumUsage(runs, fromUs);
-      for (Run run : runs) {
-        if (run.task().startUs - RESERVATION_MARGIN_US > fromUs) {
-          peak = peak.max(sumUsage(runs, run.task().startUs - RESERVATION_MARGIN_US));
-        }
-      }
-      runsByWorker.add(runs);
-      peakUsages.add(peak);
-    }
+    runsByWorker =
+        allRunsByWorker.parallelStream()
+            .map(runs -> runs.stream().filter(run -> isReserved(run, fromUs, toUs)).toList())
+            .toList();
+    peakUsages = runsByWorker.parallelStream().map(runs -> findPeakUsage(runs, fromUs)).toList();
     history.faults.stream()
         .filter(fault -> fault.event.kind() != FaultKind.CORRUPT && fault.startUs <= toUs)
         .filter(fault -> fromUs - StopCauses.getAftermathUs(fault) <= fault.endUs)
@@ -75,6 +68,16 @@ final class FreeCapacity {
         && !(job.requiresDistinctHosts()
             && runsByWorker.get(worker.index()).stream()
                 .anyMatch(run -> run.task().jobId.equals(job.id())));
+  }
+
+  private static Usage findPeakUsage(List<Run> runs, long fromUs) {
+    Usage peak = sumUsage(runs, fromUs);
+    for (Run run : runs) {
+      if (run.task().startUs - RESERVATION_MARGIN_US > fromUs) {
+        peak = peak.max(sumUsage(runs, run.task().startUs - RESERVATION_MARGIN_US));
+      }
+    }
+    return peak;
   }
 
   private static Usage sumUsage(List<Run> runs, long timeUs) {

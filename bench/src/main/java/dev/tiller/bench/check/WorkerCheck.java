@@ -162,7 +162,7 @@ final class WorkerCheck {
     long fromUs = second * SECOND_US;
     long toUs = fromUs + SECOND_US;
     var capacity = new FreeCapacity(history, runsByWorker, fromUs, toUs);
-    return expectations.stream()
+    return expectations.parallelStream()
         .filter(waiting -> waiting.wasWaiting(fromUs, toUs))
         .filter(waiting -> capacity.findHost(waiting).isEmpty())
         .toList();
