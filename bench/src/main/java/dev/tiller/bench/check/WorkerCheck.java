@@ -59,6 +59,7 @@ final class WorkerCheck {
   }
 
   void checkAll() {
+    FreeCapacity.inferPlacementTimes(runsByWorker);
     for (WorkerRecord worker : history.workers) {
       List<Run> runs = runsByWorker.get(worker.index());
       runs.sort(Comparator.comparingLong(run -> run.task().startUs));

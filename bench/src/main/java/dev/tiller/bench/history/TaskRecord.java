@@ -15,6 +15,9 @@ public final class TaskRecord {
   public final WorkerRecord worker;
   public final long startUs;
 
+  /** An upper bound of when the servers placed the task, which the checker may lower. */
+  public long placedUs;
+
   /** The job's version when the task was placed. */
   public long jobVersion;
 
@@ -36,6 +39,7 @@ public final class TaskRecord {
     this.revision = revision;
     this.worker = worker;
     this.startUs = startUs;
+    this.placedUs = startUs;
   }
 
   public boolean isRunning() {

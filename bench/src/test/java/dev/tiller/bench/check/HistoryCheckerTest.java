@@ -252,6 +252,21 @@ class HistoryCheckerTest {
     assertThat(result.counts().count(HEALTHY_TASK_STOPPED)).isEqualTo(1 - expectedCount);
   }
 
+  /** The preemptor has taskId=20, so "late" reserved its worker first only with a lower id. */
+  @ParameterizedTest
+  @CsvSource({"19, 0", "21, 1"})
+  void taskThatStartsLateReservesCapacityFromItsPlacement(long taskId, int expectedViolationCount) {
+    builder.submitJob(0, "victim", "'cpu':600");
+    builder.submitJob(3_000, "late", "'priority':90,'cpu':600");
+    builder.submitJob(5_100, "other", "'priority':90,'cpu':600");
+    stopTask(builder.startTask(5, "victim", 0, 1, 0), 5_105);
+    builder.startTask(taskId, 11_000, "late", 0, 1, 1);
+    builder.startTask(20, 5_110, "other", 0, 1, 0);
+
+    assertThat(checkHistory(builder.build()).counts().count(HEALTHY_TASK_STOPPED))
+        .isEqualTo(expectedViolationCount);
+  }
+
   @Test
   void drainOrderMayArriveLateOnlyIfTheWorkerWasUnreachable() {
     replaceTaskAt(30_000, StopReason.JOB_STOPPED);
