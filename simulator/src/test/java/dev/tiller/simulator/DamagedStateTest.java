@@ -235,6 +235,25 @@ class DamagedStateTest extends DirectedTest {
   }
 
   @Test
+  void serverThatWaitsForAReloadRebuildsDerivedRecords() {
+    Server follower = getFollower();
+    Runnable restoreTransfers =
+        Faults.addFilter(
+            follower.inboundFilters, message -> message.hasStateChunk() ? null : message);
+    damage.corruptRecord(follower, "other");
+    cluster.runUntil("the follower leaves service", 5 * SECOND, () -> !follower.isServing());
+
+    damage.falsifyTaskCounts(follower, "damaged");
+    cluster.runFor(5 * SECOND);
+
+    assertThat(follower.getNode().getLocalState().findJob("damaged").storedSummary().runningCount())
+        .isEqualTo(2);
+    assertThat(follower.isServing()).isFalse();
+    restoreTransfers.run();
+    awaitIncidents(Incident.Kind.REPLICA_RELOADED, 1);
+  }
+
+  @Test
   void divergedLeaderDoesNotSpreadItsStateInASnapshot() {
     Server leader = cluster.findLeader();
     Server follower = getFollower();

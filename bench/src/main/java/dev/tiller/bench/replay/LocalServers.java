@@ -9,10 +9,10 @@ import dev.tiller.bench.control.wire.MeasureLiveHeap;
 import dev.tiller.bench.control.wire.ProbeStatus;
 import dev.tiller.bench.control.wire.ReadStatus;
 import dev.tiller.bench.control.wire.SetFault;
+import dev.tiller.bench.history.FaultRecord;
 import dev.tiller.bench.server.BenchServerMain;
 import dev.tiller.bench.trace.FaultKind;
 import dev.tiller.bench.trace.FaultTarget;
-import dev.tiller.bench.trace.TraceEvent.Fault;
 import dev.tiller.cli.dev.JavaCommand;
 import dev.tiller.cli.dev.JvmProfile;
 import dev.tiller.server.ClusterFiles;
@@ -83,15 +83,16 @@ final class LocalServers {
     return ServerConfig.load(files.getConfigFile(serverId)).dataDirectory();
   }
 
-  void enableHook(int serverId, Fault fault, List<String> workerNames)
+  void enableHook(int serverId, FaultRecord fault, List<String> workerNames)
       throws IOException, InterruptedException {
-    FaultTarget target = fault.target();
+    FaultTarget target = fault.event.target();
     sendRequest(
         serverId,
         ControlRequest.newBuilder()
             .setSetFault(
                 SetFault.newBuilder()
-                    .setKind(fault.kind().name())
+                    .setKind(fault.event.kind().name())
+                    .setLine(fault.line)
                     .setEnabled(true)
                     .addAllWorkerNames(workerNames)
                     .setJobName(

@@ -80,7 +80,7 @@ final class ServerFaults {
         serverIds,
         serverId -> {
           try {
-            servers.enableHook(serverId, fault.event, workerNames);
+            servers.enableHook(serverId, fault, workerNames);
           } catch (IOException e) {
             logger.warn(
                 "line={} damaged nothing on server {}: {}", fault.line, serverId, e.getMessage());
@@ -88,7 +88,7 @@ final class ServerFaults {
           injectedUs.accumulate(clock.readMicros());
           // Each server is observed separately, because later faults may restart or damage it.
           boolean repaired =
-              clock.waitUntil(() -> isRepaired(serverId), POLL_INTERVAL, RECOVERY_TIMEOUT);
+              clock.waitUntil(() -> isRepaired(fault, serverId), POLL_INTERVAL, RECOVERY_TIMEOUT);
           repairedUs.accumulate(repaired ? clock.readMicros() : History.NEVER);
         });
     fault.effectiveUs = injectedUs.get();
@@ -96,9 +96,9 @@ final class ServerFaults {
     fault.recoveredUs = repairedUs.get();
   }
 
-  private boolean isRepaired(int serverId) {
+  private boolean isRepaired(FaultRecord fault, int serverId) {
     try {
-      return servers.readProbe(serverId).getUnrepairedCount() == 0;
+      return !servers.readProbe(serverId).getUnrepairedLinesList().contains(fault.line);
     } catch (IOException e) {
       // Damage is in memory, so it ends with the process.
       return !servers.isAlive(serverId);
@@ -134,7 +134,7 @@ final class ServerFaults {
         DiskDamage.deleteDirectory(dataDirectory);
         Files.move(copy, dataDirectory);
       }
-      default -> servers.enableHook(serverId, fault.event, List.of());
+      default -> servers.enableHook(serverId, fault, List.of());
     }
   }
 

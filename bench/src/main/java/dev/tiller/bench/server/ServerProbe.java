@@ -12,6 +12,10 @@ import dev.tiller.server.replica.ServerEnvironment.Component;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryType;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 
 /** Answers the replayer's requests to one server. */
 final class ServerProbe implements ControlServer.Handler {
@@ -20,6 +24,7 @@ final class ServerProbe implements ControlServer.Handler {
   private final TillerServer server;
   private final StateDamage damage;
   private final FaultHooks hooks;
+  private final Map<Integer, BooleanSupplier> repairChecksByLine = new ConcurrentHashMap<>();
 
   ServerProbe(TillerServer server, FaultHooks hooks) {
     this.server = server;
@@ -34,7 +39,7 @@ final class ServerProbe implements ControlServer.Handler {
       case READ_STATUS ->
           response.setStatus(
               ProbeStatus.newBuilder()
-                  .setUnrepairedCount(damage.countUnrepaired())
+                  .addAllUnrepairedLines(listUnrepairedLines())
                   .setSnapshotCount(hooks.getSnapshotCount()));
       case MEASURE_LIVE_HEAP -> response.setLiveHeapBytes(measureLiveHeap());
       default ->
@@ -42,20 +47,25 @@ final class ServerProbe implements ControlServer.Handler {
     }
   }
 
+  private List<Integer> listUnrepairedLines() {
+    repairChecksByLine.values().removeIf(BooleanSupplier::getAsBoolean);
+    return List.copyOf(repairChecksByLine.keySet());
+  }
+
   private void setFault(SetFault fault) {
     FaultKind kind = FaultKind.valueOf(fault.getKind());
     String jobName = fault.getJobName();
     switch (kind) {
       case SNAPSHOT -> server.getLog().requestSnapshot();
-      case BAD_RECORD -> damage.commitBadRecords(jobName);
-      case DIVERGE -> damage.corruptPrimaryRecord(damage.selectJob());
-      case CORRUPT -> {
-        if (fault.getWorkerNamesCount() > 0) {
-          damage.corruptUsage(fault.getWorkerNamesList());
-        } else {
-          damage.corruptSummary(jobName.isEmpty() ? damage.selectJob() : jobName);
-        }
-      }
+      case BAD_RECORD -> repairChecksByLine.put(fault.getLine(), damage.commitBadRecords(jobName));
+      case DIVERGE ->
+          repairChecksByLine.put(fault.getLine(), damage.corruptPrimaryRecord(damage.selectJob()));
+      case CORRUPT ->
+          repairChecksByLine.put(
+              fault.getLine(),
+              fault.getWorkerNamesCount() > 0
+                  ? damage.corruptUsage(fault.getWorkerNamesList())
+                  : damage.corruptSummary(jobName.isEmpty() ? damage.selectJob() : jobName));
       default -> hooks.setEnabled(kind, fault.getEnabled());
     }
     if (kind == FaultKind.STALL_CONTROLLER && fault.getEnabled()) {

@@ -21,14 +21,12 @@ import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
-/** Damages one server's state and log, and tracks which damage is still present. */
+/** Damages one server's state and log. A returned check becomes true with the repair. */
 final class StateDamage {
   private static final JobSummary STALE_SUMMARY = new JobSummary(0, -7, -7, 0, 0, 0);
 
@@ -38,17 +36,11 @@ final class StateDamage {
   private final ServerNode node;
   private final ReplicatedLog log;
   private final FaultHooks hooks;
-  private final Queue<BooleanSupplier> repairChecks = new ConcurrentLinkedQueue<>();
 
   StateDamage(ServerNode node, ReplicatedLog log, FaultHooks hooks) {
     this.log = log;
     this.node = node;
     this.hooks = hooks;
-  }
-
-  int countUnrepaired() {
-    repairChecks.removeIf(BooleanSupplier::getAsBoolean);
-    return repairChecks.size();
   }
 
   /** Returns the name of the largest job, which the wave never stops. */
@@ -59,25 +51,26 @@ final class StateDamage {
         .orElse("");
   }
 
-  void corruptSummary(String jobName) {
+  BooleanSupplier corruptSummary(String jobName) {
     transformJob(jobName, job -> job.withSummary(STALE_SUMMARY));
-    addJobCheck(jobName, job -> JobSummary.countSlots(job.slots()).equals(job.storedSummary()));
+    return createJobCheck(
+        jobName, job -> JobSummary.countSlots(job.slots()).equals(job.storedSummary()));
   }
 
-  void corruptUsage(List<String> workerNames) {
+  BooleanSupplier corruptUsage(List<String> workerNames) {
     transformState(state -> {
       for (WorkerState worker : findWorkers(state, workerNames)) {
         state = state.withWorker(worker.withUsage(STALE_USAGE));
       }
       return state;
     });
-    repairChecks.add(() ->
+    return () ->
         findWorkers(node.getLocalState(), workerNames).stream()
-            .allMatch(worker -> worker.usage().equals(worker.computeUsage())));
+            .allMatch(worker -> worker.usage().equals(worker.computeUsage()));
   }
 
   /** Changes a primary record outside the log. Only a reload from a peer repairs that. */
-  void corruptPrimaryRecord(String jobName) {
+  BooleanSupplier corruptPrimaryRecord(String jobName) {
     transformJob(
         jobName,
         job ->
@@ -87,17 +80,17 @@ final class StateDamage {
                 job.versions(),
                 job.slots(),
                 job.storedSummary()));
-    addJobCheck(jobName, job -> job.job().getStableVersion() != WRONG_STABLE_VERSION);
+    return createJobCheck(jobName, job -> job.job().getStableVersion() != WRONG_STABLE_VERSION);
   }
 
   /**
    * On the leader, commits an entry that deletes a job with live tasks, an undecodable entry, and
    * the latest entry a second time.
    */
-  void commitBadRecords(String jobName) {
+  BooleanSupplier commitBadRecords(String jobName) {
     long term = hooks.getLeaderTerm();
     if (term == 0) {
-      return;
+      return () -> true;
     }
     long rejectedBefore = node.getCounters().rejectedEntries.sum();
     node.commitTransaction(tip -> {
@@ -110,8 +103,8 @@ final class StateDamage {
       log.propose(term, hooks.getLastEntry());
       return Transaction.getDefaultInstance();
     });
-    repairChecks.add(() ->
-        node.getCounters().rejectedEntries.sum() > rejectedBefore || hooks.getLeaderTerm() != term);
+    return () ->
+        node.getCounters().rejectedEntries.sum() > rejectedBefore || hooks.getLeaderTerm() != term;
   }
 
   /** Reports every worker as disconnected and, on the leader, records every worker as down. */
@@ -156,11 +149,11 @@ final class StateDamage {
     log.propose(term, entry.toByteArray());
   }
 
-  private void addJobCheck(String jobName, Predicate<JobState> isRepaired) {
-    repairChecks.add(() -> {
+  private BooleanSupplier createJobCheck(String jobName, Predicate<JobState> isRepaired) {
+    return () -> {
       JobState job = node.getLocalState().findJob(jobName);
       return job == null || isRepaired.test(job);
-    });
+    };
   }
 
   private void transformJob(String jobName, UnaryOperator<JobState> function) {

@@ -29,6 +29,10 @@ public final class Scrubber {
       return staleSlotLists || !staleJobNames.isEmpty() || !staleWorkerIds.isEmpty();
     }
 
+    public Report withoutSlotLists() {
+      return new Report(staleJobNames, staleWorkerIds, false, damagedJobNames, digestMismatch);
+    }
+
     /** Returns {@code state}, which may be newer than the one checked, with the damage rebuilt. */
     public ClusterState rebuildDerivedRecords(ClusterState state) {
       ClusterState rebuilt = staleSlotLists ? SlotLists.rebuildSlotLists(state) : state;

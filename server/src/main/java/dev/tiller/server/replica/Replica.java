@@ -255,13 +255,13 @@ final class Replica {
   void handleTimers(long nowNanos) {
     stateSource.handleTimers(nowNanos);
     snapshotGate.releaseIfConfirmed();
+    scrubSchedule.startPassIfDue(applied, nowNanos);
     if (reload != null) {
       reload.handleTimers(nowNanos);
     } else if (peers.isVoterMajority(divergence::isDisagreeing)) {
       startReload("its digest at index=%d differs from the majority's".formatted(appliedIndex));
     } else {
       timeline.recordSequence(publisher.getState().getSequence(), nowNanos);
-      scrubSchedule.startPassIfDue(applied, nowNanos);
       catchUpFetch.handleTimers(appliedIndex, nowNanos);
     }
   }
@@ -302,6 +302,9 @@ final class Replica {
 
   private void handleScrubReport(Scrubber.Report report) {
     if (reload != null) {
+      // A reload waits for a quorum, and a rebuild needs none. Slot lists become assignments, so
+      // they must not be rebuilt from damaged primary records.
+      rebuildDerivedRecords(report.withoutSlotLists());
       return;
     }
     if (report.digestMismatch()) {
@@ -313,14 +316,18 @@ final class Replica {
       }
       return;
     }
-    if (report.hasDerivedDamage()) {
-      transformStates(report::rebuildDerivedRecords);
-      reportRebuilds(report);
-    }
+    rebuildDerivedRecords(report);
     if (leadership != null) {
       for (String name : report.damagedJobNames()) {
         submitCommand(Command.newBuilder().setRepairJob(RepairJob.newBuilder().setName(name)));
       }
+    }
+  }
+
+  private void rebuildDerivedRecords(Scrubber.Report report) {
+    if (report.hasDerivedDamage()) {
+      transformStates(report::rebuildDerivedRecords);
+      reportRebuilds(report);
     }
   }
 
