@@ -89,6 +89,11 @@ final class ElectionTimer {
     return silentMillis >= computeTimeoutMillis() * 2 / 3;
   }
 
+  /** Returns whether this server has seen neither a leader nor an election since it started. */
+  boolean isStarting() {
+    return phase == Phase.STARTING;
+  }
+
   boolean isFollowingLeader() {
     return phase == Phase.FOLLOWING && !mayGrantPreVote();
   }

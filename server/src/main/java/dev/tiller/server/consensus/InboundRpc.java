@@ -202,6 +202,7 @@ final class InboundRpc implements RaftNetwork.RequestHandler {
 
   private void answerRecovery(Exchange exchange, RecoveryQuery query) {
     boolean followsLeader = leaderMonitor.isFollowingLeader();
+    leaderMonitor.recordRecoveryTerm(query.getRequiredTerm());
     runBlocking(
         exchange,
         responder -> {

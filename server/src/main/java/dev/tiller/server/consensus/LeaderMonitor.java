@@ -92,6 +92,17 @@ final class LeaderMonitor {
     }
   }
 
+  /**
+   * A recovering peer advances the term without an election. After a restart of the whole cluster,
+   * that must not postpone the first campaign by the timeout of an election in progress.
+   */
+  void recordRecoveryTerm(long term) {
+    observeOwnState();
+    if (timer.isStarting()) {
+      observedTerm = Math.max(observedTerm, term);
+    }
+  }
+
   boolean isRejected(long term) {
     return term == rejectedTerm && System.nanoTime() - rejectionEndNanos < 0;
   }
