@@ -8,8 +8,8 @@ import java.time.Duration;
  *
  * @param minLogBytes the growth of the log that makes a snapshot due; half of the last snapshot's
  *     size applies instead if that is larger
- * @param minInterval the least time between snapshots, and so the least lag that a follower can
- *     make up from the log
+ * @param minInterval the least time between snapshots, across restarts, and so the least lag that a
+ *     follower can make up from the log
  * @param maxLogBytes the growth at which {@code minInterval} and a follower's snapshot installation
  *     no longer defer a snapshot
  * @param staggerSlot the length of the time slots in which servers take turns to start a snapshot

@@ -13,6 +13,8 @@ final class CompactionScheduler {
   /** Small entries take long to replay before they fill {@code minLogBytes}. */
   private static final int MAX_REPLAY_ENTRY_COUNT = 20_000;
 
+  private static final int MAX_CAUGHT_UP_BACKLOG = 500;
+
   private final CompactionPolicy policy;
   private final RaftNode node;
   private final DataDirectory storage;
@@ -21,8 +23,9 @@ final class CompactionScheduler {
   private final AtomicBoolean isRequested;
   private final AtomicBoolean isRunning = new AtomicBoolean();
   private volatile long earliestStartNanos = System.nanoTime();
+  private final long startNanos = System.nanoTime();
   private long observedSnapshotIndex;
-  private long lastSnapshotNanos = System.nanoTime();
+  private long lastSnapshotNanos;
 
   CompactionScheduler(
       CompactionPolicy policy,
@@ -43,9 +46,14 @@ final class CompactionScheduler {
     Snapshot latest = storage.getSnapshots().getLatest();
     long snapshotIndex = latest == null ? 0 : latest.getIndex();
     long nowNanos = System.nanoTime();
-    if (snapshotIndex != observedSnapshotIndex) {
+    if (latest != null && snapshotIndex != observedSnapshotIndex) {
       observedSnapshotIndex = snapshotIndex;
-      lastSnapshotNanos = nowNanos;
+      // The snapshot may predate this process. Restarts must not postpone the next one.
+      long ageMillis = System.currentTimeMillis() - latest.writtenWallMillis();
+      lastSnapshotNanos =
+          nowNanos
+              - TimeUnit.MILLISECONDS.toNanos(
+                  Math.clamp(ageMillis, 0, policy.minInterval().toMillis()));
     }
     // Asked for a snapshot without new entries, JRaft deletes the whole log instead.
     if (isRunning.get()
@@ -59,12 +67,20 @@ final class CompactionScheduler {
                 || node.getFsmCaller().getLastAppliedIndex() - snapshotIndex
                     >= MAX_REPLAY_ENTRY_COUNT)
             && (latest == null || nowNanos - lastSnapshotNanos >= policy.minInterval().toNanos())
+            && !isReplayingAfterStart(nowNanos)
             && isOwnSlot();
     // A follower that installs this snapshot resumes from the log that the next one would delete.
     boolean isDeferred = latest != null && outbound.isLogNeeded(snapshotIndex);
     if (logBytes >= policy.maxLogBytes() || ((isDue || isRequested.get()) && !isDeferred)) {
       startSnapshot();
     }
+  }
+
+  /** A snapshot in the middle of the replay would be old when it is written. */
+  private boolean isReplayingAfterStart(long nowNanos) {
+    return nowNanos - startNanos < policy.minInterval().toNanos()
+        && storage.getLastPosition().getIndex() - node.getFsmCaller().getLastAppliedIndex()
+            > MAX_CAUGHT_UP_BACKLOG;
   }
 
   /** The wall clock only spreads the work; if clocks differ, snapshots may coincide. */

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.server.consensus.TestCluster.Server;
 import dev.tiller.server.consensus.storage.DiskHook;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
@@ -39,6 +42,32 @@ class CompactionTest {
       server.start();
       cluster.assertConverged();
       assertThat(server.listener.loadCount).hasValue(1);
+    }
+  }
+
+  @Test
+  void minIntervalCountsFromTheSnapshotAndNotFromARestart() throws Exception {
+    var policy =
+        new CompactionPolicy(1_000, Duration.ofHours(1), Long.MAX_VALUE, Duration.ofMillis(100));
+    try (var cluster = new TestCluster(directory, 1, policy)) {
+      cluster.startServers(cluster.getServers());
+      Server server = cluster.awaitLeader();
+      cluster.commitValues(1);
+      server.takeSnapshot();
+      long snapshotIndex = server.log.getStatus().snapshotIndex();
+      server.stop();
+      server.start();
+      cluster.commitValues(100, 1_000);
+      Thread.sleep(500);
+      assertThat(server.log.getStatus().snapshotIndex()).isEqualTo(snapshotIndex);
+
+      server.stop();
+      Files.setLastModifiedTime(
+          server.listFiles(".snapshot").getFirst(),
+          FileTime.from(Instant.now().minus(policy.minInterval())));
+      server.start();
+
+      cluster.waitUntil("a snapshot", () -> server.log.getStatus().snapshotIndex() > snapshotIndex);
     }
   }
 

@@ -27,7 +27,12 @@ public final class SnapshotStore {
   private volatile @Nullable Snapshot latest;
 
   /** A durable file whose body starts at {@code bodyOffset}. */
-  public record Snapshot(SnapshotDescriptor descriptor, Path file, int bodyOffset, long bodyBytes) {
+  public record Snapshot(
+      SnapshotDescriptor descriptor,
+      Path file,
+      int bodyOffset,
+      long bodyBytes,
+      long writtenWallMillis) {
     public long getIndex() {
       return descriptor.getPosition().getIndex();
     }
@@ -64,7 +69,11 @@ public final class SnapshotStore {
               output.write(Ints.toByteArray((int) checksum.getValue()));
             });
     return new Snapshot(
-        descriptor, file, header.length, Files.size(file) - header.length - Integer.BYTES);
+        descriptor,
+        file,
+        header.length,
+        Files.size(file) - header.length - Integer.BYTES,
+        System.currentTimeMillis());
   }
 
   /** Like {@link #write}, from the bytes of another server's file, which it verifies. */
@@ -81,7 +90,13 @@ public final class SnapshotStore {
   public synchronized void publish(Snapshot pending) throws IOException {
     Path file = disk.publish(pending.file(), "%016d%s".formatted(pending.getIndex(), SUFFIX));
     Snapshot previous = latest;
-    latest = new Snapshot(pending.descriptor(), file, pending.bodyOffset(), pending.bodyBytes());
+    latest =
+        new Snapshot(
+            pending.descriptor(),
+            file,
+            pending.bodyOffset(),
+            pending.bodyBytes(),
+            pending.writtenWallMillis());
     if (previous != null && !previous.file().equals(file)) {
       disk.deleteDurably(previous.file());
     }
@@ -148,7 +163,11 @@ public final class SnapshotStore {
         throw new CorruptionException("%s fails its checksum".formatted(file));
       }
       return new Snapshot(
-          SnapshotDescriptor.parseFrom(payload), file, bodyOffset, checksumOffset - bodyOffset);
+          SnapshotDescriptor.parseFrom(payload),
+          file,
+          bodyOffset,
+          checksumOffset - bodyOffset,
+          Files.getLastModifiedTime(file).toMillis());
     }
   }
 }
