@@ -28,6 +28,8 @@ build_module_if_stale() {
       exit 1
     fi
     cp "$module"/target/tiller-"$module"-*.jar target/build.timestamp --preserve=timestamps "$module/target/dependency"
+    picocli_jar=$(echo "$module"/target/dependency/picocli-*.jar)
+    "$JAVA_HOME/bin/java" -cp "$picocli_jar" bin/lib/UpgradeClassFiles.java "$picocli_jar"
     # Replacing the directory keeps the jars of running processes intact.
     rm -rf "$library_directory"
     mkdir -p "$(dirname "$library_directory")"

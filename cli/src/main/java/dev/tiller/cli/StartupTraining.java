@@ -1,24 +1,19 @@
 package dev.tiller.cli;
 
 import com.google.common.io.MoreFiles;
+import dev.tiller.cli.support.ExitCodes;
 import dev.tiller.client.ClientPreloader;
-import dev.tiller.client.json.ApiJson;
-import dev.tiller.client.model.ClusterStatus;
-import dev.tiller.client.model.EventPage;
-import dev.tiller.client.model.JobChange;
-import dev.tiller.client.model.JobDetail;
-import dev.tiller.client.model.Page;
-import dev.tiller.client.model.WorkerDetail;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
- * The training run of the CLI's ahead-of-time cache. It loads the classes that typical commands
- * use, and connects only to a loopback socket of its own.
+ * The training run of the CLI's ahead-of-time cache. It runs typical commands, and connects only to
+ * loopback sockets of its own.
  */
 final class StartupTraining {
   private static final String JOB_FILE =
@@ -28,37 +23,57 @@ final class StartupTraining {
       resources: {cpu: 100m}
       """;
 
+  private static final List<String> COMMANDS =
+      List.of(
+          "job run --detach JOB_FILE",
+          "job plan JOB_FILE",
+          "job scale --detach training 1",
+          "job delete training",
+          "job list",
+          "job list --json",
+          "job status training",
+          "job status --json training",
+          "job history training",
+          "task list",
+          "task status 1",
+          "worker list",
+          "worker status training",
+          "events",
+          "cluster status");
+
   private StartupTraining() {}
 
   public static void main(String[] unused) throws IOException {
     ClientPreloader.startPreloading(/* usesTls= */ true, /* caFile= */ null);
+    System.err.println("Failed commands: " + runCommands());
+  }
+
+  /** Returns the commands that failed, whose later steps the cache does not cover. */
+  static List<String> runCommands() throws IOException {
     Path directory = Files.createTempDirectory("tiller-training");
-    try (var listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
-      String jobFile = Files.writeString(directory.resolve("job.yaml"), JOB_FILE).toString();
-      Path tokenFile = Files.writeString(directory.resolve("token"), "training");
-      TillerCommand.executeCommand("job", "run", "--help");
-      for (String scheme : List.of("http", "https")) {
-        TillerCommand.executeCommand(
-            "job",
-            "run",
-            jobFile,
-            "--address=%s://localhost:%d".formatted(scheme, listener.getLocalPort()),
-            "--token-file=" + tokenFile,
-            "--request-timeout=1s");
-      }
+    try (var server = new StubApiServer();
+        var silentListener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      Files.writeString(directory.resolve("job.yaml"), JOB_FILE);
+      Files.writeString(directory.resolve("token"), "training");
+      // This loads the classes that start a TLS handshake, and then times out.
+      runCommand(
+          "job list --request-timeout=1s",
+          "https://localhost:" + silentListener.getLocalPort(),
+          directory);
+      return COMMANDS.stream()
+          .filter(command -> runCommand(command, server.getUrl(), directory) != ExitCodes.SUCCESS)
+          .toList();
     } finally {
       MoreFiles.deleteRecursively(directory);
     }
-    for (Class<?> type :
-        List.of(
-            ClusterStatus.class,
-            JobDetail.class,
-            JobChange.class,
-            WorkerDetail.class,
-            Page.class,
-            EventPage.class)) {
-      ApiJson.MAPPER.readerFor(type).readValue("null");
-      ApiJson.MAPPER.writerFor(type).writeValueAsString(null);
-    }
+  }
+
+  private static int runCommand(String command, String url, Path directory) {
+    return TillerCommand.executeCommand(
+        Stream.concat(
+                Stream.of(command.split(" "))
+                    .map(word -> word.replace("JOB_FILE", directory + "/job.yaml")),
+                Stream.of("--address=" + url, "--token-file=" + directory.resolve("token")))
+            .toArray(String[]::new));
   }
 }

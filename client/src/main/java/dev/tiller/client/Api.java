@@ -53,7 +53,10 @@ public final class Api {
   public static final int MAX_BATCH_SIZE = 1000;
 
   /** The most items of one page. */
-  public static final int MAX_PAGE_SIZE = 10_000;
+  public static final int MAX_PAGE_SIZE = 250_000;
+
+  /** The most items of one page of events. A server streams a list page that is larger. */
+  public static final int MAX_BUFFERED_PAGE_SIZE = 10_000;
 
   private static final Duration BATCH_TIME = Duration.ofMillis(500);
   private static final Duration ADMINISTRATION_TIME = Duration.ofSeconds(60);
@@ -144,6 +147,11 @@ public final class Api {
         .withParameter("job", job)
         .withParameter("worker", worker)
         .withParameter("state", state);
+  }
+
+  /** Like {@link #listJobTasks}, newest first. */
+  public static ApiRequest<Page<TaskInfo>> listNewestJobTasks(String name) {
+    return listJobTasks(name, null).withParameter("newest_first", true);
   }
 
   public static ApiRequest<TaskInfo> getTask(long id) {

@@ -14,6 +14,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -40,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TillerClient implements AutoCloseable {
   private static final long TICK_MILLIS = 4;
+  private static final Duration LARGE_PAGE_TIME = Duration.ofSeconds(5);
 
   /** Larger replies are decoded on the common pool, so that they delay no other reply. */
   private static final int MAX_INLINE_DECODE_BYTES = 32 << 10;
@@ -158,7 +160,12 @@ public final class TillerClient implements AutoCloseable {
 
   private CompletableFuture<HttpReply> requestPage(
       ApiRequest<?> request, @Nullable String pageToken) {
-    return executeAsync(request.withPage(Api.MAX_PAGE_SIZE, pageToken).withoutDecoder());
+    // Each page visits the whole list, so a long list continues in large pages.
+    ApiRequest<?> page =
+        pageToken == null
+            ? request.withPage(Api.MAX_BUFFERED_PAGE_SIZE, null)
+            : request.withPage(Api.MAX_PAGE_SIZE, pageToken).withServerTime(LARGE_PAGE_TIME);
+    return executeAsync(page.withoutDecoder());
   }
 
   private static <T> CompletableFuture<T> decodeReply(ApiRequest<T> request, HttpReply reply) {

@@ -45,7 +45,9 @@ public final class EventsCommand implements Runnable {
     do {
       ApiRequest<EventPage> request =
           Api.readEvents(cursor, job, worker, follow ? LONG_POLL_TIMEOUT : Duration.ZERO);
-      page = client.execute(cursor == null ? request : request.withPage(Api.MAX_PAGE_SIZE, null));
+      page =
+          client.execute(
+              cursor == null ? request : request.withPage(Api.MAX_BUFFERED_PAGE_SIZE, null));
       page.events().forEach(event -> output.printMessage(event, describeEvent(event)));
       cursor = page.cursor();
     } while (follow || (resuming && !page.events().isEmpty()));

@@ -20,6 +20,7 @@ import dev.tiller.client.model.JobPlan;
 import dev.tiller.client.model.JobRevision;
 import dev.tiller.client.model.JobStatus;
 import dev.tiller.client.model.JobType;
+import dev.tiller.client.model.Page;
 import dev.tiller.client.model.TaskAddress;
 import dev.tiller.client.model.TaskInfo;
 import dev.tiller.client.model.TaskState;
@@ -46,7 +47,7 @@ public final class JobCommands {
   private static final int MAX_LISTED_TASKS = 50;
   private static final String FILE_DESCRIPTION = "A YAML or JSON job file; - is standard input.";
 
-  /** The result of {@code job status}: the job, and the first of its tasks. */
+  /** The result of {@code job status}: the job and its tasks. */
   record JobReport(@JsonUnwrapped JobDetail job, List<TaskInfo> tasks) {}
 
   @Command(name = "run", description = "Submit jobs and follow their rollout.")
@@ -109,9 +110,12 @@ public final class JobCommands {
       @Mixin ClientOptions client,
       @Mixin Output output) {
     JobDetail job = client.execute(Api.getJob(name));
-    List<TaskInfo> tasks = client.listAll(Api.listJobTasks(name, null));
-    output.printResult(
-        new JobReport(job, tasks), () -> JobViews.renderJob(job) + renderNewestTasks(name, tasks));
+    if (output.isJson()) {
+      output.printResult(
+          new JobReport(job, client.listAll(Api.listJobTasks(name, null))), () -> "");
+    } else {
+      output.printResult(job, () -> JobViews.renderJob(job) + renderNewestTasks(client, name));
+    }
   }
 
   @Command(name = "scale", description = "Set a job's task count.")
@@ -266,16 +270,19 @@ public final class JobCommands {
     return change.name() + (purge ? ": deleted\n" : ": stopping\n");
   }
 
-  private static String renderNewestTasks(String name, List<TaskInfo> tasks) {
-    if (tasks.isEmpty()) {
+  private static String renderNewestTasks(ClientOptions client, String name) {
+    Page<TaskInfo> tasks =
+        NewestTasks.readUntil(
+            client, name, MAX_LISTED_TASKS, task -> task.state() != TaskState.STOPPED);
+    if (tasks.items().isEmpty()) {
       return "";
     }
     List<TaskInfo> listed =
-        tasks.reversed().stream()
+        tasks.items().stream()
             .sorted(Comparator.comparing(task -> task.state() == TaskState.STOPPED))
             .limit(MAX_LISTED_TASKS)
             .toList();
-    int omittedCount = tasks.size() - listed.size();
+    int omittedCount = tasks.total() - listed.size();
     return "\n"
         + TaskViews.createTaskTable().renderRows(listed)
         + (omittedCount == 0

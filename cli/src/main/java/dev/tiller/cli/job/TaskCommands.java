@@ -104,10 +104,14 @@ public final class TaskCommands {
     if (task.matches("[0-9]{1,18}")) {
       return Long.parseLong(task);
     }
-    return client.listAll(Api.listJobTasks(task, null)).stream()
-        .filter(candidate -> candidate.state() != TaskState.STARTING)
-        .mapToLong(TaskInfo::id)
-        .max()
-        .orElseThrow(() -> new CommandException("job %s has no started task".formatted(task)));
+    return NewestTasks.readUntil(client, task, 1, TaskCommands::isStarted).items().stream()
+        .filter(TaskCommands::isStarted)
+        .findFirst()
+        .orElseThrow(() -> new CommandException("job %s has no started task".formatted(task)))
+        .id();
+  }
+
+  private static boolean isStarted(TaskInfo task) {
+    return task.state() != TaskState.STARTING;
   }
 }

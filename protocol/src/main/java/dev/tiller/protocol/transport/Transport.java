@@ -17,6 +17,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +42,7 @@ public final class Transport implements AutoCloseable {
   private final EventLoopGroup dataLoops;
   private final EventLoopGroup handshakeLoops;
   private final LinkFilter linkFilter;
+  private final HostResolvers resolvers = new HostResolvers(InetAddress::getByName);
   private final List<Listener> listeners = new CopyOnWriteArrayList<>();
 
   public Transport(String name, int threadCount) {
@@ -107,6 +109,7 @@ public final class Transport implements AutoCloseable {
         new Bootstrap()
             .group(handshakeLoops)
             .channel(EpollSocketChannel.class)
+            .resolver(resolvers)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .handler(
                 new ChannelInitializer<EpollSocketChannel>() {
@@ -138,6 +141,7 @@ public final class Transport implements AutoCloseable {
     listeners.forEach(Listener::close);
     var _ = handshakeLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     var _ = dataLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    resolvers.close();
   }
 
   private void configureChannel(

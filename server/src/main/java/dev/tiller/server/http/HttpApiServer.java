@@ -1,6 +1,5 @@
 package dev.tiller.server.http;
 
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import dev.tiller.protocol.tls.Credentials;
 import dev.tiller.protocol.tls.Pem;
 import dev.tiller.server.http.endpoints.ActivitySampler;
@@ -14,6 +13,7 @@ import dev.tiller.server.http.endpoints.TaskEndpoints;
 import dev.tiller.server.http.endpoints.TokenEndpoints;
 import dev.tiller.server.http.endpoints.WorkerEndpoints;
 import dev.tiller.server.http.routing.OpenApiDocument;
+import dev.tiller.server.http.routing.RequestExecutors;
 import dev.tiller.server.http.routing.RequestLimits;
 import dev.tiller.server.http.routing.Route;
 import dev.tiller.server.http.routing.Router;
@@ -36,12 +36,9 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +54,6 @@ public final class HttpApiServer implements AutoCloseable {
 
   private static final int THREAD_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 2);
-  private static final int MAX_QUEUED_SCANS = 256;
   private static final int IDLE_TIMEOUT_SECONDS = 120;
   private static final int SHUTDOWN_TIMEOUT_MILLIS = 2000;
 
@@ -79,14 +75,7 @@ public final class HttpApiServer implements AutoCloseable {
                   new FileSystemOptions()
                       .setClassPathResolvingEnabled(false)
                       .setFileCachingEnabled(false)));
-  private final ExecutorService scanExecutor =
-      new ThreadPoolExecutor(
-          THREAD_COUNT + 1,
-          THREAD_COUNT + 1,
-          0,
-          TimeUnit.SECONDS,
-          new ArrayBlockingQueue<>(MAX_QUEUED_SCANS),
-          new ThreadFactoryBuilder().setNameFormat("http-scan-%d").setDaemon(true).build());
+  private final RequestExecutors executors = new RequestExecutors(THREAD_COUNT + 1);
   private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
   private final EventEndpoints events;
   private final Router router;
@@ -142,7 +131,7 @@ public final class HttpApiServer implements AutoCloseable {
     routes.addAll(events.createRoutes());
     routes.addAll(
         MonitoringEndpoints.createRoutes(node, metrics, () -> OpenApiDocument.render(routes)));
-    router = new Router(routes, new UiFiles()::findFile, node, limits, scanExecutor);
+    router = new Router(routes, new UiFiles()::findFile, node, limits, executors);
   }
 
   /** Presents a renewed certificate in later handshakes. */
@@ -171,7 +160,7 @@ public final class HttpApiServer implements AutoCloseable {
     } catch (IOException failure) {
       logger.warn("the HTTP server did not stop cleanly", failure);
     }
-    scanExecutor.shutdownNow();
+    executors.close();
   }
 
   private void listen(InetSocketAddress address, @Nullable Credentials credentials)

@@ -9,6 +9,7 @@ import com.google.protobuf.WireFormat;
 import dev.tiller.core.model.EndedTask;
 import dev.tiller.core.model.Entry;
 import dev.tiller.core.model.JobWrite;
+import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.model.Transaction;
@@ -21,6 +22,21 @@ public final class EncodedEntry {
   private interface MessageReader {
     void readMessage() throws IOException;
   }
+
+  private static final int[] SLOT_WORKER_ID_PATH = {
+    Entry.TRANSACTIONS_FIELD_NUMBER,
+    Transaction.JOB_WRITES_FIELD_NUMBER,
+    JobWrite.PUT_SLOTS_FIELD_NUMBER,
+    Slot.TASK_FIELD_NUMBER,
+    Task.WORKER_ID_FIELD_NUMBER
+  };
+  private static final int[] ENDED_WORKER_ID_PATH = {
+    Entry.TRANSACTIONS_FIELD_NUMBER,
+    Transaction.JOB_WRITES_FIELD_NUMBER,
+    JobWrite.ENDED_TASKS_FIELD_NUMBER,
+    EndedTask.END_FIELD_NUMBER,
+    TaskEnd.WORKER_ID_FIELD_NUMBER
+  };
 
   private final long sequence;
   private final byte[] bytes;
@@ -51,12 +67,10 @@ public final class EncodedEntry {
     return Bytes.indexOf(bytes, text.getBytes(UTF_8)) >= 0;
   }
 
-  /** Returns false only if no task of the entry is on the worker with {@code workerId}. */
-  public boolean mayContainTaskOn(int workerId) {
-    // Protobuf omits a field whose value is 0, which leaves an empty pattern that always matches.
-    return Bytes.indexOf(bytes, Task.newBuilder().setWorkerId(workerId).build().toByteArray()) >= 0
-        || Bytes.indexOf(bytes, TaskEnd.newBuilder().setWorkerId(workerId).build().toByteArray())
-            >= 0;
+  /** Returns whether a slot's task or an ended task is on the worker with {@code workerId}. */
+  public boolean containsTaskOn(int workerId) {
+    return containsValue(workerId, SLOT_WORKER_ID_PATH)
+        || containsValue(workerId, ENDED_WORKER_ID_PATH);
   }
 
   /** Visits each task that ended, with its job's name. A null {@code jobName} matches all jobs. */
@@ -74,6 +88,38 @@ public final class EncodedEntry {
     } catch (IOException failure) {
       throw createUndecodable(failure);
     }
+  }
+
+  private boolean containsValue(int value, int[] fieldPath) {
+    try {
+      return findValue(CodedInputStream.newInstance(bytes), value, fieldPath, 0);
+    } catch (IOException failure) {
+      throw createUndecodable(failure);
+    }
+  }
+
+  /**
+   * {@code fieldPath} has the numbers of nested message fields, and then that of an int32 field.
+   */
+  private static boolean findValue(CodedInputStream input, int value, int[] fieldPath, int depth)
+      throws IOException {
+    boolean innermost = depth == fieldPath.length - 1;
+    int fieldValue = 0;
+    for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+      if (WireFormat.getTagFieldNumber(tag) != fieldPath[depth]) {
+        input.skipField(tag);
+      } else if (innermost) {
+        fieldValue = input.readInt32();
+        input.skipRawBytes(input.getBytesUntilLimit());
+      } else {
+        int outerLimit = input.pushLimit(input.readRawVarint32());
+        if (findValue(input, value, fieldPath, depth + 1)) {
+          return true;
+        }
+        input.popLimit(outerLimit);
+      }
+    }
+    return innermost && fieldValue == value;
   }
 
   /** Relies on Protobuf's Java encoder, which writes fields in the order of their numbers. */

@@ -375,7 +375,7 @@ class JobApiTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, Api.MAX_PAGE_SIZE + 1})
+  @ValueSource(ints = {0, 2 * Api.MAX_BUFFERED_PAGE_SIZE + 1})
   void copiedListEqualsTheDecodedList(int taskCount) throws Exception {
     String name = "many-" + taskCount;
     execute(
@@ -392,7 +392,14 @@ class JobApiTest {
 
       assertThat(ApiJson.MAPPER.readValue(json.toByteArray(), TaskInfo[].class))
           .hasSize(taskCount)
-          .isEqualTo(client.listAll(Api.listJobTasks(name, null)).toArray());
+          .isEqualTo(client.listAll(Api.listJobTasks(name, null)).toArray())
+          .isEqualTo(client.listAll(Api.listNewestJobTasks(name)).reversed().toArray());
+      // The same list as one streamed HTTP/1.1 response.
+      assertThat(
+              ApiFixture.parseBody(api.send("GET", "/v1/tasks?limit=250000&job=" + name, null))
+                  .get("items")
+                  .equals(ApiJson.MAPPER.readTree(json.toByteArray())))
+          .isTrue();
     }
     execute(Api.stopJob(name, true));
   }

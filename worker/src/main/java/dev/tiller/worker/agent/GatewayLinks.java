@@ -68,6 +68,9 @@ final class GatewayLinks {
   private @Nullable Link standby;
   private @Nullable Link candidate;
 
+  /** An earlier candidate that has not answered. It stays open, so its handshake is not wasted. */
+  private @Nullable Link slowCandidate;
+
   /** The delay before the next candidate, or the timeout of the current one. */
   private @Nullable Timer candidateTimer;
 
@@ -108,6 +111,7 @@ final class GatewayLinks {
   void close() {
     cancelCandidateTimer();
     closeLink(candidate);
+    closeLink(slowCandidate);
     closeLink(standby);
     closeLink(primary);
   }
@@ -173,14 +177,48 @@ final class GatewayLinks {
     if (standby != null && (primary == null || (!primary.serving && standby.serving))) {
       promoteStandby();
     }
+    Need need = findNeed();
+    if (candidate != null && candidate.slow && slowCandidate == null && isUrgent(need)) {
+      demoteCandidate(candidate);
+    }
     if (candidate != null) {
       return;
     }
-    Need need = findNeed();
     if (need != scheduledNeed) {
       cancelCandidateTimer();
       scheduleCandidate(need);
     }
+  }
+
+  private static boolean isUrgent(Need need) {
+    return need == Need.PRIMARY || need == Need.RESPONSIVE_PRIMARY;
+  }
+
+  /** Lets the next attempt start, although {@code link} has neither answered nor failed. */
+  private void demoteCandidate(Link link) {
+    cancelCandidateTimer();
+    candidate = null;
+    slowCandidate = link;
+    loop.schedule(
+        Math.max(0, ConnectPacer.MAX_TIMEOUT_NANOS - link.getAgeNanos()),
+        () -> {
+          if (link == slowCandidate) {
+            link.closeAsUnanswered();
+          }
+        });
+  }
+
+  private void adoptSlowCandidate(Link link) {
+    if (!link.serving || findNeed() == Need.NONE) {
+      closeLink(link);
+      return;
+    }
+    slowCandidate = null;
+    if (candidate != null) {
+      demoteCandidate(candidate);
+    }
+    candidate = link;
+    adoptCandidate(link);
   }
 
   private Need findNeed() {
@@ -200,7 +238,7 @@ final class GatewayLinks {
   }
 
   private void scheduleCandidate(Need need) {
-    Gateway gateway = need == Need.NONE ? null : directory.findLeastRecentlyFailed(this::isLinked);
+    Gateway gateway = need == Need.NONE ? null : directory.findLeastRecentlyFailed(this::isInUse);
     if (gateway == null) {
       return;
     }
@@ -220,6 +258,10 @@ final class GatewayLinks {
     candidateTimer = loop.schedule(delayNanos, () -> openCandidate(gateway));
   }
 
+  private boolean isInUse(Gateway gateway) {
+    return isLinked(gateway) || (slowCandidate != null && slowCandidate.gateway == gateway);
+  }
+
   private boolean isLinked(Gateway gateway) {
     return (primary != null && primary.gateway.serverId == gateway.serverId)
         || (standby != null && standby.gateway.serverId == gateway.serverId);
@@ -231,6 +273,17 @@ final class GatewayLinks {
     candidate = link;
     link.connection = connector.connect(gateway.address, link);
     scheduleCandidateTimeout(link);
+    // Without any connection, the whole fleet may be connecting, and slow handshakes are expected.
+    if (primary != null) {
+      loop.schedule(
+          listener.getRenewalIntervalNanos() / 2,
+          () -> {
+            if (link == candidate && !link.answered) {
+              link.slow = true;
+              updateLinks();
+            }
+          });
+    }
   }
 
   /** An attempt is abandoned early only while a lease depends on it. */
@@ -241,12 +294,10 @@ final class GatewayLinks {
                 pacer.getUrgentTimeoutNanos(listener.getShortestLeaseNanos()),
                 listener.getRenewalIntervalNanos()),
             () -> {
-              Need need = findNeed();
-              if ((need == Need.NONE || need == Need.STANDBY)
-                  && link.getAgeNanos() < ConnectPacer.MAX_TIMEOUT_NANOS) {
+              if (!isUrgent(findNeed()) && link.getAgeNanos() < ConnectPacer.MAX_TIMEOUT_NANOS) {
                 scheduleCandidateTimeout(link);
               } else {
-                link.onClosed("no answer within " + link.getAgeNanos() / 1_000_000 + " ms");
+                link.closeAsUnanswered();
               }
             });
   }
@@ -328,7 +379,7 @@ final class GatewayLinks {
         lastRank = standbyRank;
       }
     }
-    Gateway preferred = directory.findPreferredTo(lastRank, this::isLinked);
+    Gateway preferred = directory.findPreferredTo(lastRank, this::isInUse);
     if (preferred != null) {
       openCandidate(preferred);
     }
@@ -355,6 +406,8 @@ final class GatewayLinks {
     if (link == candidate) {
       cancelCandidateTimer();
       candidate = null;
+    } else if (link == slowCandidate) {
+      slowCandidate = null;
     } else if (link == standby) {
       standby = null;
     } else if (link == primary) {
@@ -376,6 +429,8 @@ final class GatewayLinks {
 
     private boolean serving;
     private boolean awaitingStatus;
+    private boolean answered;
+    private boolean slow;
 
     /** Until then the worker returns to this connection only if its primary fails. */
     private long distrustedUntilNanos = loop.readNanos();
@@ -400,6 +455,10 @@ final class GatewayLinks {
 
     long getAgeNanos() {
       return loop.readNanos() - openedNanos;
+    }
+
+    void closeAsUnanswered() {
+      onClosed("no answer within " + getAgeNanos() / 1_000_000 + " ms");
     }
 
     void requestStatus() {
@@ -449,6 +508,8 @@ final class GatewayLinks {
 
     private void recordStatus(GatewayStatus status) {
       awaitingStatus = false;
+      answered = true;
+      slow = false;
       serving = status.getServing();
       directory.updateMembers(status.getMembersList());
       gateway.serverId = status.getServerId();
@@ -457,6 +518,8 @@ final class GatewayLinks {
       }
       if (this == candidate) {
         adoptCandidate(this);
+      } else if (this == slowCandidate) {
+        adoptSlowCandidate(this);
       }
       updateLinks();
     }

@@ -231,6 +231,34 @@ final class GatewayLinksTest {
   }
 
   @Test
+  void attemptToASilentServerDoesNotBlockTheNextAttempt() {
+    long maxFailoverMillis = 0;
+    for (int index = 0; index < 500; index++) {
+      Agent agent = startAgent("w-" + index, true);
+      loop.advanceMillis(5000);
+      // The worker loses its standby, which then accepts connections without answering.
+      int silentId = agent.getStandbyServerId();
+      gateways.killServer(silentId);
+      gateways.downServerIds.clear();
+      gateways.pausedServerIds.add(index % 2 == 0 ? silentId : 1 + index % 5);
+      loop.advanceMillis(index * 13L);
+      gateways.pausedServerIds.add(agent.getPrimaryServerId());
+
+      long failoverMillis = 0;
+      while (failoverMillis < 20_000
+          && gateways.pausedServerIds.contains(agent.getPrimaryServerId())) {
+        loop.advanceMillis(50);
+        failoverMillis += 50;
+      }
+
+      maxFailoverMillis = Math.max(maxFailoverMillis, failoverMillis);
+      agent.close();
+      gateways.pausedServerIds.clear();
+    }
+    assertThat(maxFailoverMillis).isLessThan(5000);
+  }
+
+  @Test
   void lostConnectionsAreReplacedOverSeveralSeconds() {
     List<Agent> agents = startFleet(FLEET_SIZE, true);
     gateways.killServer(1);

@@ -24,11 +24,9 @@ import dev.tiller.server.http.routing.Content;
 import dev.tiller.server.http.routing.Exchange;
 import dev.tiller.server.http.routing.Paging;
 import dev.tiller.server.http.routing.Route;
+import dev.tiller.server.http.routing.StreamedContent;
 import dev.tiller.server.http.views.ClusterViews;
 import dev.tiller.server.replica.ServerNode;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -79,8 +77,7 @@ public final class ClusterEndpoints {
             .buildPaged(Repair.class, ClusterEndpoints::listRepairs),
         Route.define(
                 "GET", "/v1/cluster/backup", ADMIN, "getBackup", "Download a consistent snapshot")
-            .buildContent(
-                Content.BINARY, exchange -> exchange.scan(ClusterEndpoints::createBackup)),
+            .buildStream(Content.BINARY, exchange -> exchange.scan(ClusterEndpoints::createBackup)),
         Route.define("POST", "/v1/cluster/servers", ADMIN, "addServer", "Add a running server")
             .withBody(AddServerRequest.class)
             .buildJson(Acknowledgement.class, ClusterEndpoints::addServer),
@@ -125,14 +122,8 @@ public final class ClusterEndpoints {
     });
   }
 
-  private static Content createBackup(ClusterState state) {
-    var output = new ByteArrayOutputStream();
-    try {
-      new Snapshot(state, 0).writeTo(output);
-    } catch (IOException failure) {
-      throw new UncheckedIOException("cannot write a backup", failure);
-    }
-    return new Content(Content.BINARY, output.toByteArray());
+  private static StreamedContent createBackup(ClusterState state) {
+    return new StreamedContent(Content.BINARY, new Snapshot(state, 0)::writeTo);
   }
 
   private static CompletableFuture<Acknowledgement> addServer(Exchange exchange) {

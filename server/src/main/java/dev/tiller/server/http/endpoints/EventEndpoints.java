@@ -3,6 +3,7 @@ package dev.tiller.server.http.endpoints;
 import static dev.tiller.client.json.InvalidFieldException.quote;
 import static dev.tiller.core.model.Token.Role.READ;
 
+import dev.tiller.client.Api;
 import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.client.model.Event;
 import dev.tiller.client.model.EventPage;
@@ -72,8 +73,7 @@ public final class EventEndpoints {
         return job == null || entry.mayContainText(job);
       }
       WorkerState member = state.findWorker(worker);
-      return entry.mayContainText(worker)
-          || (member != null && entry.mayContainTaskOn(member.id()));
+      return entry.mayContainText(worker) || (member != null && entry.containsTaskOn(member.id()));
     }
   }
 
@@ -110,7 +110,7 @@ public final class EventEndpoints {
         new Query(
             job,
             worker,
-            Paging.parseLimit(exchange),
+            Paging.parseLimit(exchange, Api.MAX_BUFFERED_PAGE_SIZE),
             System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMillis));
     if (waitMillis > 0 && !waitPermits.tryAcquire()) {
       throw new ProblemException(

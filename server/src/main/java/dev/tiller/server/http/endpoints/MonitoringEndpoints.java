@@ -43,7 +43,8 @@ public final class MonitoringEndpoints {
                         () -> new Content(PROMETHEUS_TEXT, metrics.get().getBytes(UTF_8)),
                         exchange.getScanExecutor())),
         Route.define("GET", "/openapi.json", null, "getOpenApiDocument", "Get this document")
-            .buildContent(Content.JSON, _ -> completedFuture(openApi.get())));
+            .buildContent(
+                Content.JSON, exchange -> supplyAsync(openApi, exchange.getScanExecutor())));
   }
 
   private static Content checkReadiness(ServerNode node) {

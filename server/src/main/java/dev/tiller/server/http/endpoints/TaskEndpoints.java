@@ -44,6 +44,8 @@ public final class TaskEndpoints {
       new Parameter<>("worker", String.class, "Only this worker's tasks.");
   private static final Parameter<TaskState> STATE =
       new Parameter<>("state", TaskState.class, "Only tasks in this state.");
+  private static final Parameter<Boolean> NEWEST_FIRST =
+      new Parameter<>("newest_first", Boolean.class, "Order by descending id.");
   private static final Parameter<OutputStreamName> STREAM =
       new Parameter<>("stream", OutputStreamName.class, "stdout by default.");
   private static final Parameter<Long> OFFSET =
@@ -72,7 +74,7 @@ public final class TaskEndpoints {
                 READ,
                 "listJobTasks",
                 "List a job's live and recently stopped tasks, by id")
-            .withParameters(STATE)
+            .withParameters(STATE, NEWEST_FIRST)
             .buildPaged(TaskInfo.class, exchange -> listTasks(exchange, exchange.getPathName())),
         Route.define(
                 "GET",
@@ -80,7 +82,7 @@ public final class TaskEndpoints {
                 READ,
                 "listTasks",
                 "List live and recently stopped tasks, by id")
-            .withParameters(JOB, WORKER, STATE)
+            .withParameters(JOB, WORKER, STATE, NEWEST_FIRST)
             .buildPaged(
                 TaskInfo.class, exchange -> listTasks(exchange, exchange.findParameter(JOB))),
         Route.define("GET", "/v1/tasks/{id}", READ, "getTask", "Get a task")
@@ -95,6 +97,7 @@ public final class TaskEndpoints {
     var paging = new Paging(exchange);
     String workerName = exchange.findParameter(WORKER);
     TaskState taskState = exchange.findParameter(STATE);
+    int sign = exchange.getParameter(NEWEST_FIRST, false) ? -1 : 1;
     return exchange.scan(state -> {
       JobState job = jobName == null ? null : JobReadEndpoints.requireJob(state, jobName);
       WorkerState worker =
@@ -103,7 +106,7 @@ public final class TaskEndpoints {
           streamTasks(state, job)
               .filter(task -> worker == null || task.isOnWorker(worker))
               .filter(task -> taskState == null || task.getState() == taskState);
-      return paging.selectByNumber(tasks, TaskEntry::getId, task -> task.render(state));
+      return paging.selectByNumber(tasks, task -> sign * task.getId(), task -> task.render(state));
     });
   }
 

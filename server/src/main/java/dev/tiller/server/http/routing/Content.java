@@ -1,6 +1,5 @@
 package dev.tiller.server.http.routing;
 
-import dev.tiller.client.json.ApiJson;
 import java.util.Map;
 
 /** An encoded response body. A handler returns one for anything but JSON. */
@@ -13,12 +12,5 @@ public record Content(String mediaType, byte[] body, Map<String, String> headers
 
   public Content(String mediaType, byte[] body) {
     this(mediaType, body, Map.of());
-  }
-
-  /** Encodes {@code result} as JSON, unless it is already a {@code Content}. */
-  static Content encode(Object result) {
-    return result instanceof Content content
-        ? content
-        : new Content(JSON, ApiJson.MAPPER.writeValueAsBytes(result));
   }
 }

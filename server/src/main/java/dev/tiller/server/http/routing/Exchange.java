@@ -38,6 +38,7 @@ public final class Exchange {
   private final ServerNode node;
   private final Executor eventLoop;
   private final Executor scanExecutor;
+  private boolean scan;
 
   Exchange(
       Route route,
@@ -108,12 +109,17 @@ public final class Exchange {
 
   /** Like {@link #read}, but off the event loops, for a {@code reader} that visits many records. */
   public <T> CompletableFuture<T> scan(Function<ClusterState, T> reader) {
-    return node.read().thenApplyAsync(state -> reader.apply(checkToken(state)), scanExecutor);
+    return node.read().thenApplyAsync(state -> reader.apply(checkToken(state)), getScanExecutor());
   }
 
   /** Returns the executor of {@link #scan}, for work that needs no read barrier. */
   public Executor getScanExecutor() {
+    scan = true;
     return scanExecutor;
+  }
+
+  boolean isScan() {
+    return scan;
   }
 
   /** Throws unless the request's token is valid in {@code state}. */

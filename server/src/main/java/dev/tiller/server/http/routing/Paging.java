@@ -1,6 +1,7 @@
 package dev.tiller.server.http.routing;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
 import dev.tiller.client.Api;
 import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.client.model.Page;
@@ -19,7 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class Paging {
   public static final Parameter<Long> LIMIT =
       new Parameter<>(
-          "limit", Long.class, "The most items to return, from 1 to 10000; 1000 by default.");
+          "limit",
+          Long.class,
+          "The most items to return: 1000 by default, and at most 250000, or 10000 events.");
   static final Parameter<String> PAGE_TOKEN =
       new Parameter<>("page_token", String.class, "The next_page_token of the previous page.");
 
@@ -29,15 +32,15 @@ public final class Paging {
   private final @Nullable String pageToken;
 
   public Paging(Exchange exchange) {
-    limit = parseLimit(exchange);
+    limit = parseLimit(exchange, Api.MAX_PAGE_SIZE);
     pageToken = exchange.findParameter(PAGE_TOKEN);
   }
 
-  public static int parseLimit(Exchange exchange) {
+  public static int parseLimit(Exchange exchange, int maxLimit) {
     long requested = exchange.getParameter(LIMIT, DEFAULT_LIMIT);
-    if (requested < 1 || requested > Api.MAX_PAGE_SIZE) {
+    if (requested < 1 || requested > maxLimit) {
       throw new InvalidFieldException(
-          LIMIT.name(), "must be from 1 to %d, found %d".formatted(Api.MAX_PAGE_SIZE, requested));
+          LIMIT.name(), "must be from 1 to %d, found %d".formatted(maxLimit, requested));
     }
     return (int) requested;
   }
@@ -65,7 +68,10 @@ public final class Paging {
         render);
   }
 
-  /** Retains at most two pages of records, so a garbage collection has little to copy. */
+  /**
+   * Retains at most two pages of records, and renders each item only while it is encoded, so a
+   * garbage collection has little to copy.
+   */
   private <R, T> Page<T> selectPage(
       Stream<R> records,
       Predicate<R> followsToken,
@@ -78,7 +84,8 @@ public final class Paging {
             Collectors.counting(),
             (selected, total) ->
                 new Page<>(
-                    selected.stream().limit(limit).map(render).toList(),
+                    Lists.transform(
+                        selected.subList(0, Math.min(limit, selected.size())), render::apply),
                     total.intValue(),
                     selected.size() > limit ? formatToken.apply(selected.get(limit - 1)) : null)));
   }

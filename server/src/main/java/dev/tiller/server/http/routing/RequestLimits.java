@@ -6,7 +6,8 @@ import java.time.Duration;
  * What one server admits.
  *
  * @param bufferedBytes the total size of the bodies of the requests in flight
- * @param bodyTimeout the time from a request's authentication to the end of its body
+ * @param bodyTimeout the time from a request's authentication to the end of its body, and the time
+ *     in which a client must receive each chunk of a streamed response
  */
 public record RequestLimits(
     int requestsPerSecondPerToken,

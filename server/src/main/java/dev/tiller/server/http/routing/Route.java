@@ -108,6 +108,12 @@ public final class Route {
       return new Route(withParameters(Paging.LIMIT, Paging.PAGE_TOKEN), handler::apply);
     }
 
+    public Route buildStream(
+        String mediaType, Function<Exchange, CompletableFuture<StreamedContent>> handler) {
+      responseMediaType = mediaType;
+      return new Route(this, handler::apply);
+    }
+
     public Route buildContent(
         String mediaType, Function<Exchange, CompletableFuture<Content>> handler) {
       responseMediaType = mediaType;

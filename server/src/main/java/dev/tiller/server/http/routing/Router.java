@@ -4,7 +4,9 @@ import static dev.tiller.client.json.InvalidFieldException.quote;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import dev.tiller.client.Api;
 import dev.tiller.client.json.ApiJson;
+import dev.tiller.client.model.Page;
 import dev.tiller.client.model.Problem;
 import dev.tiller.server.replica.ServerNode;
 import io.vertx.core.Context;
@@ -23,6 +25,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Takes each request through routing, admission, authentication and its handler to a response. */
 public final class Router implements Handler<HttpServerRequest> {
@@ -31,6 +35,7 @@ public final class Router implements Handler<HttpServerRequest> {
   /** A larger body is parsed off the event loop. */
   private static final int MAX_INLINE_BODY_BYTES = 16 << 10;
 
+  private static final Logger logger = LoggerFactory.getLogger(Router.class);
   private static final Splitter PATH_SPLITTER = Splitter.on('/');
 
   private final List<Route> routes;
@@ -38,7 +43,7 @@ public final class Router implements Handler<HttpServerRequest> {
   private final ServerNode node;
   private final RequestLimits limits;
   private final Authenticator authenticator;
-  private final Executor scanExecutor;
+  private final RequestExecutors executors;
   private final AtomicInteger requestsInFlight = new AtomicInteger();
   private final AtomicLong bufferedBytes = new AtomicLong();
 
@@ -48,19 +53,29 @@ public final class Router implements Handler<HttpServerRequest> {
       Function<String, @Nullable Content> findStaticFile,
       ServerNode node,
       RequestLimits limits,
-      Executor scanExecutor) {
+      RequestExecutors executors) {
     this.routes = routes;
     this.findStaticFile = findStaticFile;
     this.node = node;
     this.limits = limits;
     this.authenticator = new Authenticator(node, limits);
-    this.scanExecutor = scanExecutor;
+    this.executors = executors;
   }
 
   @Override
   public void handle(HttpServerRequest request) {
     var call = new Call(request);
     call.runStep(call::selectRoute);
+  }
+
+  /** Returns a {@link Content} or a {@link StreamedContent}. */
+  private static Object encodeResult(Object result) {
+    return switch (result) {
+      case Content _, StreamedContent _ -> result;
+      case Page<?> page when page.items().size() > Api.MAX_BUFFERED_PAGE_SIZE ->
+          new StreamedContent(Content.JSON, output -> ApiJson.MAPPER.writeValue(output, page));
+      default -> new Content(Content.JSON, ApiJson.MAPPER.writeValueAsBytes(result));
+    };
   }
 
   private static List<String> decodePath(String path) {
@@ -205,20 +220,53 @@ public final class Router implements Handler<HttpServerRequest> {
       body = null;
       var exchange =
           new Exchange(
-              route, pathVariable, request, tokenHash, content, node, eventLoop, scanExecutor);
-      CompletableFuture<Content> response =
+              route, pathVariable, request, tokenHash, content, node, eventLoop, executors.scans());
+      CompletableFuture<Object> response =
           content.length <= MAX_INLINE_BODY_BYTES
-              ? route.handler.apply(exchange).thenApply(Content::encode)
+              ? createResponse(route, exchange)
               : CompletableFuture.completedFuture(exchange)
-                  .thenComposeAsync(
-                      _ -> route.handler.apply(exchange).thenApply(Content::encode), scanExecutor);
+                  .thenComposeAsync(_ -> createResponse(route, exchange), executors.largeBodies());
       var _ =
           response.whenCompleteAsync(
               (result, failure) -> {
-                if (failure == null) {
-                  send(200, result);
-                } else {
+                if (failure != null) {
                   sendProblem(failure);
+                } else if (result instanceof StreamedContent streamed) {
+                  runStep(() -> sendStream(streamed));
+                } else {
+                  send(200, (Content) result);
+                }
+              },
+              eventLoop);
+    }
+
+    private CompletableFuture<Object> createResponse(Route route, Exchange exchange) {
+      CompletableFuture<?> result = route.handler.apply(exchange);
+      // If a scan has already completed, a synchronous stage would run on this event loop.
+      return exchange.isScan()
+          ? result.thenApplyAsync(Router::encodeResult, executors.scans())
+          : result.thenApply(Router::encodeResult);
+    }
+
+    private void sendStream(StreamedContent content) {
+      HttpServerResponse response = request.response();
+      CompletableFuture<?> written =
+          CompletableFuture.runAsync(
+              () -> ResponseStream.writeBody(content, response, eventLoop, limits.bodyTimeout()),
+              executors.streams());
+      // The first chunk is written on this event loop, and so after these headers.
+      setHeaders(200, content.mediaType()).setChunked(true);
+      var _ =
+          written.whenCompleteAsync(
+              (_, failure) -> {
+                finishCall();
+                if (failure == null) {
+                  response.end();
+                } else {
+                  // Ending the body would make its first part look complete.
+                  logger.info(
+                      "the response to {} is incomplete: {}", request.path(), failure.toString());
+                  response.reset();
                 }
               },
               eventLoop);
@@ -246,20 +294,28 @@ public final class Router implements Handler<HttpServerRequest> {
       if (finished) {
         return;
       }
+      finishCall();
+      HttpServerResponse response = request.response();
+      if (!response.closed()) {
+        content.headers().forEach(setHeaders(status, content.mediaType())::putHeader);
+        response.end(Buffer.buffer(content.body()));
+      }
+    }
+
+    private HttpServerResponse setHeaders(int status, String mediaType) {
+      return request
+          .response()
+          .setStatusCode(status)
+          .putHeader(HttpHeaders.CONTENT_TYPE, mediaType)
+          .putHeader("x-content-type-options", "nosniff");
+    }
+
+    private void finishCall() {
       finished = true;
       body = null;
       if (bodyTimerId >= 0) {
         context.owner().cancelTimer(bodyTimerId);
         bufferedBytes.addAndGet(-bodyLength);
-      }
-      HttpServerResponse response = request.response();
-      if (!response.closed()) {
-        response
-            .setStatusCode(status)
-            .putHeader(HttpHeaders.CONTENT_TYPE, content.mediaType())
-            .putHeader("x-content-type-options", "nosniff");
-        content.headers().forEach(response::putHeader);
-        response.end(Buffer.buffer(content.body()));
       }
       if (admitted) {
         requestsInFlight.decrementAndGet();
