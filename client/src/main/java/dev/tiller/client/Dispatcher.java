@@ -68,7 +68,8 @@ final class Dispatcher {
       ApiRequest<?> request, @Nullable String idempotencyKey, CompletableFuture<HttpReply> result) {
     var call = new Call(request, idempotencyKey, result);
     if (activeCalls.size() >= MAX_ACTIVE_CALLS) {
-      call.fail("the client already has %d requests in flight".formatted(MAX_ACTIVE_CALLS), false);
+      call.failCall(
+          "the client already has %d requests in flight".formatted(MAX_ACTIVE_CALLS), false);
       return;
     }
     activeCalls.add(call);
@@ -82,11 +83,11 @@ final class Dispatcher {
   }
 
   /** Runs the timers. Call it every few milliseconds while calls are active. */
-  void tick() {
+  void handleTimers() {
     long nowNanos = clock.getAsLong();
     routes.forEach(route -> route.probeIfDue(nowNanos));
     for (Call call : List.copyOf(activeCalls)) {
-      call.tick(nowNanos);
+      call.handleTimers(nowNanos);
     }
     if (!refusedCalls.isEmpty()) {
       refusedCalls.getFirst().retryIfDue(nowNanos);
@@ -103,7 +104,7 @@ final class Dispatcher {
   }
 
   void failAll(String reason) {
-    List.copyOf(activeCalls).forEach(call -> call.fail(reason, call.mayTakeEffect()));
+    List.copyOf(activeCalls).forEach(call -> call.failCall(reason, call.mayTakeEffect()));
   }
 
   private boolean areAllRoutesAvoided() {
@@ -187,20 +188,20 @@ final class Dispatcher {
       ServerRoute route = selectRoute(this, false);
       route = route == null ? selectRoute(this, true) : route;
       if (route != null) {
-        send(route);
+        sendAttempt(route);
       }
     }
 
-    void send(ServerRoute route) {
+    void sendAttempt(ServerRoute route) {
       var attempt = new Attempt(this, route, clock.getAsLong());
       inFlight.add(attempt);
-      route.transport.send(request, idempotencyKey, attempt);
+      route.transport.sendRequest(request, idempotencyKey, attempt);
     }
 
-    void tick(long nowNanos) {
+    void handleTimers(long nowNanos) {
       if (nowNanos >= deadlineNanos) {
-        inFlight.forEach(attempt -> attempt.route.avoid(nowNanos));
-        fail(
+        inFlight.forEach(attempt -> attempt.route.markAvoided(nowNanos));
+        failCall(
             "%s timed out after %d ms: %s"
                 .formatted(request, timeout.plus(request.serverTime).toMillis(), lastFailure),
             mayTakeEffect());
@@ -212,7 +213,7 @@ final class Dispatcher {
         retryIfDue(nowNanos);
       } else if (inFlight.isEmpty() && deadlineNanos - nowNanos < timeout.toNanos() / 4) {
         // Sent this late, it would probably time out with an unknown outcome.
-        fail("%s was refused: %s".formatted(request, lastFailure), mayTakeEffect());
+        failCall("%s was refused: %s".formatted(request, lastFailure), mayTakeEffect());
       }
     }
 
@@ -250,7 +251,7 @@ final class Dispatcher {
       // it and a whole round trip has completed since.
       if (latest.route.newestServedNanos < dueNanos
           && hedgePolicy.hasServedSince(latest.overtakenNanos)) {
-        latest.route.avoid(nowNanos);
+        latest.route.markAvoided(nowNanos);
       } else if (!hedgePolicy.tryAcquireToken(nowNanos)) {
         return;
       }
@@ -270,7 +271,7 @@ final class Dispatcher {
         if (status == 429) {
           backOffFromOverload();
         } else if (status == 500 || status == 502) {
-          fail(problem.detail(), mayTakeEffect());
+          failCall(problem.detail(), mayTakeEffect());
         } else {
           retryElsewhere(attempt.route);
         }
@@ -287,11 +288,11 @@ final class Dispatcher {
       for (Attempt other : inFlight) {
         if (other.sentNanos < attempt.sentNanos
             && other.route.newestServedNanos < other.sentNanos) {
-          other.route.avoid(nowNanos);
+          other.route.markAvoided(nowNanos);
         }
       }
       if (status < 300) {
-        deactivate();
+        deactivateAttempt();
         if (!refusedCalls.isEmpty()) {
           refusedCalls.getFirst().retryNow();
         }
@@ -302,7 +303,7 @@ final class Dispatcher {
       } else {
         // Any other refusal is the same for every attempt with this idempotency key, but a token
         // can have been revoked, or have expired, after an earlier attempt took effect.
-        fail(recordProblem(attempt, reply).detail(), status == 401 && mayTakeEffect());
+        failCall(recordProblem(attempt, reply).detail(), status == 401 && mayTakeEffect());
       }
     }
 
@@ -320,7 +321,7 @@ final class Dispatcher {
         certificateFailureCount++;
       }
       if (certificateFailureCount >= routes.size()) {
-        fail(
+        failCall(
             "TLS handshake failed; check the CA certificate (TILLER_CA_FILE): %s: %s"
                 .formatted(attempt.route.name, ExceptionUtils.getRootCause(cause).getMessage()),
             mayTakeEffect());
@@ -341,7 +342,7 @@ final class Dispatcher {
      * Retries at once while a server is left that has not failed, and otherwise after a backoff.
      */
     private void retryElsewhere(ServerRoute failed) {
-      failed.avoid(clock.getAsLong());
+      failed.markAvoided(clock.getAsLong());
       if (!activeCalls.contains(this)
           || inFlight.stream().anyMatch(other -> !other.route.isAvoided())) {
         return;
@@ -351,7 +352,7 @@ final class Dispatcher {
         scheduleRetry(MAX_UNAVAILABLE_BACKOFF_NANOS);
       } else {
         retryCount.incrementAndGet();
-        send(route);
+        sendAttempt(route);
       }
     }
 
@@ -361,12 +362,12 @@ final class Dispatcher {
       retryDueNanos = clock.getAsLong() + random.nextLong(backoffNanos / 2, backoffNanos);
     }
 
-    void fail(String message, boolean outcomeUnknown) {
-      deactivate();
+    void failCall(String message, boolean outcomeUnknown) {
+      deactivateAttempt();
       result.completeExceptionally(new TillerException(message, lastProblem, outcomeUnknown));
     }
 
-    private void deactivate() {
+    private void deactivateAttempt() {
       activeCalls.remove(this);
       refusedCalls.remove(this);
     }

@@ -65,10 +65,11 @@ final class Http2Transport implements Transport {
   }
 
   @Override
-  public void send(ApiRequest<?> request, @Nullable String idempotencyKey, Listener listener) {
+  public void sendRequest(
+      ApiRequest<?> request, @Nullable String idempotencyKey, Listener listener) {
     if (connection == null || connection.retired) {
       connection = new Connection();
-      connection.connect();
+      connection.openConnection();
     }
     Promise<Channel> ready = connection.ready;
     ready.addListener(_ -> {
@@ -81,7 +82,7 @@ final class Http2Transport implements Transport {
   }
 
   @Override
-  public void disconnect() {
+  public void closeConnection() {
     if (connection != null) {
       connection.close(new IOException("the server does not respond"));
     }
@@ -96,7 +97,7 @@ final class Http2Transport implements Transport {
         new Http2StreamChannelBootstrap(parent).handler(handler).open();
     opened.addListener(_ -> {
       if (!opened.isSuccess()) {
-        handler.fail(opened.cause(), false);
+        handler.failRequest(opened.cause(), false);
         return;
       }
       Channel stream = opened.getNow();
@@ -105,7 +106,7 @@ final class Http2Transport implements Transport {
           .write(new DefaultHttp2HeadersFrame(createHeaders(request, idempotencyKey), body == null))
           .addListener(written -> {
             if (!written.isSuccess()) {
-              handler.fail(written.cause(), true);
+              handler.failRequest(written.cause(), true);
               stream.close();
             }
           });
@@ -139,7 +140,7 @@ final class Http2Transport implements Transport {
     private @Nullable Channel channel;
     private boolean retired;
 
-    void connect() {
+    void openConnection() {
       int port = server.getPort() >= 0 ? server.getPort() : sslContext == null ? 80 : 443;
       String host = server.getHost();
       var connected =
@@ -260,17 +261,17 @@ final class Http2Transport implements Transport {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
       if (!finished) {
-        fail(new IOException("connection closed before the response"), true);
+        failRequest(new IOException("connection closed before the response"), true);
       }
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      fail(cause, true);
+      failRequest(cause, true);
       context.close();
     }
 
-    void fail(Throwable cause, boolean sent) {
+    void failRequest(Throwable cause, boolean sent) {
       if (!finished) {
         finished = true;
         eventLoop.execute(() -> listener.onFailure(cause, sent));

@@ -38,7 +38,7 @@ final class ServerRoute implements Transport.Listener {
   }
 
   /** A server that fails again soon after it passed a probe is avoided twice as long. */
-  void avoid(long nowNanos) {
+  void markAvoided(long nowNanos) {
     if (avoided) {
       return;
     }
@@ -57,9 +57,9 @@ final class ServerRoute implements Transport.Listener {
     if (!probing) {
       probing = true;
       probeDueNanos = nowNanos + MIN_AVOIDANCE_NANOS;
-      transport.send(PROBE, null, this);
+      transport.sendRequest(PROBE, null, this);
     } else if (nowNanos - probeDueNanos > PROBE_TIMEOUT_NANOS) {
-      transport.disconnect();
+      transport.closeConnection();
     }
   }
 

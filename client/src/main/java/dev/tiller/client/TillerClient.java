@@ -202,7 +202,7 @@ public final class TillerClient implements AutoCloseable {
             if (dispatcher.getActiveCallCount() > 0) {
               scheduleTick();
             }
-            dispatcher.tick();
+            dispatcher.handleTimers();
           },
           // A tick visits every active call, so its interval grows with their number.
           Math.max(TICK_MILLIS, (long) Math.sqrt(dispatcher.getActiveCallCount()) / 2),

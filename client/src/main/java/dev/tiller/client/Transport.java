@@ -5,10 +5,10 @@ import org.jspecify.annotations.Nullable;
 /** Carries requests to one server. Confined to the client's event loop. */
 interface Transport {
   /** Sends one attempt. Calls {@code listener} exactly once, and never from within this method. */
-  void send(ApiRequest<?> request, @Nullable String idempotencyKey, Listener listener);
+  void sendRequest(ApiRequest<?> request, @Nullable String idempotencyKey, Listener listener);
 
   /** Closes the connection, which fails its attempts. The next attempt connects again. */
-  void disconnect();
+  void closeConnection();
 
   /** Receives the end of an attempt. */
   interface Listener {

@@ -43,7 +43,7 @@ class DispatcherTest {
     boolean dropsConnections;
 
     @Override
-    public void send(ApiRequest<?> request, String idempotencyKey, Listener listener) {
+    public void sendRequest(ApiRequest<?> request, String idempotencyKey, Listener listener) {
       boolean probe = request.target.equals("/health/ready");
       pending.add(new Pending(nowMillis, listener));
       if (!probe) {
@@ -52,9 +52,9 @@ class DispatcherTest {
     }
 
     @Override
-    public void disconnect() {}
+    public void closeConnection() {}
 
-    void respond() {
+    void sendReply() {
       while (!paused
           && !pending.isEmpty()
           && nowMillis - pending.getFirst().sentMillis() >= latencyMillis) {
@@ -290,9 +290,9 @@ class DispatcherTest {
         startWrite();
       }
       nowMillis++;
-      servers.forEach(FakeServer::respond);
+      servers.forEach(FakeServer::sendReply);
       if (nowMillis % 4 == 0) {
-        dispatcher.tick();
+        dispatcher.handleTimers();
       }
     }
   }

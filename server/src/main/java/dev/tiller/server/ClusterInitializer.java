@@ -157,7 +157,7 @@ public final class ClusterInitializer {
       Path directory, CertificateAuthority authority, Member server, List<Member> members)
       throws IOException {
     Path configFile = directory.resolve(ServerConfig.FILE_NAME);
-    ServerConfigFile.write(configFile, server.getId(), members);
+    ServerConfigFile.writeConfig(configFile, server.getId(), members);
     ServerConfig config = ServerConfig.load(configFile);
     authority.writeTo(config.tlsDirectory());
     authority

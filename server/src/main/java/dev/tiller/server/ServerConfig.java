@@ -34,7 +34,7 @@ public record ServerConfig(
 
   /** Reads a configuration file, or the file {@value #FILE_NAME} if {@code path} is a directory. */
   public static ServerConfig load(Path path) throws IOException {
-    return ServerConfigFile.read(path);
+    return ServerConfigFile.readConfig(path);
   }
 
   public Member getSelf() {

@@ -57,15 +57,15 @@ final class ServerConfigFile {
 
   private ServerConfigFile() {}
 
-  static ServerConfig read(Path path) throws IOException {
+  static ServerConfig readConfig(Path path) throws IOException {
     Path file = Files.isDirectory(path) ? path.resolve(ServerConfig.FILE_NAME) : path;
     if (!Files.exists(file)) {
       throw new IOException("the configuration file %s does not exist".formatted(file));
     }
     byte[] content = Files.readAllBytes(file);
     try {
-      Header header = require(MAPPER.readValue(content, Header.class), "version");
-      int version = require(header.version(), "version");
+      Header header = requireField(MAPPER.readValue(content, Header.class), "version");
+      int version = requireField(header.version(), "version");
       if (version != FORMAT_VERSION) {
         throw new IllegalArgumentException(
             "version=%d is not supported; this build reads version %d"
@@ -85,7 +85,7 @@ final class ServerConfigFile {
     }
   }
 
-  static void write(Path file, int serverId, List<Member> members) throws IOException {
+  static void writeConfig(Path file, int serverId, List<Member> members) throws IOException {
     var document =
         new Document(
             FORMAT_VERSION,
@@ -98,10 +98,10 @@ final class ServerConfigFile {
   }
 
   private static ServerConfig toConfig(Document document, Path file) {
-    int serverId = require(document.serverId(), "server_id");
+    int serverId = requireField(document.serverId(), "server_id");
     List<Member> members =
-        require(document.servers(), "servers").stream()
-            .map(server -> toMember(require(server, "servers[]")))
+        requireField(document.servers(), "servers").stream()
+            .map(server -> toMember(requireField(server, "servers[]")))
             .toList();
     String host = ServerConfig.findMember(members, serverId).getHost();
     // The wildcard also works behind NAT, and where the host's own name resolves to loopback.
@@ -118,12 +118,12 @@ final class ServerConfigFile {
 
   private static Member toMember(Server server) {
     return Member.newBuilder()
-        .setId(require(server.id(), "servers[].id"))
-        .setHost(require(server.host(), "servers[].host"))
-        .setRaftPort(require(server.raftPort(), "servers[].raft_port"))
-        .setPeerPort(require(server.peerPort(), "servers[].peer_port"))
-        .setWorkerPort(require(server.workerPort(), "servers[].worker_port"))
-        .setHttpPort(require(server.httpPort(), "servers[].http_port"))
+        .setId(requireField(server.id(), "servers[].id"))
+        .setHost(requireField(server.host(), "servers[].host"))
+        .setRaftPort(requireField(server.raftPort(), "servers[].raft_port"))
+        .setPeerPort(requireField(server.peerPort(), "servers[].peer_port"))
+        .setWorkerPort(requireField(server.workerPort(), "servers[].worker_port"))
+        .setHttpPort(requireField(server.httpPort(), "servers[].http_port"))
         .setVoter(Objects.requireNonNullElse(server.voter(), true))
         .build();
   }
@@ -139,7 +139,7 @@ final class ServerConfigFile {
         member.getVoter());
   }
 
-  private static <T> T require(@Nullable T value, String field) {
+  private static <T> T requireField(@Nullable T value, String field) {
     if (value == null) {
       throw new IllegalArgumentException(field + " is required");
     }

@@ -70,7 +70,8 @@ public final class TillerServer implements AutoCloseable {
     for (Component component : Component.values()) {
       String name = component.name().toLowerCase(Locale.ROOT);
       threads.put(
-          component, new ComponentThread(name, (_, error) -> fail(name + " thread", error)));
+          component,
+          new ComponentThread(name, (_, error) -> handleFailure(name + " thread", error)));
     }
     var environment = new Environment();
     Member self = config.getSelf();
@@ -174,7 +175,7 @@ public final class TillerServer implements AutoCloseable {
     threads.values().forEach(ComponentThread::start);
     raftLog.start(hooks.wrapListener(new MembershipForwarder(node, network)));
     node.start(log);
-    network.listen(bindAddress, credentials.getAuthority());
+    network.openListeners(bindAddress, credentials.getAuthority());
     schedulePeriodically(node::tick, Duration.ofMillis(ServerNode.TICK_MILLIS));
     schedulePeriodically(new WarmUp(node), Duration.ofSeconds(1));
     schedulePeriodically(metrics::sampleState, ServerMetrics.SAMPLE_INTERVAL);
@@ -185,7 +186,7 @@ public final class TillerServer implements AutoCloseable {
             usesHttps() ? credentials.getCredentials() : null,
             node,
             RequestLimits.DEFAULT,
-            metrics::scrape,
+            metrics::scrapeMetrics,
             network.getTaskLogSource());
     httpServer = startedHttpServer;
     schedulePeriodically(
@@ -240,19 +241,19 @@ public final class TillerServer implements AutoCloseable {
           try {
             task.run();
           } catch (RuntimeException | Error e) {
-            fail("timer thread", e);
+            handleFailure("timer thread", e);
           }
         };
     long nanos = interval.toNanos();
     var _ = timer.scheduleWithFixedDelay(guardedTask, nanos, nanos, TimeUnit.NANOSECONDS);
   }
 
-  private void fail(String source, Throwable error) {
+  private void handleFailure(String source, Throwable error) {
     logger.error("the {} failed", source, error);
-    terminate("the %s failed: %s".formatted(source, error));
+    terminateServer("the %s failed: %s".formatted(source, error));
   }
 
-  private void terminate(String reason) {
+  private void terminateServer(String reason) {
     if (termination.completeExceptionally(new IOException(reason))) {
       Thread.ofPlatform().name("shutdown").daemon().start(this::close);
     }
@@ -296,7 +297,7 @@ public final class TillerServer implements AutoCloseable {
 
     @Override
     public void failServer(String reason) {
-      terminate(reason);
+      terminateServer(reason);
     }
   }
 }

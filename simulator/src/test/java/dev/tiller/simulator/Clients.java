@@ -58,7 +58,7 @@ final class Clients {
   }
 
   /** Sends {@code command} to random servers until one gives a definite answer. */
-  Write submit(Command.Builder command) {
+  Write submitCommand(Command.Builder command) {
     Write write = createWrite(command);
     retryingCount++;
     retryUntilAnswered(write);
@@ -70,34 +70,35 @@ final class Clients {
       retryingCount--;
       return;
     }
-    send(write, events.drawElement(cluster.servers));
+    sendWrite(write, events.drawElement(cluster.servers));
     long timeoutNanos =
         Math.min(write.attemptCount, 10) * events.random.nextLong(MILLISECOND, 100 * MILLISECOND);
-    events.schedule(timeoutNanos + MILLISECOND, () -> retryUntilAnswered(write));
+    events.scheduleAction(timeoutNanos + MILLISECOND, () -> retryUntilAnswered(write));
   }
 
   /** Makes one attempt. */
-  void send(Write write, Server server) {
+  void sendWrite(Write write, Server server) {
     write.attemptCount++;
     if (!server.isUp()) {
       write.refusalCount++;
       return;
     }
-    events.trace(
-        () -> "client sends to %s: %s".formatted(server, CommittedLog.format(write.command)));
+    events.traceLine(() ->
+        "client sends to %s: %s".formatted(server, CommittedLog.formatMessage(write.command)));
     Server.ServerProcess process = server.getProcess();
     process.ioThread.execute(() -> {
       var _ =
           process
               .node
               .submit(write.command)
-              .thenAccept(result -> events.schedule(0, () -> checkAnswer(write, result)));
+              .thenAccept(result -> events.scheduleAction(0, () -> checkAnswer(write, result)));
     });
   }
 
   private void checkAnswer(Write write, CommandResult result) {
     long key = write.command.getIdempotencyKey().getHigh();
-    events.trace(() -> "key %d is answered: %s".formatted(key, CommittedLog.format(result)));
+    events.traceLine(
+        () -> "key %d is answered: %s".formatted(key, CommittedLog.formatMessage(result)));
     answerCounts.merge(result.getCode(), 1, Integer::sum);
     if (result.getCode() == Code.UNAVAILABLE || result.getCode() == Code.OVERLOADED) {
       write.refusalCount++;
@@ -115,7 +116,7 @@ final class Clients {
   }
 
   /** Returns a future that fails if the read is refused, and never completes if it is lost. */
-  CompletableFuture<ClusterState> read(Server server) {
+  CompletableFuture<ClusterState> readState(Server server) {
     var answer = new CompletableFuture<ClusterState>();
     long requiredSequence = observedSequence;
     Server.ServerProcess process = server.getProcess();
@@ -125,7 +126,7 @@ final class Clients {
               .node
               .read()
               .whenComplete((state, failure) ->
-                  events.schedule(
+                  events.scheduleAction(
                       0,
                       () -> {
                         if (state == null) {

@@ -66,7 +66,7 @@ final class CommittedLog {
   }
 
   /** Commits the log that ends with {@code tail} up to {@code commitIndex}. */
-  void commit(LogRecord tail, int commitIndex) {
+  void commitRecords(LogRecord tail, int commitIndex) {
     var added = new ArrayDeque<LogRecord>();
     LogRecord record = tail;
     for (; record.index >= records.size(); record = record.previous) {
@@ -94,23 +94,24 @@ final class CommittedLog {
       case EntryApplier.Applied(ClusterState after, Entry entry) -> {
         digestsBySequence.put(after.getSequence(), after.getDigest());
         for (Transaction transaction : entry.getTransactionsList()) {
-          events.trace(() ->
+          events.traceLine(() ->
               "index %d sequence %d: %s"
-                  .formatted(record.index, entry.getSequence(), format(transaction)));
+                  .formatted(record.index, entry.getSequence(), formatMessage(transaction)));
         }
         observers.forEach(observer -> observer.onApplied(entry, before, after));
       }
       case EntryApplier.Rejected rejected -> {
-        events.trace(() -> "index %d is rejected: %s".formatted(record.index, rejected.reason()));
+        events.traceLine(
+            () -> "index %d is rejected: %s".formatted(record.index, rejected.reason()));
         rejectionReasons.add(rejected.reason());
       }
       case EntryApplier.Skipped skipped ->
-          events.trace(
+          events.traceLine(
               () -> "index %d sequence %d is skipped".formatted(record.index, skipped.sequence()));
     }
   }
 
-  static String format(MessageOrBuilder message) {
+  static String formatMessage(MessageOrBuilder message) {
     return TextFormat.printer().emittingSingleLine(true).printToString(message);
   }
 }

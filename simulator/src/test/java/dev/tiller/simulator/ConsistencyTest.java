@@ -30,7 +30,7 @@ class ConsistencyTest extends DirectedTest {
     Runnable endStall = follower.getLog().stallDisk();
     executeOn(cluster.findLeader(), Jobs.scaleJob("service", 5));
 
-    CompletableFuture<ClusterState> read = cluster.clients.read(follower);
+    CompletableFuture<ClusterState> read = cluster.clients.readState(follower);
     cluster.runFor(100 * MILLISECOND);
     assertThat(read).isNotDone();
     endStall.run();
@@ -46,7 +46,7 @@ class ConsistencyTest extends DirectedTest {
     Runnable heal = faults.isolateHost(leader.id);
     execute(Jobs.scaleJob("service", 5));
 
-    CompletableFuture<ClusterState> read = cluster.clients.read(leader);
+    CompletableFuture<ClusterState> read = cluster.clients.readState(leader);
     resume.run();
     cluster.runUntil("the read ends", 6 * SECOND, read::isDone);
 
@@ -60,12 +60,12 @@ class ConsistencyTest extends DirectedTest {
     template.getParametersBuilder().addOptional("REGION");
     runJob(template);
     Clients.Write write = cluster.clients.createWrite(Jobs.dispatchJob("template"));
-    cluster.clients.send(write, cluster.findLeader());
+    cluster.clients.sendWrite(write, cluster.findLeader());
     CommandResult first = awaitResult(write);
     changeLeader();
 
     write.result = null;
-    cluster.clients.send(write, cluster.findLeader());
+    cluster.clients.sendWrite(write, cluster.findLeader());
 
     assertThat(awaitResult(write)).isEqualTo(first);
     cluster.runUntilSettled();
@@ -76,10 +76,10 @@ class ConsistencyTest extends DirectedTest {
   void serverWithoutAQuorumRefusesWrites() {
     Server leader = cluster.findLeader();
     List<Server> followers = cluster.getFollowers();
-    followers.forEach(follower -> follower.crash(false));
+    followers.forEach(follower -> follower.crashProcess(false));
     cluster.runFor(2 * SECOND);
 
-    cluster.clients.send(cluster.clients.createWrite(Jobs.scaleJob("service", 5)), leader);
+    cluster.clients.sendWrite(cluster.clients.createWrite(Jobs.scaleJob("service", 5)), leader);
     cluster.runFor(MILLISECOND);
     followers.forEach(Server::start);
     cluster.runUntilSettled();
@@ -99,7 +99,8 @@ class ConsistencyTest extends DirectedTest {
 
     for (int index = 0; index < 30_000; index++) {
       Command.Builder command = Jobs.putJob(setCommand(spec, "v" + index));
-      cluster.clients.send(cluster.clients.createWrite(command), cluster.getServer(index % 3 + 1));
+      cluster.clients.sendWrite(
+          cluster.clients.createWrite(command), cluster.getServer(index % 3 + 1));
       cluster.runFor(400 * MICROSECOND);
     }
 

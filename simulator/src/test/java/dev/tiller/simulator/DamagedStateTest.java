@@ -134,7 +134,7 @@ class DamagedStateTest extends DirectedTest {
             reason -> assertThat(reason).contains("IllegalArgumentException"));
     assertRejectionsOnEveryServer(2);
 
-    cluster.servers.forEach(server -> server.crash(true));
+    cluster.servers.forEach(server -> server.crashProcess(true));
     cluster.servers.forEach(Server::start);
     assertRejectionsOnEveryServer(2);
   }
@@ -187,7 +187,7 @@ class DamagedStateTest extends DirectedTest {
     follower.getLog().skipNextEntry();
     executeOn(cluster.findLeader(), Jobs.scaleJob("damaged", 4));
 
-    CompletableFuture<ClusterState> read = cluster.clients.read(follower);
+    CompletableFuture<ClusterState> read = cluster.clients.readState(follower);
     cluster.runUntil("the read ends", 6 * SECOND, read::isDone);
 
     assertThat(
@@ -203,7 +203,7 @@ class DamagedStateTest extends DirectedTest {
     damage.divergeState(leader, "damaged");
 
     Clients.Write write = cluster.clients.createWrite(Jobs.scaleJob("other", 3));
-    cluster.clients.send(write, leader);
+    cluster.clients.sendWrite(write, leader);
 
     assertThat(awaitIncidents(Incident.Kind.REPLICA_RELOADED, 1).getFirst().getServerId())
         .isEqualTo(leader.id);
@@ -278,7 +278,9 @@ class DamagedStateTest extends DirectedTest {
 
   private List<Code> purgeJobs(List<String> names) {
     List<Clients.Write> writes =
-        names.stream().map(name -> cluster.clients.submit(Jobs.stopJob(name, true))).toList();
+        names.stream()
+            .map(name -> cluster.clients.submitCommand(Jobs.stopJob(name, true)))
+            .toList();
     cluster.runUntilSettled();
     return writes.stream().map(write -> write.result.getCode()).toList();
   }

@@ -36,12 +36,12 @@ abstract class DirectedTest {
   }
 
   CommandResult execute(Command.Builder command) {
-    return awaitResult(cluster.clients.submit(command));
+    return awaitResult(cluster.clients.submitCommand(command));
   }
 
   CommandResult executeOn(Server server, Command.Builder command) {
     Clients.Write write = cluster.clients.createWrite(command);
-    cluster.clients.send(write, server);
+    cluster.clients.sendWrite(write, server);
     return awaitResult(write);
   }
 
@@ -68,14 +68,14 @@ abstract class DirectedTest {
   long measureStartNanos(Server server, String jobName) {
     JobSpec.Builder spec = Jobs.createService(jobName, 1);
     spec.getTaskBuilder().getResourcesBuilder().setCpuMillis(1).setMemoryMib(1);
-    cluster.clients.send(cluster.clients.createWrite(Jobs.putJob(spec)), server);
+    cluster.clients.sendWrite(cluster.clients.createWrite(Jobs.putJob(spec)), server);
     return awaitRunning(jobName, 1, 30 * SECOND);
   }
 
   /** Crashes the leader, waits for another to serve, and restarts the old one. */
   void changeLeader() {
     Server leader = cluster.findLeader();
-    leader.crash(true);
+    leader.crashProcess(true);
     awaitOtherLeader(leader, 5 * SECOND);
     leader.start();
   }

@@ -38,7 +38,7 @@ final class EventQueue {
     return nowNanos;
   }
 
-  void schedule(long delayNanos, Runnable action) {
+  void scheduleAction(long delayNanos, Runnable action) {
     if (delayNanos <= 0) {
       immediate.add(action);
     } else {
@@ -83,7 +83,7 @@ final class EventQueue {
     traceSink = sink;
   }
 
-  void trace(Supplier<String> line) {
+  void traceLine(Supplier<String> line) {
     if (traceSink != null) {
       traceSink.accept("%10.6f %s".formatted((double) nowNanos / SECOND, line.get()));
     }

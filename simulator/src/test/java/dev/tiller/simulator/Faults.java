@@ -24,7 +24,7 @@ final class Faults {
 
   Runnable pauseServer(Server server) {
     return combineUndos(
-        server.getProcess().getAllThreads().stream().map(SimulatedThread::pause).toList());
+        server.getProcess().getAllThreads().stream().map(SimulatedThread::pauseThread).toList());
   }
 
   Runnable slowThread(Server server, Component component, long taskCostNanos) {
@@ -60,15 +60,15 @@ final class Faults {
 
   /** Blocks what each of {@code sourceIds} sends to each of {@code targetIds}. */
   Runnable blockTraffic(List<Integer> sourceIds, List<Integer> targetIds) {
-    return changeLinks(sourceIds, targetIds, cluster.network::block);
+    return changeLinks(sourceIds, targetIds, cluster.network::blockTraffic);
   }
 
-  Runnable partition(List<Integer> leftIds, List<Integer> rightIds) {
+  Runnable partitionServers(List<Integer> leftIds, List<Integer> rightIds) {
     return combineUndos(List.of(blockTraffic(leftIds, rightIds), blockTraffic(rightIds, leftIds)));
   }
 
   Runnable isolateHost(int hostId) {
-    return partition(List.of(hostId), getHostIds());
+    return partitionServers(List.of(hostId), getHostIds());
   }
 
   Runnable degradeTraffic(
@@ -76,7 +76,8 @@ final class Faults {
     return changeLinks(
         sourceIds,
         targetIds,
-        (source, target) -> cluster.network.degrade(source, target, lossPercent, jitterNanos));
+        (source, target) ->
+            cluster.network.degradeTraffic(source, target, lossPercent, jitterNanos));
   }
 
   private static Runnable changeLinks(

@@ -101,7 +101,7 @@ class FaultyServerTest extends DirectedTest {
 
   @Test
   void leaderWithAStuckReplicaThreadIsReplaced() {
-    assertLeaderIsReplaced(cluster.findLeader().getThread(Component.REPLICA).pause());
+    assertLeaderIsReplaced(cluster.findLeader().getThread(Component.REPLICA).pauseThread());
   }
 
   @Test
@@ -122,7 +122,8 @@ class FaultyServerTest extends DirectedTest {
 
     assertLeaderIsReplaced(
         Faults.combineUndos(
-            List.of(faults.partition(List.of(leader.id), cutIds), faults.dropBatches(leader))));
+            List.of(
+                faults.partitionServers(List.of(leader.id), cutIds), faults.dropBatches(leader))));
   }
 
   @Test
@@ -168,7 +169,7 @@ class FaultyServerTest extends DirectedTest {
 
     assertThat(cluster.servers.stream().filter(Server::isServing)).hasSize(4);
     assertThat(cluster.committedLog.getLastTerm()).isEqualTo(1);
-    follower.crash(true);
+    follower.crashProcess(true);
     follower.start();
   }
 
@@ -179,7 +180,7 @@ class FaultyServerTest extends DirectedTest {
     CompletableFuture<Void> drained = leader.getNode().beginShutdown();
     cluster.runUntil("the leader has drained", SECOND / 10, drained::isDone);
 
-    leader.crash(true);
+    leader.crashProcess(true);
     assertThat(measureStartNanos(getFollower(), "new")).isLessThan(SECOND / 10);
     leader.start();
   }

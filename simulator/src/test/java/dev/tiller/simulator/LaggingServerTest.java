@@ -24,7 +24,7 @@ class LaggingServerTest extends DirectedTest {
   @Test
   void restartedFollowerGetsNoEvaluationsUntilItHasCaughtUp() {
     Server follower = getFollower();
-    follower.crash(true);
+    follower.crashProcess(true);
     commitEntries(5_000);
     follower.start();
     Runnable restoreSpeed = faults.slowThread(follower, Component.REPLICA, MILLISECOND / 2);
@@ -90,7 +90,7 @@ class LaggingServerTest extends DirectedTest {
     Server leader = cluster.findLeader();
     Server lagging = cluster.getFollowers().getFirst();
     Server diverged = cluster.getFollowers().getLast();
-    lagging.crash(true);
+    lagging.crashProcess(true);
     commitEntries(8_000);
     new Damage(cluster).divergeState(diverged, "damaged");
     cluster.runFor(200 * MILLISECOND);
@@ -180,7 +180,7 @@ class LaggingServerTest extends DirectedTest {
   private void commitEntries(int entryCount) {
     int lastIndex = cluster.committedLog.getLastIndex() + entryCount;
     while (cluster.committedLog.getLastIndex() < lastIndex) {
-      var _ = cluster.clients.read(cluster.findLeader());
+      var _ = cluster.clients.readState(cluster.findLeader());
       cluster.runFor(2 * MILLISECOND);
     }
   }

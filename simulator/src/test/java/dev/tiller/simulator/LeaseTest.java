@@ -126,8 +126,8 @@ class LeaseTest extends DirectedTest {
     Machine machine = startOneTask();
     Server leader = cluster.findLeader();
 
-    machine.crash();
-    leader.crash(false);
+    machine.crashMachine();
+    leader.crashProcess(false);
 
     assertThat(awaitReplacement(60 * SECOND)).isLessThan(EXPIRY_NANOS + SECOND);
     leader.start();
@@ -154,10 +154,10 @@ class LeaseTest extends DirectedTest {
     // Spreads the renewals over more batches than a gateway keeps in flight.
     cluster.runFor(60 * SECOND);
     cluster.tasks.mustKeepLease = _ -> false;
-    Runnable reconnectGateway = faults.partition(List.of(5), List.of(1, 2, 3, 4));
-    Runnable restoreQuorum = faults.partition(List.of(1, 2), List.of(3, 4));
+    Runnable reconnectGateway = faults.partitionServers(List.of(5), List.of(1, 2, 3, 4));
+    Runnable restoreQuorum = faults.partitionServers(List.of(1, 2), List.of(3, 4));
     cluster.runFor(5 * SECOND);
-    cluster.machines.forEach(Machine::crash);
+    cluster.machines.forEach(Machine::crashMachine);
     restoreQuorum.run();
     cluster.machines.forEach(Machine::start);
     cluster.runFor(10 * SECOND);
@@ -217,7 +217,7 @@ class LeaseTest extends DirectedTest {
     Machine machine = startOneTask();
     cluster.tasks.mustKeepLease = _ -> false;
 
-    cluster.servers.forEach(server -> server.crash(false));
+    cluster.servers.forEach(server -> server.crashProcess(false));
     awaitRunning("service", 0, 20 * SECOND);
     cluster.runFor(10 * SECOND);
     cluster.servers.forEach(Server::start);

@@ -85,7 +85,7 @@ final class LogChecker {
           default -> damageInjected;
         };
     if (!expected) {
-      throw new Violation("P4: unexpected incident {%s}", CommittedLog.format(incident));
+      throw new Violation("P4: unexpected incident {%s}", CommittedLog.formatMessage(incident));
     }
   }
 

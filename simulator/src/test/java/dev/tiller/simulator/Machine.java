@@ -52,7 +52,7 @@ final class Machine {
       supervisor = new TaskSupervisor(loop, runtime, report -> agentThread.execute(report));
     }
     if (agent == null) {
-      events.trace(() -> this + " starts an agent of incarnation " + incarnation);
+      events.traceLine(() -> this + " starts an agent of incarnation " + incarnation);
       var thread = new SimulatedThread(events, this + "/agent");
       List<GatewayAddress> seeds =
           cluster.members.stream()
@@ -75,19 +75,19 @@ final class Machine {
 
   void crashAgent() {
     if (agent != null) {
-      events.trace(() -> this + " loses its agent");
-      agentThread.kill();
+      events.traceLine(() -> this + " loses its agent");
+      agentThread.killThread();
       agent.close();
       agent = null;
     }
   }
 
-  void crash() {
+  void crashMachine() {
     crashAgent();
     if (supervisor != null) {
-      events.trace(() -> this + " loses its supervisor");
-      supervisorThread.kill();
-      supervisor.crash();
+      events.traceLine(() -> this + " loses its supervisor");
+      supervisorThread.killThread();
+      supervisor.simulateCrash();
       supervisor = null;
     }
   }
@@ -96,7 +96,7 @@ final class Machine {
   void shutDown() {
     Agent stopping = agent;
     SimulatedThread thread = agentThread;
-    thread.execute(() -> stopping.shutDown(() -> thread.execute(this::crash)));
+    thread.execute(() -> stopping.shutDown(() -> thread.execute(this::crashMachine)));
   }
 
   boolean hasAgent() {
@@ -113,7 +113,7 @@ final class Machine {
 
   /** The supervisor keeps running, since it stands for the kernel's timer. */
   Runnable pauseAgent() {
-    return agentThread.pause();
+    return agentThread.pauseThread();
   }
 
   @Override
@@ -134,7 +134,7 @@ final class Machine {
     }
 
     @Override
-    public Timer schedule(long delayNanos, Runnable action) {
+    public Timer scheduleAction(long delayNanos, Runnable action) {
       var cancelled = new AtomicBoolean();
       Runnable guarded =
           () -> {
@@ -142,7 +142,7 @@ final class Machine {
               action.run();
             }
           };
-      events.schedule(clock.toTrueNanos(delayNanos), () -> thread.deliver(guarded));
+      events.scheduleAction(clock.toTrueNanos(delayNanos), () -> thread.deliverTask(guarded));
       return () -> cancelled.set(true);
     }
   }

@@ -127,9 +127,9 @@ final class ModelLog implements ReplicatedLog {
       diskIdleNanos =
           Math.max(diskIdleNanos, events.getNowNanos())
               + entry.length * SECOND / server.diskBytesPerSecond;
-      events.schedule(
+      events.scheduleAction(
           diskIdleNanos - events.getNowNanos(),
-          () -> thread.deliver(() -> appendProposal(term, entry)));
+          () -> thread.deliverTask(() -> appendProposal(term, entry)));
     }
   }
 
@@ -151,7 +151,7 @@ final class ModelLog implements ReplicatedLog {
     }
     long term = disk.term;
     CompletableFuture<Void> result = new CompletableFuture<>();
-    events.schedule(
+    events.scheduleAction(
         ELECTION_NANOS,
         () -> {
           if (leading && disk.term == term) {
@@ -202,17 +202,17 @@ final class ModelLog implements ReplicatedLog {
     try {
       writer.writeTo(output);
     } catch (IOException exception) {
-      events.trace(() -> server + " abandons a snapshot: " + exception.getMessage());
+      events.traceLine(() -> server + " abandons a snapshot: " + exception.getMessage());
       return;
     }
     if (disk.snapshot == null || index >= disk.snapshot.index()) {
-      events.trace(() -> server + " stores a snapshot at index " + index);
+      events.traceLine(() -> server + " stores a snapshot at index " + index);
       disk.snapshot = new StoredSnapshot(index, output.toByteString());
     }
   }
 
   private void loadSnapshot(StoredSnapshot snapshot) {
-    events.trace(() -> server + " loads a snapshot at index " + snapshot.index());
+    events.traceLine(() -> server + " loads a snapshot at index " + snapshot.index());
     try {
       listener.loadSnapshot(snapshot.bytes().newInput());
     } catch (IOException exception) {
@@ -224,9 +224,9 @@ final class ModelLog implements ReplicatedLog {
   }
 
   private void scheduleTimer() {
-    events.schedule(
+    events.scheduleAction(
         HEARTBEAT_NANOS + events.random.nextLong(MILLISECOND),
-        () -> thread.deliver(this::handleTimer));
+        () -> thread.deliverTask(this::handleTimer));
   }
 
   private void handleTimer() {
@@ -242,7 +242,7 @@ final class ModelLog implements ReplicatedLog {
     if (events.getNowNanos() - quorumNanos > 2 * ELECTION_NANOS) {
       stepDown();
     } else {
-      replicate();
+      replicateEntries();
     }
   }
 
@@ -283,7 +283,7 @@ final class ModelLog implements ReplicatedLog {
       return;
     }
     long term = cluster.committedLog.allocateTerm();
-    events.trace(() -> server + " is elected for term " + term);
+    events.traceLine(() -> server + " is elected for term " + term);
     for (ModelLog voter : voters) {
       voter.adoptTerm(term);
       voter.postponeElection();
@@ -313,10 +313,10 @@ final class ModelLog implements ReplicatedLog {
   private void appendRecord(byte[] bytes) {
     disk.tail = new LogRecord(disk.tail, disk.term, bytes);
     matchIndexes[server.id - 1] = disk.tail.index;
-    replicate();
+    replicateEntries();
   }
 
-  private void replicate() {
+  private void replicateEntries() {
     var append = new Append(this, disk.term, disk.tail, commitIndex, disk.snapshot);
     for (Server target : cluster.servers) {
       if (target.id != server.id) {
@@ -329,7 +329,7 @@ final class ModelLog implements ReplicatedLog {
     if (target.isUp()) {
       ModelLog log = target.getLog();
       cluster.network.sendDatagram(
-          server.id, target.id, () -> log.thread.deliver(() -> handler.accept(log)));
+          server.id, target.id, () -> log.thread.deliverTask(() -> handler.accept(log)));
     }
   }
 
@@ -379,9 +379,9 @@ final class ModelLog implements ReplicatedLog {
       matchCount += matchIndex >= index ? 1 : 0;
     }
     if (index > commitIndex && index >= termStartIndex && matchCount * 2 > matchIndexes.length) {
-      cluster.committedLog.commit(disk.tail, index);
+      cluster.committedLog.commitRecords(disk.tail, index);
       advanceCommitIndex(index);
-      replicate();
+      replicateEntries();
     }
   }
 

@@ -31,14 +31,14 @@ final class Network {
   }
 
   /** Blocks one direction, and returns the action that ends the block. Blocks may overlap. */
-  Runnable block(int sourceId, int targetId) {
+  Runnable blockTraffic(int sourceId, int targetId) {
     Link link = getLink(sourceId, targetId);
     link.blockCount++;
     return () -> link.blockCount--;
   }
 
   /** Adds loss and delay to one direction, and returns the action that removes them. */
-  Runnable degrade(int sourceId, int targetId, int lossPercent, long jitterNanos) {
+  Runnable degradeTraffic(int sourceId, int targetId, int lossPercent, long jitterNanos) {
     Link link = getLink(sourceId, targetId);
     link.lossPercent += lossPercent;
     link.jitterNanos += jitterNanos;
@@ -59,7 +59,7 @@ final class Network {
       arrivalNanos = Math.max(arrivalNanos, link.lastArrivalNanos);
       link.lastArrivalNanos = arrivalNanos;
     }
-    events.schedule(arrivalNanos - events.getNowNanos(), delivery);
+    events.scheduleAction(arrivalNanos - events.getNowNanos(), delivery);
   }
 
   /** Draws whether {@code count} consecutive round trips overcome the jitter in time. */
@@ -92,16 +92,16 @@ final class Network {
       this.link = getLink(sourceId, targetId);
     }
 
-    void send(Runnable delivery) {
+    void sendPacket(Runnable delivery) {
       inFlight.add(delivery);
       if (inFlight.size() == 1) {
-        events.schedule(drawDelayNanos(link), this::transmit);
+        events.scheduleAction(drawDelayNanos(link), this::transmitPackets);
       }
     }
 
-    private void transmit() {
+    private void transmitPackets() {
       if (link.blockCount > 0 || events.drawPercent(link.lossPercent)) {
-        events.schedule(RETRANSMIT_NANOS, this::transmit);
+        events.scheduleAction(RETRANSMIT_NANOS, this::transmitPackets);
         return;
       }
       while (!inFlight.isEmpty()) {

@@ -69,7 +69,7 @@ class PlanningTest extends DirectedTest {
     cluster.findLeader().diskBytesPerSecond = 1_000_000;
 
     for (int index = 0; index < 400; index++) {
-      cluster.clients.submit(Jobs.putJob(Jobs.createService("job-" + index, 1)));
+      cluster.clients.submitCommand(Jobs.putJob(Jobs.createService("job-" + index, 1)));
       cluster.runFor(MILLISECOND / 2);
     }
 
@@ -118,8 +118,9 @@ class PlanningTest extends DirectedTest {
       var put =
           cluster.clients.createWrite(
               Jobs.putJob(setCpu(Jobs.createService("job-" + index, 1), 4_000)));
-      cluster.events.schedule(3 * MILLISECOND, () -> cluster.clients.send(stop, server));
-      cluster.events.schedule(150 * MICROSECOND * index, () -> cluster.clients.send(put, server));
+      cluster.events.scheduleAction(3 * MILLISECOND, () -> cluster.clients.sendWrite(stop, server));
+      cluster.events.scheduleAction(
+          150 * MICROSECOND * index, () -> cluster.clients.sendWrite(put, server));
 
       // The sweep of blocked jobs would take 10 s.
       assertThat(awaitRunning("job-" + index, 1, SECOND)).isLessThan(50 * MILLISECOND);
@@ -132,7 +133,7 @@ class PlanningTest extends DirectedTest {
   void collectionDuringEvaluationRerunsNoCompletedJob() {
     startCluster(3, 10);
     for (int index = 0; index < 1_000; index++) {
-      cluster.clients.submit(Jobs.putJob(Jobs.createBatch("job-" + index, 1, 10)));
+      cluster.clients.submitCommand(Jobs.putJob(Jobs.createBatch("job-" + index, 1, 10)));
       cluster.runFor(MILLISECOND);
     }
     cluster.runUntilSettled();

@@ -128,8 +128,8 @@ final class ProgressChecker {
             .formatted(
                 job.name(),
                 problem,
-                CommittedLog.format(job.job()),
-                job.slots().toList().stream().map(CommittedLog::format).toList());
+                CommittedLog.formatMessage(job.job()),
+                job.slots().toList().stream().map(CommittedLog::formatMessage).toList());
   }
 
   private String findJobProblem(JobState job) {

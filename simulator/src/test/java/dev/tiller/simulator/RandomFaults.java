@@ -46,11 +46,11 @@ final class RandomFaults {
       long maxLengthNanos =
           events.drawElement(List.of(SECOND / 4, 3 * SECOND, 14 * SECOND, 14 * SECOND));
       long lengthNanos = Math.min(random.nextLong(maxLengthNanos), durationNanos - startNanos);
-      events.schedule(startNanos, () -> injectFault(drawFault(includesDamage), lengthNanos));
+      events.scheduleAction(startNanos, () -> injectFault(drawFault(includesDamage), lengthNanos));
     }
     for (int count = random.nextInt(8); count > 0; count--) {
       Server server = events.drawElement(cluster.servers);
-      events.schedule(
+      events.scheduleAction(
           random.nextLong(durationNanos),
           () -> {
             if (server.isUp()) {
@@ -61,12 +61,12 @@ final class RandomFaults {
   }
 
   private void injectFault(Fault fault, long lengthNanos) {
-    events.trace(() -> "FAULT " + fault.name());
+    events.traceLine(() -> "FAULT " + fault.name());
     Runnable undo = fault.injector().get();
-    events.schedule(
+    events.scheduleAction(
         lengthNanos,
         () -> {
-          events.trace(() -> "UNDO " + fault.name());
+          events.traceLine(() -> "UNDO " + fault.name());
           undo.run();
         });
   }
@@ -117,9 +117,12 @@ final class RandomFaults {
       case 0, 1 -> createFault("pause", server, () -> faults.pauseServer(server));
       case 2 ->
           createFault(
-              "block the replica thread of", server, server.getThread(Component.REPLICA)::pause);
+              "block the replica thread of",
+              server,
+              server.getThread(Component.REPLICA)::pauseThread);
       case 3 ->
-          createFault("block " + component + " of", server, server.getThread(component)::pause);
+          createFault(
+              "block " + component + " of", server, server.getThread(component)::pauseThread);
       case 4 ->
           createFault(
               "slow " + component + " of",
@@ -136,7 +139,8 @@ final class RandomFaults {
           createFault("transfer leadership to", server, () -> transferLeadership(server), () -> {});
       case 12 -> createFault("wipe", server, server::wipeDisk, server::start);
       default ->
-          createFault("crash", server, () -> server.crash(random.nextBoolean()), server::start);
+          createFault(
+              "crash", server, () -> server.crashProcess(random.nextBoolean()), server::start);
     };
   }
 
@@ -191,7 +195,7 @@ final class RandomFaults {
                       List.of(
                           faults.degradeTraffic(leftIds, rightIds, lossPercent, jitterNanos),
                           faults.degradeTraffic(rightIds, leftIds, lossPercent, jitterNanos))));
-      default -> createFault("partition", target, () -> faults.partition(leftIds, rightIds));
+      default -> createFault("partition", target, () -> faults.partitionServers(leftIds, rightIds));
     };
   }
 
@@ -205,12 +209,12 @@ final class RandomFaults {
       case 2 -> {
         Machine clone = cluster.addMachine(machine.info);
         yield createFault(
-            "clone", machine, clone::start, random.nextBoolean() ? clone::crash : () -> {});
+            "clone", machine, clone::start, random.nextBoolean() ? clone::crashMachine : () -> {});
       }
       case 3 -> createFault("pause", machine, machine::pauseAgent);
       case 4, 5 -> createFault("crash the agent of", machine, machine::crashAgent, machine::start);
       case 6 -> createFault("shut down", machine, machine::shutDown, machine::start);
-      default -> createFault("crash", machine, machine::crash, machine::start);
+      default -> createFault("crash", machine, machine::crashMachine, machine::start);
     };
   }
 

@@ -39,13 +39,13 @@ final class RandomRun {
     cluster.start();
     boolean keepsQuorum = random.nextInt(3) == 0;
     long durationNanos = random.nextLong(8 * SECOND, 22 * SECOND);
-    cluster.events.trace(() -> cluster.options + " keepsQuorum=" + keepsQuorum);
+    cluster.events.traceLine(() -> cluster.options + " keepsQuorum=" + keepsQuorum);
     cluster.clients.responseLossPercent = 15;
     new RandomWorkload(cluster, keepsQuorum ? List.of(10_000) : List.of(5_000, 5_000, 7_500))
         .scheduleRequests(durationNanos);
     createFaults(cluster, keepsQuorum).scheduleFaults(durationNanos, random.nextInt(3) == 0);
     cluster.runFor(durationNanos + SECOND / 10);
-    cluster.events.trace(() -> "all faults have ended");
+    cluster.events.traceLine(() -> "all faults have ended");
     cluster.runUntilSettled();
     return cluster;
   }

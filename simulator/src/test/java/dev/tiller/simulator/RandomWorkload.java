@@ -36,13 +36,13 @@ final class RandomWorkload {
 
   /** Schedules the commands and reads of the next {@code durationNanos}. */
   void scheduleRequests(long durationNanos) {
-    JOB_NAMES.forEach(name -> cluster.clients.submit(Jobs.putJob(drawSpec(name))));
+    JOB_NAMES.forEach(name -> cluster.clients.submitCommand(Jobs.putJob(drawSpec(name))));
     for (int count = random.nextInt(5, 40); count > 0; count--) {
       String name = events.drawElement(JOB_NAMES);
       long startNanos = random.nextLong(durationNanos);
       do {
-        events.schedule(startNanos, () -> cluster.clients.submit(drawCommand(name)));
-        events.schedule(startNanos + random.nextLong(20 * MILLISECOND), this::readState);
+        events.scheduleAction(startNanos, () -> cluster.clients.submitCommand(drawCommand(name)));
+        events.scheduleAction(startNanos + random.nextLong(20 * MILLISECOND), this::readState);
         startNanos += random.nextLong(1L << random.nextInt(18, 29));
       } while (events.drawPercent(35) && startNanos < durationNanos);
     }
@@ -51,7 +51,7 @@ final class RandomWorkload {
   private void readState() {
     Server server = events.drawElement(cluster.servers);
     if (server.isUp()) {
-      var _ = cluster.clients.read(server);
+      var _ = cluster.clients.readState(server);
     }
   }
 

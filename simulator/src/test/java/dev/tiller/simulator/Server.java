@@ -42,7 +42,7 @@ final class Server {
 
   void start() {
     if (process == null) {
-      events.trace(() -> this + " starts");
+      events.traceLine(() -> this + " starts");
       process = new ServerProcess();
       process.log.open();
       process.node.start(process.log);
@@ -51,19 +51,19 @@ final class Server {
   }
 
   /** {@code resetsConnections} is false if the machine dies with the process. */
-  void crash(boolean resetsConnections) {
+  void crashProcess(boolean resetsConnections) {
     if (process != null) {
-      events.trace(() -> this + " crashes");
-      process.getAllThreads().forEach(SimulatedThread::kill);
+      events.traceLine(() -> this + " crashes");
+      process.getAllThreads().forEach(SimulatedThread::killThread);
       if (resetsConnections) {
-        process.sockets.forEach(WorkerSocket::reset);
+        process.sockets.forEach(WorkerSocket::resetConnection);
       }
       process = null;
     }
   }
 
   void wipeDisk() {
-    crash(true);
+    crashProcess(true);
     disk = new ModelLog.Disk();
     disk.recovering = true;
   }
@@ -135,9 +135,9 @@ final class Server {
     }
 
     private void scheduleTick() {
-      events.schedule(
+      events.scheduleAction(
           clock.toTrueNanos(cluster.options.tickMillis() * MILLISECOND),
-          () -> ioThread.deliver(this::handleTick));
+          () -> ioThread.deliverTask(this::handleTick));
     }
 
     private void handleTick() {
@@ -145,7 +145,7 @@ final class Server {
       scheduleTick();
       if (!node.getStatus().unavailableReason().equals(unavailableReason)) {
         unavailableReason = node.getStatus().unavailableReason();
-        events.trace(() ->
+        events.traceLine(() ->
             Server.this + (unavailableReason.isEmpty() ? " serves" : ": " + unavailableReason));
       }
     }
@@ -175,7 +175,7 @@ final class Server {
         cluster.network.sendDatagram(
             id,
             serverId,
-            () -> receiver.ioThread.deliver(() -> receiver.node.onPeerMessage(id, message)));
+            () -> receiver.ioThread.deliverTask(() -> receiver.node.onPeerMessage(id, message)));
       }
     }
 

@@ -35,7 +35,7 @@ final class SimulatedThread implements Executor {
   }
 
   /** Runs {@code task} at once if the thread is idle, which saves an event. */
-  void deliver(Runnable task) {
+  void deliverTask(Runnable task) {
     if (isRunning() && tasks.isEmpty()) {
       task.run();
     } else {
@@ -48,7 +48,7 @@ final class SimulatedThread implements Executor {
   }
 
   /** Returns the action that ends this pause. Pauses may overlap. */
-  Runnable pause() {
+  Runnable pauseThread() {
     pauseCount++;
     return () -> {
       pauseCount--;
@@ -60,7 +60,7 @@ final class SimulatedThread implements Executor {
     taskCostNanos = costNanos;
   }
 
-  void kill() {
+  void killThread() {
     killed = true;
     tasks.clear();
   }
@@ -69,7 +69,7 @@ final class SimulatedThread implements Executor {
     if (!scheduled && isRunning() && !tasks.isEmpty()) {
       scheduled = true;
       long jitterNanos = events.drawPercent(15) ? events.random.nextLong(300 * MICROSECOND) : 0;
-      events.schedule(taskCostNanos + jitterNanos, runner);
+      events.scheduleAction(taskCostNanos + jitterNanos, runner);
     }
   }
 

@@ -94,7 +94,7 @@ final class TaskChecker {
   }
 
   private void recordStart(Run run) {
-    events.trace(() -> run + " starts");
+    events.traceLine(() -> run + " starts");
     events.recordHistory(run.launch.getTaskId());
     if (runsByTaskId.put(run.launch.getTaskId(), run) != null) {
       throw new Violation("%s starts twice", run);
@@ -130,7 +130,7 @@ final class TaskChecker {
   }
 
   private void recordStop(Run run, StopReason reason) {
-    events.trace(() -> run + " stops as " + reason);
+    events.traceLine(() -> run + " stops as " + reason);
     run.stopReason = reason;
     run.stopNanos = events.getNowNanos();
     runningByMachine.get(run.machine).remove(run);

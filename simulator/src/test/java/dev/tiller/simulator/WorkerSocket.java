@@ -31,25 +31,25 @@ final class WorkerSocket implements GatewayConnector.Connection {
     this.listener = listener;
     this.toServer = network.new ByteStream(machine.hostId, server.id);
     this.toWorker = network.new ByteStream(server.id, machine.hostId);
-    toServer.send(this::accept);
+    toServer.sendPacket(this::acceptConnection);
   }
 
-  private void accept() {
+  private void acceptConnection() {
     process = server.getProcess();
     if (process == null) {
-      reset();
+      resetConnection();
     } else {
       process.sockets.add(this);
-      process.ioThread.deliver(() -> sendToAgent(listener::onConnected));
+      process.ioThread.deliverTask(() -> sendToAgent(listener::onConnected));
     }
   }
 
-  void reset() {
+  void resetConnection() {
     sendToAgent(() -> listener.onClosed("connection reset"));
   }
 
   @Override
-  public void send(WorkerMessage message) {
+  public void sendMessage(WorkerMessage message) {
     WorkerMessage sent = message.hasReports() ? filterReports(message) : message;
     sendToGateway(() -> process.node.getGateway().onMessage(serverEnd, sent));
   }
@@ -73,17 +73,17 @@ final class WorkerSocket implements GatewayConnector.Connection {
   }
 
   private void sendToGateway(Runnable delivery) {
-    toServer.send(() -> {
+    toServer.sendPacket(() -> {
       if (process != null && process.equals(server.getProcess())) {
-        process.ioThread.deliver(delivery);
+        process.ioThread.deliverTask(delivery);
       } else if (server.isUp()) {
-        reset();
+        resetConnection();
       }
     });
   }
 
   private void sendToAgent(Runnable delivery) {
-    toWorker.send(() -> agentThread.execute(delivery));
+    toWorker.sendPacket(() -> agentThread.execute(delivery));
   }
 
   private final class ServerEnd implements WorkerConnection {

@@ -165,17 +165,17 @@ public final class TillerWorker implements AutoCloseable {
   /** A running supervisor may exit just then. A second failure means that none can start here. */
   private ExecDriver attachFirstDriver() throws IOException, InterruptedException {
     try {
-      return ExecDriver.attach(directory, settings);
+      return ExecDriver.attachToSupervisor(directory, settings);
     } catch (IOException e) {
       logger.debug("cannot attach to a supervisor; retrying once", e);
-      return ExecDriver.attach(directory, settings);
+      return ExecDriver.attachToSupervisor(directory, settings);
     }
   }
 
   private ExecDriver reattachDriver() throws InterruptedException {
     while (true) {
       try {
-        return ExecDriver.attach(directory, settings);
+        return ExecDriver.attachToSupervisor(directory, settings);
       } catch (IOException e) {
         logger.error("cannot attach to a supervisor; retrying: {}", e.getMessage());
         Thread.sleep(ATTACH_RETRY_DELAY);

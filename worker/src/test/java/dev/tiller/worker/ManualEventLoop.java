@@ -21,7 +21,7 @@ public final class ManualEventLoop implements EventLoop {
   }
 
   @Override
-  public Timer schedule(long delayNanos, Runnable action) {
+  public Timer scheduleAction(long delayNanos, Runnable action) {
     var entry = new Entry(nowNanos + Math.max(0, delayNanos), nextSequence++, action);
     entries.add(entry);
     return () -> entries.remove(entry);

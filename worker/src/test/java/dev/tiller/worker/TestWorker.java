@@ -113,11 +113,19 @@ final class TestWorker implements AutoCloseable {
   }
 
   ProcessHandle getSupervisor() {
-    return getSupervisorInit().children().filter(p -> runs(p, "java")).findAny().orElseThrow();
+    return getSupervisorInit()
+        .children()
+        .filter(p -> isRunningProgram(p, "java"))
+        .findAny()
+        .orElseThrow();
   }
 
   List<ProcessHandle> listSleepProcesses() {
-    return supervisorRoots.getLast().descendants().filter(p -> runs(p, "sleep")).toList();
+    return supervisorRoots
+        .getLast()
+        .descendants()
+        .filter(p -> isRunningProgram(p, "sleep"))
+        .toList();
   }
 
   String getAttribute(String name) {
@@ -156,7 +164,7 @@ final class TestWorker implements AutoCloseable {
     return tokenFile.resolveSibling("agent.log");
   }
 
-  private static boolean runs(ProcessHandle process, String programName) {
+  private static boolean isRunningProgram(ProcessHandle process, String programName) {
     return process.info().command().orElse("").endsWith("/" + programName);
   }
 

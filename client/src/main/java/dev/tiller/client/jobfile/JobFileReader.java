@@ -1,6 +1,6 @@
 package dev.tiller.client.jobfile;
 
-import static dev.tiller.client.json.InvalidFieldException.quote;
+import static dev.tiller.client.json.InvalidFieldException.quoteValue;
 
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.json.InvalidFieldException;
@@ -65,7 +65,7 @@ public final class JobFileReader {
             sourceName,
             JobFileEntry.findLine(entry.fieldLines(), "name"),
             "name: job %s is already defined at %s"
-                .formatted(quote(entry.name()), earlier.locateField("name")));
+                .formatted(quoteValue(entry.name()), earlier.locateField("name")));
       }
     }
     return List.copyOf(entries.values());

@@ -2,7 +2,7 @@ package dev.tiller.client.jobfile;
 
 import static dev.tiller.client.json.InvalidFieldException.appendField;
 import static dev.tiller.client.json.InvalidFieldException.appendIndex;
-import static dev.tiller.client.json.InvalidFieldException.quote;
+import static dev.tiller.client.json.InvalidFieldException.quoteValue;
 
 import dev.tiller.client.json.ApiJson;
 import java.util.ArrayList;
@@ -140,7 +140,7 @@ final class YamlSource {
     if (tag.isPresent() && !tag.get().startsWith("tag:yaml.org,2002:")) {
       throw createFailure(
           event,
-          "unsupported tag %s; quote a value that starts with !".formatted(quote(tag.get())));
+          "unsupported tag %s; quote a value that starts with !".formatted(quoteValue(tag.get())));
     }
     var anchored = new AnchoredValue(value, expandedSize - sizeBefore);
     ((NodeEvent) event).getAnchor().ifPresent(anchor -> anchors.put(anchor.getValue(), anchored));

@@ -57,7 +57,7 @@ public final class InvalidFieldException extends RuntimeException {
   }
 
   /** Quotes a user's value for a message, abbreviated if it is long. */
-  public static String quote(@Nullable Object value) {
+  public static String quoteValue(@Nullable Object value) {
     return '"' + StringUtils.abbreviate(String.valueOf(value), MAX_QUOTED_LENGTH) + '"';
   }
 
@@ -87,10 +87,11 @@ public final class InvalidFieldException extends RuntimeException {
     return switch (failure) {
       case UnrecognizedPropertyException unknown ->
           "unknown field; the nearest valid name is "
-              + quote(findNearestName(unknown.getPropertyName(), unknown.getKnownPropertyIds()));
+              + quoteValue(
+                  findNearestName(unknown.getPropertyName(), unknown.getKnownPropertyIds()));
       case InvalidFormatException invalid ->
           "expected %s, found %s"
-              .formatted(describeType(invalid.getTargetType()), quote(invalid.getValue()));
+              .formatted(describeType(invalid.getTargetType()), quoteValue(invalid.getValue()));
       case MismatchedInputException mismatch when mismatch.getTargetType() != null ->
           "expected " + describeType(mismatch.getTargetType());
       default -> StringUtils.abbreviate(failure.getOriginalMessage(), 300);

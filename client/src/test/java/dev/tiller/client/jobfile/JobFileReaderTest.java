@@ -87,14 +87,14 @@ class JobFileReaderTest {
             "- name: a\n- name: b\n",
             "{\"name\":\"a\"}\n{\"name\":\"b\"}",
             "{\"name\":\"a\"}\n---\n{\"name\":\"b\"}")) {
-      assertThat(parse(text)).extracting(JobFileEntry::name).containsExactly("a", "b");
+      assertThat(parseJobs(text)).extracting(JobFileEntry::name).containsExactly("a", "b");
     }
   }
 
   @Test
   void aliasesAndMergeKeysAreResolved() {
     List<JobFileEntry> jobs =
-        parse("- &base {name: a, count: 2, command: [run]}\n- {<<: *base, name: b}\n");
+        parseJobs("- &base {name: a, count: 2, command: [run]}\n- {<<: *base, name: b}\n");
 
     assertThat(jobs.get(1).definition())
         .isEqualTo(JobDefinition.builder("b").count(2).command(List.of("run")).build());
@@ -102,7 +102,7 @@ class JobFileReaderTest {
 
   @Test
   void serverErrorIsLocatedAtItsFieldOrTheNearestAncestor() {
-    JobFileEntry entry = parse(YAML).getFirst();
+    JobFileEntry entry = parseJobs(YAML).getFirst();
 
     assertThat(entry.locateField("constraints[1].operator")).isEqualTo("job:9");
     assertThat(entry.locateField("files[0].executable")).isEqualTo("job:11");
@@ -145,7 +145,7 @@ class JobFileReaderTest {
   @ParameterizedTest(name = "{1}")
   @MethodSource("listInvalidFiles")
   void invalidFileNamesTheLineAndTheCause(String text, String expectedMessage) {
-    assertThatThrownBy(() -> parse(text))
+    assertThatThrownBy(() -> parseJobs(text))
         .isInstanceOf(JobFileException.class)
         .hasMessageContaining(expectedMessage);
   }
@@ -163,7 +163,7 @@ class JobFileReaderTest {
       text.append("a%d: &a%d [*a%d, *a%d]\n".formatted(level, level, level - 1, level - 1));
     }
 
-    assertThatThrownBy(() -> parse(text.toString())).hasMessageContaining("aliases expand");
+    assertThatThrownBy(() -> parseJobs(text.toString())).hasMessageContaining("aliases expand");
     assertThatThrownBy(
             () -> JobFileReader.parseJobs(new byte[JobFileReader.MAX_FILE_BYTES + 1], "job"))
         .hasMessageContaining("exceeds");
@@ -188,7 +188,7 @@ class JobFileReaderTest {
             fragments.get(random.nextInt(fragments.size())));
       }
       try {
-        acceptedCount += parse(text.toString()).size();
+        acceptedCount += parseJobs(text.toString()).size();
       } catch (JobFileException expected) {
         assertThat(expected)
             .as(text.toString())
@@ -202,7 +202,7 @@ class JobFileReaderTest {
     assertThat(refusedCount).isGreaterThan(200);
   }
 
-  private static List<JobFileEntry> parse(String text) {
+  private static List<JobFileEntry> parseJobs(String text) {
     return JobFileReader.parseJobs(text.getBytes(UTF_8), "job");
   }
 }

@@ -159,7 +159,7 @@ public final class WorkerCredentials implements AutoCloseable {
     Duration delay = MIN_RETRY_DELAY;
     while (true) {
       try {
-        return request.send();
+        return request.sendRequest();
       } catch (CertificateRefusedException e) {
         throw e;
       } catch (IOException e) {
@@ -175,6 +175,6 @@ public final class WorkerCredentials implements AutoCloseable {
   }
 
   private interface Request {
-    Credentials send() throws IOException, InterruptedException;
+    Credentials sendRequest() throws IOException, InterruptedException;
   }
 }

@@ -55,7 +55,7 @@ final class CertificateSigner {
                   Extension.subjectKeyIdentifier,
                   false,
                   new JcaX509ExtensionUtils().createSubjectKeyIdentifier(keys.getPublic()));
-      return sign(builder, keys.getPrivate());
+      return buildSignedCertificate(builder, keys.getPrivate());
     } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
       throw new IllegalStateException("cannot create the CA certificate", e);
     }
@@ -95,7 +95,7 @@ final class CertificateSigner {
                   Extension.subjectAlternativeName,
                   false,
                   new GeneralNames(names.toArray(GeneralName[]::new)));
-      return sign(builder, caKey);
+      return buildSignedCertificate(builder, caKey);
     } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
       throw new IllegalStateException("cannot issue a certificate for " + identity, e);
     }
@@ -112,7 +112,8 @@ final class CertificateSigner {
         key);
   }
 
-  private static X509Certificate sign(X509v3CertificateBuilder builder, PrivateKey key)
+  private static X509Certificate buildSignedCertificate(
+      X509v3CertificateBuilder builder, PrivateKey key)
       throws GeneralSecurityException, OperatorCreationException {
     return new JcaX509CertificateConverter()
         .getCertificate(

@@ -158,7 +158,7 @@ final class ChannelAdapter extends ChannelInboundHandlerAdapter {
       }
     } catch (IOException | RuntimeException e) {
       result.completeExceptionally(e);
-      candidate.abort(e);
+      candidate.abortConnection(e);
     }
     List<ByteBuf> frames = List.copyOf(earlyFrames);
     earlyFrames.clear();
@@ -169,7 +169,7 @@ final class ChannelAdapter extends ChannelInboundHandlerAdapter {
     try {
       target.deliverFrame(frame.nioBuffer());
     } catch (IOException | RuntimeException e) {
-      target.abort(e);
+      target.abortConnection(e);
     } finally {
       frame.release();
     }
@@ -181,7 +181,7 @@ final class ChannelAdapter extends ChannelInboundHandlerAdapter {
       startConnection(movingConnection);
     }
     if (connection != null) {
-      connection.abort(cause);
+      connection.abortConnection(cause);
       return;
     }
     result.completeExceptionally(

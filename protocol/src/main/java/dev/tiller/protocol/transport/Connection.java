@@ -71,12 +71,12 @@ public final class Connection {
    * @return false if the connection is closed; true does not imply delivery
    */
   public boolean send(MessageLite message) {
-    return enqueue(message);
+    return enqueueMessage(message);
   }
 
   /** Like {@link #send(MessageLite)}. The caller must not modify {@code frame} afterwards. */
   public boolean send(byte[] frame) {
-    return enqueue(frame);
+    return enqueueMessage(frame);
   }
 
   /** Writes the queued output that the socket accepts without waiting, and then closes. */
@@ -86,7 +86,7 @@ public final class Connection {
       while (!messages.isEmpty()) {
         writeBatch();
       }
-      abort(null);
+      abortConnection(null);
     });
   }
 
@@ -108,7 +108,7 @@ public final class Connection {
   }
 
   /** Closes at once. Called on the event loop, any number of times. */
-  void abort(@Nullable Throwable cause) {
+  void abortConnection(@Nullable Throwable cause) {
     open = false;
     messages.clear();
     ConnectionHandler closedHandler = handler;
@@ -119,14 +119,15 @@ public final class Connection {
     }
   }
 
-  private boolean enqueue(Object message) {
+  private boolean enqueueMessage(Object message) {
     if (!open) {
       return false;
     }
     if (messageCount.incrementAndGet() > MAX_QUEUED_MESSAGES) {
       open = false;
       execute(() ->
-          abort(new IOException("more than %d queued messages".formatted(MAX_QUEUED_MESSAGES))));
+          abortConnection(
+              new IOException("more than %d queued messages".formatted(MAX_QUEUED_MESSAGES))));
       return false;
     }
     messages.add(message);
@@ -170,11 +171,11 @@ public final class Connection {
               .addListener(write -> {
                 unwrittenBytes -= batchBytes;
                 if (!write.isSuccess()) {
-                  abort(write.cause());
+                  abortConnection(write.cause());
                 }
               });
     } catch (IOException | RuntimeException | OutOfMemoryError e) {
-      abort(e);
+      abortConnection(e);
     } finally {
       batch.release();
     }

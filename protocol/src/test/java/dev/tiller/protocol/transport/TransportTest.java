@@ -145,7 +145,7 @@ class TransportTest {
 
   @Test
   void frameAtTheLimitArrivesAndALargerOneClosesTheConnection() throws Exception {
-    Endpoint client = connect(CA.issueCredentials(WORKER, List.of()), Limits.SERVER);
+    Endpoint client = connectClient(CA.issueCredentials(WORKER, List.of()), Limits.SERVER);
     client.connection.send(new byte[LIMITS.maxFrameBytes()]);
     client.connection.send(new byte[LIMITS.maxFrameBytes() + 1]);
 
@@ -188,7 +188,7 @@ class TransportTest {
   void clientRefusesAServerOfAnotherCluster() {
     Credentials foreign = CertificateAuthority.generate().issueCredentials(WORKER, List.of());
 
-    assertThatThrownBy(() -> connect(foreign, LIMITS)).hasCauseInstanceOf(SSLException.class);
+    assertThatThrownBy(() -> connectClient(foreign, LIMITS)).hasCauseInstanceOf(SSLException.class);
   }
 
   @Test
@@ -222,10 +222,10 @@ class TransportTest {
   }
 
   private Endpoint connectWorker() throws Exception {
-    return connect(CA.issueCredentials(WORKER, List.of()), LIMITS);
+    return connectClient(CA.issueCredentials(WORKER, List.of()), LIMITS);
   }
 
-  private Endpoint connect(Credentials credentials, Limits limits) throws Exception {
+  private Endpoint connectClient(Credentials credentials, Limits limits) throws Exception {
     var endpoint = new Endpoint();
     startConnecting(credentials, limits, endpoint).get(10, SECONDS);
     return endpoint;

@@ -42,7 +42,7 @@ final class CompactionScheduler {
     this.isRequested = isRequested;
   }
 
-  void poll() {
+  void startSnapshotIfDue() {
     Snapshot latest = storage.getSnapshots().getLatest();
     long snapshotIndex = latest == null ? 0 : latest.getIndex();
     long nowNanos = System.nanoTime();

@@ -62,19 +62,19 @@ final class ElectionTimer {
     if (isSameLeader && phase == Phase.FOLLOWING) {
       recordDelay(silentMillis);
     }
-    restart(Phase.FOLLOWING);
+    enterPhase(Phase.FOLLOWING);
   }
 
   /** Records that the leader's connection closed, or that the leader is to be replaced. */
   void suspectLeader() {
     if (phase == Phase.FOLLOWING) {
-      restart(Phase.SUSPECTING);
+      enterPhase(Phase.SUSPECTING);
     }
   }
 
   /** Records a new term without a known leader, in which an election may be in progress. */
   void recordNewTerm(long metadataWriteMillis) {
-    restart(Phase.ELECTING);
+    enterPhase(Phase.ELECTING);
     writeAllowanceMillis =
         Math.min(ELECTION_WRITE_COUNT * metadataWriteMillis, MAX_WRITE_ALLOWANCE_MILLIS);
   }
@@ -123,7 +123,7 @@ final class ElectionTimer {
     worstDelayMillis = Math.max(worstDelayMillis, Math.min(maxDelayMillis, (double) delayMillis));
   }
 
-  private void restart(Phase newPhase) {
+  private void enterPhase(Phase newPhase) {
     phase = newPhase;
     silentMillis = 0;
     nextAttemptMillis = 0;

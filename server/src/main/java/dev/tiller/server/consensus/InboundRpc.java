@@ -75,7 +75,8 @@ final class InboundRpc implements RaftNetwork.RequestHandler {
       case INSTALL_SNAPSHOT -> installSnapshot(exchange, InstallSnapshotRequest.parseFrom(body));
       case READ_SNAPSHOT -> readSnapshot(exchange, ReadSnapshotRequest.parseFrom(body));
       case RECOVERY_QUERY -> answerRecovery(exchange, RecoveryQuery.parseFrom(body));
-      case UNRECOGNIZED -> exchange.refuse("unknown type " + exchange.request().getTypeValue());
+      case UNRECOGNIZED ->
+          exchange.refuseRequest("unknown type " + exchange.request().getTypeValue());
     }
   }
 
@@ -89,7 +90,8 @@ final class InboundRpc implements RaftNetwork.RequestHandler {
       return;
     }
     if (leaderMonitor.isRejected(request.getTerm())) {
-      exchange.refuse("the leader of term %d is being replaced".formatted(request.getTerm()));
+      exchange.refuseRequest(
+          "the leader of term %d is being replaced".formatted(request.getTerm()));
       return;
     }
     leaderMonitor.recordLeaderMessage(exchange, request.getTerm(), request.getCommittedIndex());
@@ -219,11 +221,12 @@ final class InboundRpc implements RaftNetwork.RequestHandler {
 
   private boolean checkAddresses(Exchange exchange, String sender, String receiver) {
     if (!sender.endsWith(":" + exchange.senderId())) {
-      exchange.refuse("server %d cannot speak for %s".formatted(exchange.senderId(), sender));
+      exchange.refuseRequest(
+          "server %d cannot speak for %s".formatted(exchange.senderId(), sender));
       return false;
     }
     if (!receiver.equals(node.getServerId().toString())) {
-      exchange.refuse("this server is %s, not %s".formatted(node.getServerId(), receiver));
+      exchange.refuseRequest("this server is %s, not %s".formatted(node.getServerId(), receiver));
       return false;
     }
     return true;
@@ -231,7 +234,8 @@ final class InboundRpc implements RaftNetwork.RequestHandler {
 
   private void runBlocking(Exchange exchange, BlockingTask task) {
     if (!blockingPermits.tryAcquire()) {
-      exchange.refuse("%d requests already wait for the disk".formatted(MAX_BLOCKING_REQUESTS));
+      exchange.refuseRequest(
+          "%d requests already wait for the disk".formatted(MAX_BLOCKING_REQUESTS));
       return;
     }
     blockingExecutor.execute(() -> {
@@ -239,9 +243,9 @@ final class InboundRpc implements RaftNetwork.RequestHandler {
         task.run(new Responder(exchange));
       } catch (CorruptionException e) {
         failure.complete(e);
-        exchange.refuse(e.toString());
+        exchange.refuseRequest(e.toString());
       } catch (IOException | RuntimeException e) {
-        exchange.refuse(e.toString());
+        exchange.refuseRequest(e.toString());
       } finally {
         blockingPermits.release();
       }
@@ -263,7 +267,7 @@ final class InboundRpc implements RaftNetwork.RequestHandler {
     @Override
     public void sendResponse(Message response) {
       if (response instanceof ErrorResponse error) {
-        exchange.refuse("error %d: %s".formatted(error.getErrorCode(), error.getErrorMsg()));
+        exchange.refuseRequest("error %d: %s".formatted(error.getErrorCode(), error.getErrorMsg()));
       } else {
         sendBody(response.toByteString());
       }
@@ -282,11 +286,11 @@ final class InboundRpc implements RaftNetwork.RequestHandler {
      */
     void sendBody(ByteString body) {
       if (failure.isDone()) {
-        exchange.refuse("out of service");
+        exchange.refuseRequest("out of service");
       } else if (node.getTerm() > storage.getMetadata().get().getTerm()) {
-        exchange.refuse("the current term is not stored yet");
+        exchange.refuseRequest("the current term is not stored yet");
       } else {
-        exchange.respond(
+        exchange.sendResponse(
             body,
             node.getFsmCaller().getLastAppliedIndex(),
             storage.getLog().getLastPosition().getIndex());

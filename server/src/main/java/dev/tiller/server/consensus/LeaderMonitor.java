@@ -47,7 +47,7 @@ final class LeaderMonitor {
     return leaderCommitIndex;
   }
 
-  void tick() {
+  void handleTimers() {
     long nowNanos = System.nanoTime();
     timer.advanceTime(TimeUnit.NANOSECONDS.toMillis(nowNanos - lastTickNanos));
     lastTickNanos = nowNanos;

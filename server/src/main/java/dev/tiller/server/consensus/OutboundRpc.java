@@ -46,11 +46,11 @@ final class OutboundRpc implements RpcClient {
   }
 
   private interface Decoder<T> {
-    T decode(ByteString body) throws InvalidProtocolBufferException;
+    T decodeBody(ByteString body) throws InvalidProtocolBufferException;
   }
 
   private interface ResponseHandler<T> {
-    void complete(@Nullable T response, @Nullable Throwable error);
+    void handleResponse(@Nullable T response, @Nullable Throwable error);
   }
 
   private final RaftNode node;
@@ -101,7 +101,7 @@ final class OutboundRpc implements RpcClient {
       case AppendEntriesRequest append -> sendAppendEntries(endpoint, append, callback);
       case RequestVoteRequest vote -> sendRequestVote(endpoint, vote, callback);
       case TimeoutNowRequest timeoutNow ->
-          send(
+          sendRequest(
               endpoint,
               RaftFrame.Type.TIMEOUT_NOW,
               timeoutNow,
@@ -109,7 +109,7 @@ final class OutboundRpc implements RpcClient {
               blocking,
               callback::complete);
       case InstallSnapshotRequest install ->
-          send(
+          sendRequest(
               endpoint,
               RaftFrame.Type.INSTALL_SNAPSHOT,
               install,
@@ -160,7 +160,7 @@ final class OutboundRpc implements RpcClient {
       follower.sentIndex = request.getPrevLogIndex() + request.getEntriesCount();
     }
     // JRaft sends the next request from the callback of the previous one.
-    send(
+    sendRequest(
         endpoint,
         RaftFrame.Type.APPEND_ENTRIES,
         request,
@@ -180,7 +180,7 @@ final class OutboundRpc implements RpcClient {
       Endpoint endpoint, RequestVoteRequest request, InvokeCallback callback) {
     Consumer<Runnable> confirmation =
         onConfirmed ->
-            send(
+            sendRequest(
                 endpoint,
                 RaftFrame.Type.CONFIRM_VOTE,
                 request,
@@ -191,7 +191,7 @@ final class OutboundRpc implements RpcClient {
                     onConfirmed.run();
                   }
                 });
-    send(
+    sendRequest(
         endpoint,
         RaftFrame.Type.REQUEST_VOTE,
         request,
@@ -226,13 +226,13 @@ final class OutboundRpc implements RpcClient {
     // A follower that has not been sent the entry receives the commit index together with it.
     followers.forEach((endpoint, follower) -> {
       if (follower.sentIndex >= commitIndex) {
-        network.getLink(endpoint).send(notice);
+        network.getLink(endpoint).sendFrame(notice);
       }
     });
   }
 
   /** Serializes {@code request} before it returns, because JRaft recycles the buffer. */
-  private <T> void send(
+  private <T> void sendRequest(
       Endpoint endpoint,
       RaftFrame.Type type,
       MessageLite request,
@@ -244,9 +244,9 @@ final class OutboundRpc implements RpcClient {
         response.whenCompleteAsync(
             (body, error) -> {
               try {
-                handler.complete(error == null ? decoder.decode(body) : null, error);
+                handler.handleResponse(error == null ? decoder.decodeBody(body) : null, error);
               } catch (InvalidProtocolBufferException e) {
-                handler.complete(null, e);
+                handler.handleResponse(null, e);
               }
             },
             executor);

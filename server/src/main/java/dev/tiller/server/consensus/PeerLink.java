@@ -85,13 +85,14 @@ final class PeerLink {
     long requestId = lastRequestId.incrementAndGet();
     requests.put(
         requestId, new Request(response, sweepCount + 1 + timeoutMillis / SWEEP_INTERVAL_MILLIS));
-    if (!send(RaftFrame.newBuilder().setType(type).setRequestId(requestId).setBody(body).build())) {
+    if (!sendFrame(
+        RaftFrame.newBuilder().setType(type).setRequestId(requestId).setBody(body).build())) {
       RaftNetwork.executeUnlessClosed(
           transport.selectEventLoop(), () -> failRequest(requestId, "is not connected"));
     }
   }
 
-  boolean send(RaftFrame frame) {
+  boolean sendFrame(RaftFrame frame) {
     Connection current = connection;
     return current != null && current.send(frame);
   }
@@ -105,7 +106,7 @@ final class PeerLink {
   }
 
   /** Expires requests, pings an idle peer, and replaces a silent or closed connection. */
-  void sweep() {
+  void handleTimers() {
     long sweep = sweepCount + 1;
     sweepCount = sweep;
     requests.forEach((requestId, request) -> {
@@ -117,7 +118,7 @@ final class PeerLink {
     long silentSweeps = sweep - lastResponseSweep;
     if (current == null) {
       if (sweep >= nextConnectSweep) {
-        connect();
+        openConnection();
       }
     } else if (silentSweeps > SILENCE_SWEEPS) {
       current.close();
@@ -127,7 +128,7 @@ final class PeerLink {
   }
 
   /** Has no effect if a connection exists or is being opened. */
-  void connect() {
+  void openConnection() {
     if (isClosed || isConnecting || connection != null) {
       return;
     }

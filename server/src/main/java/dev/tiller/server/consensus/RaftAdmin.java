@@ -21,7 +21,7 @@ public final class RaftAdmin {
   /** Returns the latest membership in the log, or nothing if the directory is empty. */
   public static List<Member> readMembers(Path dataDirectory, Path markDirectory, int serverId)
       throws IOException {
-    try (var _ = DirectoryLock.acquire(dataDirectory);
+    try (var _ = DirectoryLock.acquireLock(dataDirectory);
         DataDirectory storage = openStorage(dataDirectory, markDirectory, serverId)) {
       return Members.toMembers(Memberships.toConfiguration(storage.getMembership()));
     }
@@ -41,7 +41,7 @@ public final class RaftAdmin {
     if (survivors.stream().noneMatch(member -> member.getId() == serverId)) {
       throw new IllegalArgumentException("the survivors must include this server, " + serverId);
     }
-    try (var _ = DirectoryLock.acquire(dataDirectory);
+    try (var _ = DirectoryLock.acquireLock(dataDirectory);
         DataDirectory storage = openStorage(dataDirectory, markDirectory, serverId)) {
       storage.forceMembership(Members.toMembership(survivors));
       return storage.getLastPosition().getIndex();
@@ -63,7 +63,7 @@ public final class RaftAdmin {
             .setPosition(position)
             .setMembership(Members.toMembership(members))
             .build();
-    try (var _ = DirectoryLock.acquire(dataDirectory)) {
+    try (var _ = DirectoryLock.acquireLock(dataDirectory)) {
       DataDirectory.seedSnapshot(dataDirectory, descriptor, snapshot::transferTo);
     }
   }

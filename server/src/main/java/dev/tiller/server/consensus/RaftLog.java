@@ -40,10 +40,10 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
    * Locks the data directory and binds the port. Recovery and replay continue in the background.
    */
   public synchronized void start(Listener listener) throws IOException {
-    DirectoryLock lock = DirectoryLock.acquire(options.dataDirectory());
+    DirectoryLock lock = DirectoryLock.acquireLock(options.dataDirectory());
     var network = new RaftNetwork(options);
     try {
-      network.listen();
+      network.openListener();
       var executors = new NodeExecutors(network.getEventLoop());
       var supervisor =
           new RaftSupervisor(
@@ -68,7 +68,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
     }
     RaftSession session = findSession();
     if (session != null) {
-      session.propose(term, entry);
+      session.proposeEntry(term, entry);
     }
   }
 

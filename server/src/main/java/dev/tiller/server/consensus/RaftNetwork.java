@@ -32,7 +32,7 @@ final class RaftNetwork implements AutoCloseable {
 
   /** One inbound request from the authenticated server {@code senderId}. */
   record Exchange(Connection connection, int senderId, RaftFrame request) {
-    void respond(ByteString body, long appliedIndex, long durableIndex) {
+    void sendResponse(ByteString body, long appliedIndex, long durableIndex) {
       connection.send(
           startResponse()
               .setBody(body)
@@ -41,7 +41,7 @@ final class RaftNetwork implements AutoCloseable {
               .build());
     }
 
-    void refuse(String reason) {
+    void refuseRequest(String reason) {
       if (request.getType() != RaftFrame.Type.COMMIT_NOTICE) {
         connection.send(startResponse().setError(reason).build());
       }
@@ -52,7 +52,7 @@ final class RaftNetwork implements AutoCloseable {
     }
   }
 
-  static final RequestHandler OUT_OF_SERVICE = exchange -> exchange.refuse("out of service");
+  static final RequestHandler OUT_OF_SERVICE = exchange -> exchange.refuseRequest("out of service");
 
   private final RaftLogOptions options;
   private final Transport transport;
@@ -75,7 +75,7 @@ final class RaftNetwork implements AutoCloseable {
     }
   }
 
-  void listen() throws IOException {
+  void openListener() throws IOException {
     var address = new InetSocketAddress(options.bindHost(), options.self().getRaftPort());
     var _ = transport.listen(address, options.tls(), Limits.SERVER, this::acceptConnection);
     var _ =
@@ -96,7 +96,7 @@ final class RaftNetwork implements AutoCloseable {
     PeerLink link = links.get(endpoint);
     if (link == null) {
       link = links.computeIfAbsent(endpoint, _ -> new PeerLink(endpoint, transport, options.tls()));
-      executeUnlessClosed(eventLoop, isClosed ? link::close : link::connect);
+      executeUnlessClosed(eventLoop, isClosed ? link::close : link::openConnection);
     }
     link.markUsed();
     return link;
@@ -125,7 +125,7 @@ final class RaftNetwork implements AutoCloseable {
         links.remove(endpoint);
         link.close();
       } else {
-        link.sweep();
+        link.handleTimers();
       }
     });
   }
@@ -137,7 +137,7 @@ final class RaftNetwork implements AutoCloseable {
     // The sender is running, so a link to it need not wait for its next attempt.
     links.values().stream()
         .filter(link -> link.getServerId() == senderId)
-        .forEach(PeerLink::connect);
+        .forEach(PeerLink::openConnection);
     return new ConnectionHandler() {
       @Override
       public void onFrame(ByteBuffer frame) throws IOException {

@@ -102,7 +102,7 @@ final class RaftNode extends NodeImpl {
     writeLock.lock();
     try {
       if (term > getTerm()) {
-        invoke(
+        invokeMethod(
             MethodHandles.insertArguments(
                 INCREASE_TERM, 1, term, new Status(RaftError.EHIGHERTERMREQUEST, "term advanced")));
       }
@@ -115,7 +115,7 @@ final class RaftNode extends NodeImpl {
   /** Starts a pre-vote, and abandons the current candidacy if there is one. Blocks on the disk. */
   void startElection() {
     try {
-      invoke(
+      invokeMethod(
           getNodeState() == State.STATE_CANDIDATE ? HANDLE_VOTE_TIMEOUT : HANDLE_ELECTION_TIMEOUT);
     } catch (IllegalStateException e) {
       // JRaft throws this if it is shut down while the pre-vote waits for the disk.
@@ -125,7 +125,7 @@ final class RaftNode extends NodeImpl {
     }
   }
 
-  private void invoke(MethodHandle method) {
+  private void invokeMethod(MethodHandle method) {
     try {
       method.invoke(this);
     } catch (RuntimeException | Error e) {

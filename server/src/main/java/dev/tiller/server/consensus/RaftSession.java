@@ -91,7 +91,7 @@ final class RaftSession {
         network
             .getEventLoop()
             .scheduleWithFixedDelay(
-                this::tick, 0, ElectionTimer.TICK_MILLIS, TimeUnit.MILLISECONDS);
+                this::handleTimers, 0, ElectionTimer.TICK_MILLIS, TimeUnit.MILLISECONDS);
     return true;
   }
 
@@ -111,7 +111,7 @@ final class RaftSession {
     return operations;
   }
 
-  void propose(long term, byte[] entry) {
+  void proposeEntry(long term, byte[] entry) {
     try {
       node.apply(new Task(ByteBuffer.wrap(entry), null, term));
     } catch (OverloadException | IllegalStateException e) {
@@ -141,13 +141,13 @@ final class RaftSession {
         storage.getLog().getStallMillis());
   }
 
-  private void tick() {
+  private void handleTimers() {
     try {
-      leaderMonitor.tick();
+      leaderMonitor.handleTimers();
       if (tickCount++ % MAINTENANCE_TICKS == 0) {
         keepLinksConnected();
         outbound.removeFormerFollowers();
-        compaction.poll();
+        compaction.startSnapshotIfDue();
         checkLeadership();
         checkForcedMembership();
       }
@@ -184,7 +184,7 @@ final class RaftSession {
     if (metadata.getIsMembershipForced() && settledIndex > metadata.getFloor().getIndex()) {
       runMaintenance(() -> {
         try {
-          storage.getMetadata().update(Metadata.Builder::clearIsMembershipForced);
+          storage.getMetadata().updateMetadata(Metadata.Builder::clearIsMembershipForced);
         } catch (IOException e) {
           failure.complete(e);
         }

@@ -117,7 +117,7 @@ final class RaftSupervisor {
       while (!isStopping()) {
         try (DataDirectory storage = firstStorage == null ? openStorage() : firstStorage) {
           firstStorage = null;
-          serve(storage);
+          serveFromStorage(storage);
         } catch (IOException | RuntimeException e) {
           reportFailure(e);
         }
@@ -130,7 +130,7 @@ final class RaftSupervisor {
     }
   }
 
-  private void serve(DataDirectory storage) throws IOException, InterruptedException {
+  private void serveFromStorage(DataDirectory storage) throws IOException, InterruptedException {
     deliverStoredMembers(storage);
     storage.getLog().checkWritable();
     if (storage.getStatus() != DataDirectory.Status.INTACT) {

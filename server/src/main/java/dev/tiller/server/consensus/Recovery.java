@@ -119,21 +119,21 @@ final class Recovery implements RaftNetwork.RequestHandler {
   public void handleRequest(Exchange exchange) throws IOException {
     if (exchange.request().getType() != RaftFrame.Type.RECOVERY_QUERY
         || storage.getStatus() == DataDirectory.Status.DAMAGED) {
-      exchange.refuse("recovering");
+      exchange.refuseRequest("recovering");
       return;
     }
     RecoveryQuery query = RecoveryQuery.parseFrom(exchange.request().getBody());
     if (!answerPermits.tryAcquire()) {
-      exchange.refuse("busy");
+      exchange.refuseRequest("busy");
       return;
     }
     blockingExecutor.execute(() -> {
       try {
         storage.getMetadata().advanceTerm(query.getRequiredTerm());
         long term = storage.getMetadata().get().getTerm();
-        exchange.respond(createAnswer(storage, term).build().toByteString(), 0, 0);
+        exchange.sendResponse(createAnswer(storage, term).build().toByteString(), 0, 0);
       } catch (IOException e) {
-        exchange.refuse(e.toString());
+        exchange.refuseRequest(e.toString());
       } finally {
         answerPermits.release();
       }

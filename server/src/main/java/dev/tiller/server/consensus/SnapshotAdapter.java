@@ -102,16 +102,16 @@ final class SnapshotAdapter implements SnapshotStorage {
     private volatile @Nullable Snapshot pending;
 
     void writeFile(FileContent body) throws IOException {
-      pending = store.write(Memberships.fromSnapshotMeta(getCurrentMeta()), body);
+      pending = store.writeSnapshot(Memberships.fromSnapshotMeta(getCurrentMeta()), body);
     }
 
     @Override
     public void close() throws IOException {
       Snapshot written = pending;
       if (written != null && isOk()) {
-        store.publish(written);
+        store.publishSnapshot(written);
       } else if (written != null) {
-        store.abandon(written);
+        store.abandonSnapshot(written);
       }
     }
 
@@ -245,7 +245,7 @@ final class SnapshotAdapter implements SnapshotStorage {
     /** The leader repeats a failed installation, so an error is no failure of this server. */
     private void downloadFile() {
       try {
-        store.publish(store.download(this::copyChunks));
+        store.publishSnapshot(store.downloadSnapshot(this::copyChunks));
       } catch (IOException | CompletionException | CancellationException e) {
         logger.warn(
             "cannot download snapshot: index={} source={}: {}", index, source, e.toString());

@@ -130,7 +130,7 @@ final class StorageAdapters implements JRaftServiceFactory {
 
     @Override
     public int appendEntries(List<LogEntry> entries) {
-      return runWrite(() -> log.append(entries)) ? entries.size() : 0;
+      return runWrite(() -> log.appendEntries(entries)) ? entries.size() : 0;
     }
 
     @Override
@@ -145,7 +145,7 @@ final class StorageAdapters implements JRaftServiceFactory {
 
     @Override
     public boolean reset(long nextLogIndex) {
-      return runWrite(() -> log.reset(nextLogIndex));
+      return runWrite(() -> log.resetToIndex(nextLogIndex));
     }
   }
 
@@ -187,7 +187,9 @@ final class StorageAdapters implements JRaftServiceFactory {
     public boolean setTermAndVotedFor(long term, PeerId candidate) {
       String votedFor = candidate.isEmpty() ? "" : candidate.toString();
       return runWrite(() ->
-          storage.getMetadata().update(stored -> stored.setTerm(term).setVotedFor(votedFor)))
+          storage
+              .getMetadata()
+              .updateMetadata(stored -> stored.setTerm(term).setVotedFor(votedFor)))
           && !(candidate.equals(self) && storage.isBelowFloor());
     }
   }

@@ -102,7 +102,7 @@ public final class HttpApiServer implements AutoCloseable {
     }
     var server = new HttpApiServer(node, limits, metrics, logs);
     try {
-      server.listen(address, credentials);
+      server.openListeners(address, credentials);
     } catch (IOException failure) {
       server.close();
       throw new IOException(
@@ -130,7 +130,8 @@ public final class HttpApiServer implements AutoCloseable {
     routes.addAll(TokenEndpoints.createRoutes());
     routes.addAll(events.createRoutes());
     routes.addAll(
-        MonitoringEndpoints.createRoutes(node, metrics, () -> OpenApiDocument.render(routes)));
+        MonitoringEndpoints.createRoutes(
+            node, metrics, () -> OpenApiDocument.renderDocument(routes)));
     router = new Router(routes, new UiFiles()::findFile, node, limits, executors);
   }
 
@@ -163,7 +164,7 @@ public final class HttpApiServer implements AutoCloseable {
     executors.close();
   }
 
-  private void listen(InetSocketAddress address, @Nullable Credentials credentials)
+  private void openListeners(InetSocketAddress address, @Nullable Credentials credentials)
       throws IOException {
     var options =
         new HttpServerOptions()

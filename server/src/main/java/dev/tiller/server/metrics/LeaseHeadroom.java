@@ -33,7 +33,7 @@ final class LeaseHeadroom {
     }
   }
 
-  Measurement measure(ClusterState state, long nowMillis) {
+  Measurement measureHeadroom(ClusterState state, long nowMillis) {
     NavigableMap<Long, Long> samples = copySamples();
     double minMillis = Double.POSITIVE_INFINITY;
     int atRiskWorkerCount = 0;

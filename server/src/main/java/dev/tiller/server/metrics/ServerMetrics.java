@@ -111,7 +111,7 @@ public final class ServerMetrics implements AutoCloseable {
   /**
    * Returns the Prometheus text format. It visits every task, so it must not run on an event loop.
    */
-  public synchronized String scrape() {
+  public synchronized String scrapeMetrics() {
     if (registry.find("process.uptime").timeGauge() == null) {
       // Bound on first use, because loading the JVM's management beans would delay the start.
       new UptimeMetrics().bindTo(registry);
@@ -120,7 +120,7 @@ public final class ServerMetrics implements AutoCloseable {
     }
     ClusterState state = node.getLocalState();
     counts = new StateCounts(state);
-    leases = leaseHeadroom.measure(state, readMonotonicMillis());
+    leases = leaseHeadroom.measureHeadroom(state, readMonotonicMillis());
     return registry.scrape();
   }
 

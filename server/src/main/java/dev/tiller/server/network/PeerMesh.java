@@ -67,7 +67,7 @@ final class PeerMesh implements AutoCloseable {
         .removeIf(link -> {
           boolean isObsolete = members.stream().noneMatch(link::leadsTo);
           if (isObsolete) {
-            link.retire();
+            link.retireLink();
           }
           return isObsolete;
         });
@@ -80,7 +80,7 @@ final class PeerMesh implements AutoCloseable {
     }
   }
 
-  void send(int serverId, PeerMessage message) {
+  void sendMessage(int serverId, PeerMessage message) {
     Link link = links.get(serverId);
     Connection connection = link == null ? null : link.connection;
     if (connection != null) {
@@ -101,7 +101,7 @@ final class PeerMesh implements AutoCloseable {
         connection.getPeer() instanceof Identity.Server(int id) && id < selfId
             ? links.get(id)
             : null;
-    return link == null ? null : link.attach(connection);
+    return link == null ? null : link.attachConnection(connection);
   }
 
   @Override
@@ -127,7 +127,7 @@ final class PeerMesh implements AutoCloseable {
           && other.getPeerPort() == member.getPeerPort();
     }
 
-    synchronized void retire() {
+    synchronized void retireLink() {
       retired = true;
       if (connection != null) {
         connection.close();
@@ -136,18 +136,23 @@ final class PeerMesh implements AutoCloseable {
 
     synchronized void scheduleDial() {
       if (!retired && selfId < member.getId()) {
-        var _ = timer.schedule(this::dial, redialMillis, TimeUnit.MILLISECONDS);
+        var _ = timer.schedule(this::openConnection, redialMillis, TimeUnit.MILLISECONDS);
         redialMillis = Math.clamp(redialMillis * 2, MIN_REDIAL_MILLIS, MAX_REDIAL_MILLIS);
       }
     }
 
-    private synchronized void dial() {
+    private synchronized void openConnection() {
       if (retired) {
         return;
       }
       var _ =
           transport
-              .connect(member.getHost(), member.getPeerPort(), tls, Limits.SERVER, this::attach)
+              .connect(
+                  member.getHost(),
+                  member.getPeerPort(),
+                  tls,
+                  Limits.SERVER,
+                  this::attachConnection)
               .whenComplete((_, error) -> {
                 if (error != null) {
                   logFailure(error);
@@ -169,13 +174,13 @@ final class PeerMesh implements AutoCloseable {
     }
 
     /** Marks the link as working. A completed handshake does not: the peer may still refuse it. */
-    private synchronized void confirm() {
+    private synchronized void confirmConnection() {
       logger.atInfo().addKeyValue("server", member.getId()).log("peer connected");
       redialMillis = 0;
       loggedFailures.clear();
     }
 
-    synchronized @Nullable ConnectionHandler attach(Connection candidate) {
+    synchronized @Nullable ConnectionHandler attachConnection(Connection candidate) {
       if (retired || !candidate.getPeer().equals(new Identity.Server(member.getId()))) {
         return null;
       }
@@ -192,7 +197,7 @@ final class PeerMesh implements AutoCloseable {
         public void onFrame(ByteBuffer frame) throws IOException {
           if (!confirmed) {
             confirmed = true;
-            confirm();
+            confirmConnection();
           }
           int byteCount = frame.remaining();
           receiver.onMessage(member.getId(), PeerMessage.parseFrom(frame), byteCount);
@@ -200,12 +205,13 @@ final class PeerMesh implements AutoCloseable {
 
         @Override
         public void onClosed(@Nullable Throwable cause) {
-          detach(candidate, cause);
+          detachConnection(candidate, cause);
         }
       };
     }
 
-    private synchronized void detach(Connection closedConnection, @Nullable Throwable cause) {
+    private synchronized void detachConnection(
+        Connection closedConnection, @Nullable Throwable cause) {
       if (closedConnection.equals(connection)) {
         connection = null;
         logFailure(cause);

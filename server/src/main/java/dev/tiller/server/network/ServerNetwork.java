@@ -58,7 +58,8 @@ public final class ServerNetwork implements AutoCloseable {
   }
 
   /** Binds the peer port and the worker port. */
-  public void listen(InetAddress address, CertificateAuthority authority) throws IOException {
+  public void openListeners(InetAddress address, CertificateAuthority authority)
+      throws IOException {
     peerTransport.listen(
         new InetSocketAddress(address, self.getPeerPort()),
         tls,
@@ -81,7 +82,7 @@ public final class ServerNetwork implements AutoCloseable {
   }
 
   public void sendToPeer(int serverId, PeerMessage message) {
-    mesh.send(serverId, message);
+    mesh.sendMessage(serverId, message);
   }
 
   public TaskLogSource getTaskLogSource() {

@@ -58,7 +58,7 @@ final class TaskLogRelay implements TaskLogSource {
     var _ =
         askWorker(request)
             .thenAccept(chunk ->
-                peers.send(
+                peers.sendMessage(
                     serverId,
                     PeerMessage.newBuilder()
                         .setLogChunk(chunk.toBuilder().setRequestId(request.getRequestId()))
@@ -100,7 +100,7 @@ final class TaskLogRelay implements TaskLogSource {
               PeerMessage.newBuilder()
                   .setLogRequest(request.toBuilder().setRequestId(requestId))
                   .build();
-          serverIds.forEach(serverId -> peers.send(serverId, message));
+          serverIds.forEach(serverId -> peers.sendMessage(serverId, message));
         });
   }
 

@@ -23,9 +23,9 @@ class ElectionTimerTest {
 
   @Test
   void preVoteIsGrantedBeforeAnyVoterCampaigns() {
-    tick(190);
+    advanceMillis(190);
     assertThat(timer.mayGrantPreVote()).isFalse();
-    tick(10);
+    advanceMillis(10);
     assertThat(timer.mayGrantPreVote()).isTrue();
   }
 
@@ -65,7 +65,7 @@ class ElectionTimerTest {
 
   @Test
   void grantedPreVoteDefersTheOwnCampaign() {
-    tick(300);
+    advanceMillis(300);
     timer.deferCampaign();
 
     assertThat(measureMillisToCampaign(0)).isEqualTo(120);
@@ -74,7 +74,7 @@ class ElectionTimerTest {
   private void followLeader(int durationMillis, int intervalMillis) {
     timer.recordLeaderContact(false);
     for (int elapsed = 0; elapsed < durationMillis; elapsed += intervalMillis) {
-      tick(intervalMillis);
+      advanceMillis(intervalMillis);
       timer.recordLeaderContact(true);
     }
   }
@@ -82,13 +82,13 @@ class ElectionTimerTest {
   private long measureMillisToCampaign(int rank) {
     long elapsedMillis = 0;
     while (!timer.pollCampaign(rank)) {
-      tick(ElectionTimer.TICK_MILLIS);
+      advanceMillis(ElectionTimer.TICK_MILLIS);
       elapsedMillis += ElectionTimer.TICK_MILLIS;
     }
     return elapsedMillis;
   }
 
-  private void tick(int millis) {
+  private void advanceMillis(int millis) {
     for (int elapsed = 0; elapsed < millis; elapsed += ElectionTimer.TICK_MILLIS) {
       timer.advanceTime(ElectionTimer.TICK_MILLIS);
     }

@@ -43,7 +43,7 @@ class RaftFrameFuzzTest {
       Server server = cluster.awaitLeader();
       long term = server.listener.leaderTerm;
       int closeCount = 0;
-      Connection connection = connect(server, new Identity.Server(2));
+      Connection connection = openConnection(server, new Identity.Server(2));
       for (int trial = 0; trial < 150; trial++) {
         byte[] body = new byte[1 + random.nextInt(40)];
         random.nextBytes(body);
@@ -60,7 +60,7 @@ class RaftFrameFuzzTest {
         } while (response.isPresent() && response.get().getRequestId() != 1);
         if (response.isEmpty()) {
           closeCount++;
-          connection = connect(server, new Identity.Server(2));
+          connection = openConnection(server, new Identity.Server(2));
         }
       }
 
@@ -87,16 +87,16 @@ class RaftFrameFuzzTest {
               .setBody(request.toByteString())
               .build();
 
-      connect(server, new Identity.Worker("worker")).send(frame);
+      openConnection(server, new Identity.Worker("worker")).send(frame);
       assertThat(responses.poll(30, TimeUnit.SECONDS)).isEmpty();
-      connect(server, new Identity.Server(2)).send(frame);
+      openConnection(server, new Identity.Server(2)).send(frame);
       assertThat(responses.poll(30, TimeUnit.SECONDS).orElseThrow().getError())
           .contains("server 2 cannot speak for");
       assertThat(server.log.getStatus().term()).isLessThan(99);
     }
   }
 
-  private Connection connect(Server server, Identity identity) {
+  private Connection openConnection(Server server, Identity identity) {
     var handler =
         new ConnectionHandler() {
           @Override

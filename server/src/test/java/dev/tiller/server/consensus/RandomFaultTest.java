@@ -70,7 +70,7 @@ class RandomFaultTest {
     Server any = cluster.getServers().get(random.nextInt(5));
     Server target = random.nextBoolean() ? any : cluster.findLeader().orElse(any);
     switch (random.nextInt(10)) {
-      case 0 -> cluster.isolate(List.of(target));
+      case 0 -> cluster.isolateServers(List.of(target));
       case 1 -> cluster.cutLink(target, cluster.getServers().get(random.nextInt(5)));
       case 2 -> {
         target.stop();

@@ -113,11 +113,11 @@ final class RecoveryModel {
     this.quorum = bounds.serverCount() / 2 + 1;
   }
 
-  static Result check(Bounds bounds, Set<Rule> rules) {
-    return new RecoveryModel(bounds, rules).search();
+  static Result checkModel(Bounds bounds, Set<Rule> rules) {
+    return new RecoveryModel(bounds, rules).searchStates();
   }
 
-  private Result search() {
+  private Result searchStates() {
     frontier.add(
         new State(new byte[SERVERS_OFFSET + bounds.serverCount() * SERVER_FIELDS], null, "", 0, 0));
     while (!frontier.isEmpty() && violation.isEmpty()) {
@@ -136,14 +136,19 @@ final class RecoveryModel {
 
   private void addFaults(State state, int server) {
     if (state.fields[WIPES] < bounds.wipeCount()) {
-      addStep(state, "wipe", server, server, next -> next.restart(server, WIPES, DAMAGED));
+      addStep(state, "wipe", server, server, next -> next.restartServer(server, WIPES, DAMAGED));
     }
     if (state.fields[ROLLBACKS] < bounds.rollbackCount()) {
       addStep(
-          state, "roll back", server, server, next -> next.restart(server, ROLLBACKS, UNVERIFIED));
+          state,
+          "roll back",
+          server,
+          server,
+          next -> next.restartServer(server, ROLLBACKS, UNVERIFIED));
     }
     if (state.fields[REBOOTS] < bounds.rebootCount() && state.get(server, STATUS) == ACTIVE) {
-      addStep(state, "reboot", server, server, next -> next.restart(server, REBOOTS, UNVERIFIED));
+      addStep(
+          state, "reboot", server, server, next -> next.restartServer(server, REBOOTS, UNVERIFIED));
     }
   }
 
@@ -154,7 +159,8 @@ final class RecoveryModel {
     if (mayCampaign && state.fields[CAMPAIGNS] < bounds.campaignCount()) {
       for (int term = state.get(server, TERM) + 1; term <= bounds.maxCampaignTerm(); term++) {
         int campaignTerm = term;
-        addStep(state, "campaign", server, server, next -> next.campaign(server, campaignTerm));
+        addStep(
+            state, "campaign", server, server, next -> next.startCampaign(server, campaignTerm));
       }
     }
     int campaign = state.get(server, CAMPAIGN);
@@ -174,21 +180,27 @@ final class RecoveryModel {
       }
       switch (phase) {
         case VOTING ->
-            addStep(state, "request vote", server, peer, next -> next.vote(server, peer));
+            addStep(state, "request vote", server, peer, next -> next.grantVote(server, peer));
         case CONFIRMING -> {
           if (state.get(peer, COUNTED + campaign) == FIRST && state.get(peer, VOTE) == campaign) {
             addStep(
-                state, "confirm", server, peer, next -> next.set(peer, COUNTED + campaign, SECOND));
+                state,
+                "confirm",
+                server,
+                peer,
+                next -> next.setField(peer, COUNTED + campaign, SECOND));
           }
         }
-        default -> addStep(state, "replicate", server, peer, next -> next.append(peer, campaign));
+        default ->
+            addStep(state, "replicate", server, peer, next -> next.appendEntry(peer, campaign));
       }
     }
   }
 
   private void addRecoverySteps(State state, int server) {
     if (!rules.contains(Rule.RECOVER_BEFORE_PARTICIPATING)) {
-      addStep(state, "skip recovery", server, server, next -> next.set(server, STATUS, ACTIVE));
+      addStep(
+          state, "skip recovery", server, server, next -> next.setField(server, STATUS, ACTIVE));
       return;
     }
     if (state.get(server, ANSWERED) != COLLECTOR && state.countServers(ANSWERED, COLLECTOR) > 0) {
@@ -199,7 +211,7 @@ final class RecoveryModel {
       boolean isIgnored =
           state.get(peer, STATUS) == DAMAGED && rules.contains(Rule.IGNORE_DAMAGED_ANSWERS);
       if (peer != server && state.get(peer, ANSWERED) == NONE && !isIgnored) {
-        addStep(state, "query", server, peer, next -> next.query(server, peer));
+        addStep(state, "query", server, peer, next -> next.queryPeer(server, peer));
       }
     }
     int requiredAnswers =
@@ -245,24 +257,24 @@ final class RecoveryModel {
       this.stepPeer = stepPeer;
     }
 
-    void campaign(int server, int term) {
+    void startCampaign(int server, int term) {
       int campaign = ++fields[CAMPAIGNS];
       raiseTerm(server, term);
       setCampaign(campaign, TERM, term);
       setCampaign(campaign, PHASE, VOTING);
-      set(server, CAMPAIGN, campaign);
-      set(server, VOTE, campaign);
-      set(server, COUNTED + campaign, FIRST);
+      setField(server, CAMPAIGN, campaign);
+      setField(server, VOTE, campaign);
+      setField(server, COUNTED + campaign, FIRST);
     }
 
-    void vote(int candidate, int voter) {
+    void grantVote(int candidate, int voter) {
       raiseTerm(voter, get(candidate, TERM));
       int log = get(candidate, LOG);
       if (get(voter, VOTE) == NONE
           && isAtLeast(log, get(voter, LOG))
           && (!rules.contains(Rule.VOTE_ONLY_ABOVE_FLOOR) || isAtLeast(log, get(voter, FLOOR)))) {
-        set(voter, VOTE, get(candidate, CAMPAIGN));
-        set(voter, COUNTED + get(candidate, CAMPAIGN), FIRST);
+        setField(voter, VOTE, get(candidate, CAMPAIGN));
+        setField(voter, COUNTED + get(candidate, CAMPAIGN), FIRST);
       }
     }
 
@@ -270,7 +282,7 @@ final class RecoveryModel {
       int phase = getCampaign(campaign, PHASE);
       if (phase == VOTING && rules.contains(Rule.CONFIRM_VOTES)) {
         setCampaign(campaign, PHASE, CONFIRMING);
-        set(server, COUNTED + campaign, SECOND);
+        setField(server, COUNTED + campaign, SECOND);
         return;
       }
       clearField(COUNTED + campaign);
@@ -283,34 +295,34 @@ final class RecoveryModel {
       int entries = log == NONE ? 0 : getCampaign(log, ENTRIES);
       setCampaign(campaign, ENTRIES, entries | 1 << (campaign - 1));
       setCampaign(campaign, PHASE, ELECTED);
-      append(server, campaign);
+      appendEntry(server, campaign);
     }
 
-    void append(int server, int campaign) {
+    void appendEntry(int server, int campaign) {
       raiseTerm(server, getCampaign(campaign, TERM));
-      set(server, LOG, campaign);
+      setField(server, LOG, campaign);
       if (getCampaign(campaign, PHASE) == ELECTED) {
-        set(server, COUNTED + campaign, SECOND);
+        setField(server, COUNTED + campaign, SECOND);
       }
     }
 
-    void restart(int server, int fault, int status) {
+    void restartServer(int server, int fault, int status) {
       fields[fault]++;
-      resign(server);
+      resignLeadership(server);
       if (get(server, ANSWERED) == COLLECTOR) {
         clearAnswers();
       }
-      set(server, STATUS, status);
+      setField(server, STATUS, status);
       if (fault != REBOOTS) {
         for (int field : new int[] {TERM, VOTE, LOG, FLOOR}) {
-          set(server, field, NONE);
+          setField(server, field, NONE);
         }
       }
     }
 
-    void query(int server, int peer) {
-      set(server, ANSWERED, COLLECTOR);
-      set(peer, ANSWERED, FIRST);
+    void queryPeer(int server, int peer) {
+      setField(server, ANSWERED, COLLECTOR);
+      setField(peer, ANSWERED, FIRST);
       raiseTerm(peer, fields[REQUIRED_TERM]);
       fields[HIGHEST_TERM] = (byte) Math.max(fields[HIGHEST_TERM], get(peer, TERM));
       int log = get(peer, LOG);
@@ -328,7 +340,7 @@ final class RecoveryModel {
       int requiredTerm = fields[HIGHEST_TERM] + 1;
       if (requiredTerm <= MAX_FIELD_VALUE) {
         clearAnswers();
-        set(server, ANSWERED, COLLECTOR);
+        setField(server, ANSWERED, COLLECTOR);
         fields[REQUIRED_TERM] = (byte) requiredTerm;
       }
     }
@@ -337,9 +349,9 @@ final class RecoveryModel {
       if (rules.contains(Rule.ADOPT_HIGHEST_TERM)) {
         raiseTerm(server, fields[HIGHEST_TERM]);
       }
-      set(server, VOTE, SPENT_VOTE);
-      set(server, FLOOR, selectNewer(get(server, FLOOR), fields[NEWEST_LOG]));
-      set(server, STATUS, ACTIVE);
+      setField(server, VOTE, SPENT_VOTE);
+      setField(server, FLOOR, selectNewer(get(server, FLOOR), fields[NEWEST_LOG]));
+      setField(server, STATUS, ACTIVE);
       clearAnswers();
     }
 
@@ -350,16 +362,16 @@ final class RecoveryModel {
 
     void raiseTerm(int server, int term) {
       if (term > get(server, TERM)) {
-        resign(server);
-        set(server, TERM, term);
-        set(server, VOTE, NONE);
+        resignLeadership(server);
+        setField(server, TERM, term);
+        setField(server, VOTE, NONE);
       }
     }
 
-    void resign(int server) {
+    void resignLeadership(int server) {
       int campaign = get(server, CAMPAIGN);
       if (campaign != NONE) {
-        set(server, CAMPAIGN, NONE);
+        setField(server, CAMPAIGN, NONE);
         clearField(COUNTED + campaign);
       }
     }
@@ -405,7 +417,7 @@ final class RecoveryModel {
 
     void clearField(int field) {
       for (int server = 0; server < bounds.serverCount(); server++) {
-        set(server, field, NONE);
+        setField(server, field, NONE);
       }
     }
 
@@ -413,7 +425,7 @@ final class RecoveryModel {
       return fields[SERVERS_OFFSET + server * SERVER_FIELDS + field];
     }
 
-    void set(int server, int field, int value) {
+    void setField(int server, int field, int value) {
       fields[SERVERS_OFFSET + server * SERVER_FIELDS + field] = (byte) value;
     }
 

@@ -39,7 +39,7 @@ class RecoveryModelTest {
   @ParameterizedTest
   @MethodSource("listBounds")
   void protocolKeepsEveryCommittedEntry(Bounds bounds) {
-    Result result = RecoveryModel.check(bounds, EnumSet.allOf(Rule.class));
+    Result result = RecoveryModel.checkModel(bounds, EnumSet.allOf(Rule.class));
 
     assertThat(result.violation()).isEmpty();
     assertThat(result.stateCount()).isGreaterThan(40_000);
@@ -57,14 +57,15 @@ class RecoveryModelTest {
           default -> THREE_SERVERS_TWO_WIPES;
         };
 
-    assertThat(RecoveryModel.check(bounds, EnumSet.complementOf(EnumSet.of(rule))).violation())
+    assertThat(RecoveryModel.checkModel(bounds, EnumSet.complementOf(EnumSet.of(rule))).violation())
         .isNotEmpty();
   }
 
   /** This is the documented limit: a rollback without evidence may be the only concurrent loss. */
   @Test
   void undetectedRollbackTogetherWithAWipeIsUnsafe() {
-    Result result = RecoveryModel.check(new Bounds(3, 2, 2, 1, 1, 0), EnumSet.allOf(Rule.class));
+    Result result =
+        RecoveryModel.checkModel(new Bounds(3, 2, 2, 1, 1, 0), EnumSet.allOf(Rule.class));
 
     assertThat(result.violation()).contains("wipe", "roll back");
   }

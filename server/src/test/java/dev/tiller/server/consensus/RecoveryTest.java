@@ -33,7 +33,7 @@ class RecoveryTest {
     CORRUPT_LOG,
     CORRUPT_METADATA;
 
-    void inject(Server server) throws IOException {
+    void injectFault(Server server) throws IOException {
       switch (this) {
         case EMPTY -> server.wipeDisk();
         case OLD -> server.rollBackDisk();
@@ -80,9 +80,9 @@ class RecoveryTest {
       cluster.stopServers(stale);
       cluster.commitValues(100, 100);
 
-      cluster.isolate(upToDate);
+      cluster.isolateServers(upToDate);
       faulty.stop();
-      fault.inject(faulty);
+      fault.injectFault(faulty);
       faulty.start();
       cluster.startServers(stale);
 
@@ -283,7 +283,7 @@ class RecoveryTest {
       cluster.assertConverged();
 
       server.stop();
-      DiskFault.CORRUPT_METADATA.inject(server);
+      DiskFault.CORRUPT_METADATA.injectFault(server);
       server.start();
       cluster.waitUntil("the reason", () -> server.getRecoveryDetail().contains("has no peer"));
 
@@ -307,7 +307,7 @@ class RecoveryTest {
       full.diskHook = fullDisk;
       full.log.requestSnapshot();
       cluster.waitUntil("the snapshot attempt", () -> full.listener.captureCount.get() > 0);
-      cluster.propose(full, 8);
+      cluster.proposeValue(full, 8);
       cluster.waitUntil("the failure", () -> full.getRecoveryDetail().contains("No space left"));
       cluster.commitValues(100);
 

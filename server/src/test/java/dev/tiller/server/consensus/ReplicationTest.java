@@ -54,8 +54,8 @@ class ReplicationTest {
       Server oldLeader = cluster.awaitLeader();
       long lastIndex = oldLeader.log.getStatus().lastIndex();
 
-      cluster.isolate(List.of(oldLeader));
-      long uncommittedValue = cluster.propose(oldLeader, 8);
+      cluster.isolateServers(List.of(oldLeader));
+      long uncommittedValue = cluster.proposeValue(oldLeader, 8);
       cluster.waitUntil("an append", () -> oldLeader.log.getStatus().lastIndex() > lastIndex);
       cluster.commitValues(10);
       cluster.waitUntil("the step-down", () -> oldLeader.listener.leaderTerm == 0);

@@ -40,7 +40,7 @@ class TermDurabilityTest {
       Server peer = cluster.getServers().getLast();
       server.start();
       cluster.waitUntil("the start", () -> server.getRecoveryDetail().isEmpty());
-      Connection connection = connect(transport, peer, server);
+      Connection connection = openConnection(transport, peer, server);
       try {
         server.diskHook = target -> stallWrite(target, Target.LOG, logStallEnd);
         sendRequest(connection, RaftFrame.Type.APPEND_ENTRIES, createAppend(peer, server));
@@ -101,7 +101,7 @@ class TermDurabilityTest {
     connection.send(RaftFrame.newBuilder().setType(type).setBody(body.toByteString()).build());
   }
 
-  private Connection connect(Transport transport, Server sender, Server receiver) {
+  private Connection openConnection(Transport transport, Server sender, Server receiver) {
     var handler =
         new ConnectionHandler() {
           @Override

@@ -232,7 +232,7 @@ final class TestCluster implements AutoCloseable {
         .forEach(Server::stop);
   }
 
-  void isolate(List<Server> isolated) {
+  void isolateServers(List<Server> isolated) {
     isolated.forEach(server -> isolatedIds.add(server.getId()));
   }
 
@@ -259,7 +259,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   /** Proposes a new value once. */
-  long propose(Server leader, int entryBytes) {
+  long proposeValue(Server leader, int entryBytes) {
     long value = lastValue.incrementAndGet();
     RaftLog log = leader.log;
     long term = leader.listener.leaderTerm;
@@ -278,7 +278,7 @@ final class TestCluster implements AutoCloseable {
     waitUntil(
         "the change of members",
         () -> {
-          propose(leader, Long.BYTES);
+          proposeValue(leader, Long.BYTES);
           return change.isDone();
         });
     return change;
@@ -301,7 +301,8 @@ final class TestCluster implements AutoCloseable {
     }
     RecordingListener listener = leader.listener;
     long term = listener.leaderTerm;
-    List<Long> values = Stream.generate(() -> propose(leader, entryBytes)).limit(count).toList();
+    List<Long> values =
+        Stream.generate(() -> proposeValue(leader, entryBytes)).limit(count).toList();
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos() / 3;
     while (!listener.containsValue(values.getLast())) {
       if (listener.leaderTerm != term || term == 0 || System.nanoTime() - deadlineNanos > 0) {

@@ -95,7 +95,7 @@ final class ApiFixture implements AutoCloseable {
   }
 
   /** Sends a request to server 1 with the admin token. */
-  HttpResponse<String> send(String method, String target, String body, String... headers) {
+  HttpResponse<String> sendRequest(String method, String target, String body, String... headers) {
     return sendTo(1, adminToken, method, target, body, headers);
   }
 

@@ -57,7 +57,8 @@ class ApiSecurityTest {
     String read = createToken("matrix-read", TokenRole.READ, null);
     String deploy = createToken("matrix-deploy", TokenRole.DEPLOY, null);
     List<String> openPaths = new ArrayList<>();
-    for (var path : parseBody(api.send("GET", "/openapi.json", null)).get("paths").properties()) {
+    for (var path :
+        parseBody(api.sendRequest("GET", "/openapi.json", null)).get("paths").properties()) {
       String target = path.getKey().replace("{name}", "absent").replace("{id}", "99");
       for (String lowerCaseMethod : path.getValue().propertyNames()) {
         String method = lowerCaseMethod.toUpperCase(Locale.ROOT);
@@ -129,7 +130,7 @@ class ApiSecurityTest {
     assertThat(new String(api.cluster.execute(Api.getBackup()), ISO_8859_1))
         .contains(Secrets.hashSecret(secret))
         .doesNotContain(secret);
-    assertThat(api.send("GET", "/v1/tokens", null).body())
+    assertThat(api.sendRequest("GET", "/v1/tokens", null).body())
         .contains("hashed")
         .doesNotContain(secret, Secrets.hashSecret(secret));
     assertThat(getStatus(1, Secrets.hashSecret(secret), "GET", "/v1/jobs")).isEqualTo(401);
@@ -139,7 +140,7 @@ class ApiSecurityTest {
   void idempotencyKeysOfTwoTokensAreIndependent() {
     String other = createToken("other", TokenRole.DEPLOY, null);
 
-    assertThat(api.send("PUT", "/v1/jobs/first", JOB, "Idempotency-Key", "1").statusCode())
+    assertThat(api.sendRequest("PUT", "/v1/jobs/first", JOB, "Idempotency-Key", "1").statusCode())
         .isEqualTo(200);
     assertThat(
             api.sendTo(1, other, "PUT", "/v1/jobs/second", JOB, "Idempotency-Key", "1")

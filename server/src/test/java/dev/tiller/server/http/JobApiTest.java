@@ -329,7 +329,7 @@ class JobApiTest {
           """)
   void invalidRequestGetsAProblemAndChangesNothing(
       String method, String target, String body, int expectedStatus, String expectedDetail) {
-    HttpResponse<String> response = api.send(method, target, body);
+    HttpResponse<String> response = api.sendRequest(method, target, body);
 
     assertThat(response.statusCode()).isEqualTo(expectedStatus);
     assertThat(response.headers().firstValue("content-type")).contains("application/problem+json");
@@ -342,11 +342,11 @@ class JobApiTest {
   void oversizedBodiesAreRefusedAndTheirBufferIsReleased() {
     String body = " ".repeat(Router.MAX_BODY_BYTES + 1);
     for (int count = 0; count < 10; count++) {
-      assertThat(api.send("PUT", "/v1/jobs/large", body).statusCode()).isEqualTo(413);
+      assertThat(api.sendRequest("PUT", "/v1/jobs/large", body).statusCode()).isEqualTo(413);
     }
 
     assertThat(
-            api.send(
+            api.sendRequest(
                     "PUT",
                     "/v1/jobs/large",
                     "{\"command\":[\"run\"],\"count\":0}" + " ".repeat(1 << 20))
@@ -396,7 +396,8 @@ class JobApiTest {
           .isEqualTo(client.listAll(Api.listNewestJobTasks(name)).reversed().toArray());
       // The same list as one streamed HTTP/1.1 response.
       assertThat(
-              ApiFixture.parseBody(api.send("GET", "/v1/tasks?limit=250000&job=" + name, null))
+              ApiFixture.parseBody(
+                      api.sendRequest("GET", "/v1/tasks?limit=250000&job=" + name, null))
                   .get("items")
                   .equals(ApiJson.MAPPER.readTree(json.toByteArray())))
           .isTrue();

@@ -46,7 +46,7 @@ class OpenApiContractTest {
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws Exception {
     api = new ApiFixture(directory, 1);
-    document = parseBody(api.send("GET", "/openapi.json", null));
+    document = parseBody(api.sendRequest("GET", "/openapi.json", null));
   }
 
   @AfterAll
@@ -64,18 +64,18 @@ class OpenApiContractTest {
                     description.get("operationId").asString(),
                     new Operation(method.toUpperCase(Locale.ROOT), path, description))));
 
-    call("putJob", "web", SERVICE.formatted(1), 200);
+    callOperation("putJob", "web", SERVICE.formatted(1), 200);
     api.awaitJob("web", job -> job.rollout().status() == RolloutStatus.SUCCEEDED);
-    call("planJob", "web", SERVICE.formatted(2), 200);
-    call("putJob", "web", SERVICE.formatted(2), 200);
+    callOperation("planJob", "web", SERVICE.formatted(2), 200);
+    callOperation("putJob", "web", SERVICE.formatted(2), 200);
     api.awaitJob("web", job -> job.rollout().status() == RolloutStatus.AWAITING_PROMOTION);
-    call("promoteJob", "web", null, 200);
-    call("revertJob", "web", "{\"version\": 1}", 200);
-    call("scaleJob", "web", "{\"count\": 3}", 200);
+    callOperation("promoteJob", "web", null, 200);
+    callOperation("revertJob", "web", "{\"version\": 1}", 200);
+    callOperation("scaleJob", "web", "{\"count\": 3}", 200);
     api.awaitJob(
         "web",
         job -> job.rollout().status() == RolloutStatus.SUCCEEDED && job.tasks().healthy() == 3);
-    call(
+    callOperation(
         "putJobs",
         "",
         """
@@ -83,8 +83,8 @@ class OpenApiContractTest {
           "schedule": {"cron": "0 1 * * *"}, "parameters": {"optional": ["A"]}}]}
         """,
         200);
-    call("dispatchJob", "nightly", "{\"parameters\": {\"A\": \"1\"}}", 200);
-    call("getJob", "nightly", null, 200);
+    callOperation("dispatchJob", "nightly", "{\"parameters\": {\"A\": \"1\"}}", 200);
+    callOperation("getJob", "nightly", null, 200);
     for (String id :
         List.of(
             "getJob",
@@ -105,33 +105,33 @@ class OpenApiContractTest {
             "checkReadiness",
             "getMetrics",
             "getOpenApiDocument")) {
-      call(id, "web", null, 200);
+      callOperation(id, "web", null, 200);
     }
     String taskId =
-        parseBody(api.send("GET", "/v1/jobs/web/tasks?state=running", null))
+        parseBody(api.sendRequest("GET", "/v1/jobs/web/tasks?state=running", null))
             .at("/items/0/id")
             .asString();
-    call("getTask", taskId, null, 200);
-    call("readTaskLog", taskId, null, 200);
-    call("drainWorker", "worker-1", "{\"deadline\": \"1h\"}", 200);
-    call("getWorker", "worker-1", null, 200);
-    call("cancelDrain", "worker-1", null, 200);
-    call("removeWorker", "worker-1", null, 409);
-    call(
+    callOperation("getTask", taskId, null, 200);
+    callOperation("readTaskLog", taskId, null, 200);
+    callOperation("drainWorker", "worker-1", "{\"deadline\": \"1h\"}", 200);
+    callOperation("getWorker", "worker-1", null, 200);
+    callOperation("cancelDrain", "worker-1", null, 200);
+    callOperation("removeWorker", "worker-1", null, 409);
+    callOperation(
         "createToken",
         "",
         "{\"name\": \"ci\", \"role\": \"deploy\", \"expires_at\": \"2099-01-01T00:00:00Z\"}",
         200);
-    call("revokeToken", "ci", null, 200);
-    call(
+    callOperation("revokeToken", "ci", null, 200);
+    callOperation(
         "addServer",
         "",
         "{\"id\": 1, \"host\": \"127.0.0.1\", \"raft_port\": 1, \"peer_port\": 2, \"worker_port\": 3, \"http_port\": 4, \"voter\": true}",
         409);
-    call("removeServer", "7", null, 200);
-    call("transferLeader", "", "{\"server_id\": 1}", 200);
-    call("stopJobs", "", "{\"names\": [\"nightly\"], \"purge\": true}", 200);
-    call("stopJob", "web", null, 200);
+    callOperation("removeServer", "7", null, 200);
+    callOperation("transferLeader", "", "{\"server_id\": 1}", 200);
+    callOperation("stopJobs", "", "{\"names\": [\"nightly\"], \"purge\": true}", 200);
+    callOperation("stopJob", "web", null, 200);
 
     assertThat(calledIds).containsExactlyInAnyOrderElementsOf(operations.keySet());
   }
@@ -179,7 +179,8 @@ class OpenApiContractTest {
     assertThat(output).contains("created generated 20s");
   }
 
-  private void call(String operationId, String pathVariable, String body, int expectedStatus) {
+  private void callOperation(
+      String operationId, String pathVariable, String body, int expectedStatus) {
     Operation operation = operations.get(operationId);
     calledIds.add(operationId);
     assertThat(operation.description().has("requestBody")).as(operationId).isEqualTo(body != null);
@@ -189,7 +190,8 @@ class OpenApiContractTest {
     }
 
     HttpResponse<String> response =
-        api.send(operation.method(), operation.path().replaceAll("\\{\\w+}", pathVariable), body);
+        api.sendRequest(
+            operation.method(), operation.path().replaceAll("\\{\\w+}", pathVariable), body);
 
     assertThat(response.statusCode())
         .as("%s: %s", operationId, response.body())

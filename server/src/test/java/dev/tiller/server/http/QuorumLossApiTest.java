@@ -17,17 +17,21 @@ class QuorumLossApiTest {
       api.cluster.stopServer(2);
       api.cluster.stopServer(3);
       awaitValue(
-          () -> api.send("GET", "/health/ready", null).statusCode(), status -> status == 503);
+          () -> api.sendRequest("GET", "/health/ready", null).statusCode(),
+          status -> status == 503);
 
-      HttpResponse<String> write = api.send("PUT", "/v1/jobs/a", "{\"command\":[\"run\"]}");
+      HttpResponse<String> write = api.sendRequest("PUT", "/v1/jobs/a", "{\"command\":[\"run\"]}");
 
       assertThat(write.statusCode()).isEqualTo(503);
       assertThat(parseBody(write).get("outcome").asString()).isEqualTo("refused");
-      assertThat(api.send("GET", "/v1/jobs", null).statusCode()).isEqualTo(503);
-      assertThat(parseBody(api.send("GET", "/v1/cluster", null)).get("linearizable").asBoolean())
+      assertThat(api.sendRequest("GET", "/v1/jobs", null).statusCode()).isEqualTo(503);
+      assertThat(
+              parseBody(api.sendRequest("GET", "/v1/cluster", null))
+                  .get("linearizable")
+                  .asBoolean())
           .isFalse();
-      assertThat(api.send("GET", "/metrics", null).statusCode()).isEqualTo(200);
-      assertThat(api.send("GET", "/health/live", null).statusCode()).isEqualTo(200);
+      assertThat(api.sendRequest("GET", "/metrics", null).statusCode()).isEqualTo(200);
+      assertThat(api.sendRequest("GET", "/health/live", null).statusCode()).isEqualTo(200);
     }
   }
 }

@@ -24,15 +24,15 @@ class LeaseHeadroomTest {
     headroom.recordSequence(8, 3_000);
     ClusterState state = createStateRenewedAt(5);
 
-    assertThat(headroom.measure(state, 12_000)).isEqualTo(new Measurement(10_000, 0));
-    assertThat(headroom.measure(state, 12_001)).isEqualTo(new Measurement(9_999, 1));
+    assertThat(headroom.measureHeadroom(state, 12_000)).isEqualTo(new Measurement(10_000, 0));
+    assertThat(headroom.measureHeadroom(state, 12_001)).isEqualTo(new Measurement(9_999, 1));
   }
 
   @Test
   void renewalAfterTheLatestSampleHasItsWholeLease() {
     headroom.recordSequence(3, 1_000);
 
-    assertThat(headroom.measure(createStateRenewedAt(4), 1_200))
+    assertThat(headroom.measureHeadroom(createStateRenewedAt(4), 1_200))
         .isEqualTo(new Measurement(LEASE_MILLIS, 0));
   }
 
@@ -42,7 +42,7 @@ class LeaseHeadroomTest {
       headroom.recordSequence(second, second * 1_000L);
     }
 
-    assertThat(headroom.measure(createStateRenewedAt(1), 1_000_000))
+    assertThat(headroom.measureHeadroom(createStateRenewedAt(1), 1_000_000))
         .isEqualTo(new Measurement(0, 1));
   }
 

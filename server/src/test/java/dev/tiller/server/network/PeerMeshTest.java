@@ -85,8 +85,8 @@ class PeerMeshTest {
     restarted.mesh.updateMembers(members);
     restarted.awaitPeers(1);
     first.awaitPeers(2);
-    first.mesh.send(2, createStatus(7));
-    restarted.mesh.send(1, createStatus(8));
+    first.mesh.sendMessage(2, createStatus(7));
+    restarted.mesh.sendMessage(1, createStatus(8));
 
     assertThat(restarted.events.poll(10, SECONDS)).isEqualTo("index 7 from 1");
     await().until(() -> first.events.contains("index 8 from 2"));
@@ -105,7 +105,7 @@ class PeerMeshTest {
         .pollInterval(Duration.ofMillis(1))
         .during(Duration.ofSeconds(1))
         .until(() -> {
-          removed.mesh.send(2, createStatus(1));
+          removed.mesh.sendMessage(2, createStatus(1));
           return remaining.events.isEmpty();
         });
 

@@ -99,7 +99,7 @@ public final class Agent {
   /** Stops every task, reports them as WORKER_STOPPED, closes, and then runs {@code callback}. */
   public void shutDown(Runnable callback) {
     shutdownCallback = callback;
-    reconcile();
+    reconcileTasks();
   }
 
   /** Returns whether this agent has honored a grant. */
@@ -121,7 +121,7 @@ public final class Agent {
     if (!closed) {
       tasks.recordReport(report);
       if (!reconciling) {
-        reconcile();
+        reconcileTasks();
       }
     }
   }
@@ -148,7 +148,7 @@ public final class Agent {
   private void honorGrants() {
     long requestId = renewals.honorNewestGrant(assignmentVersion);
     if (requestId == RenewalLog.NONE) {
-      reconcile();
+      reconcileTasks();
       return;
     }
     // Tasks that the assignment omits are killed before the extension can cover them.
@@ -164,11 +164,11 @@ public final class Agent {
       cancelGrantTimer();
       links.recordTimelyGrant();
     }
-    reconcile();
+    reconcileTasks();
   }
 
   /** Starts what can start, and sends everything that there is to report in one message. */
-  private void reconcile() {
+  private void reconcileTasks() {
     if (closed) {
       return;
     }
@@ -222,7 +222,7 @@ public final class Agent {
     // Without a takeover, only an overdue grant reveals a silent primary.
     long delayNanos = scheduledIntervalNanos / (links.isTakeoverUnavailable() ? 2 : 1);
     renewalTimer =
-        loop.schedule(
+        loop.scheduleAction(
             random.nextLong(delayNanos * 9 / 10, delayNanos * 11 / 10), this::sendRenewal);
     if (grantTimer == null) {
       timedRequestId = requestId;
@@ -240,7 +240,7 @@ public final class Agent {
       timeoutNanos = limitWaitNanos(timeoutNanos, getRenewalIntervalNanos() / 2);
     }
     grantTimer =
-        loop.schedule(
+        loop.scheduleAction(
             random.nextLong(timeoutNanos, timeoutNanos * 3 / 2),
             () -> {
               grantTimer = null;
@@ -277,7 +277,7 @@ public final class Agent {
       cancelGrantTimer();
       sendRenewal();
       tasks.queueReportsSentBefore(Long.MAX_VALUE);
-      reconcile();
+      reconcileTasks();
     }
 
     @Override

@@ -69,13 +69,16 @@ final class ConnectPacer {
     grantedSinceWastedAttempt = false;
   }
 
-  /** Ends the backoff of the primary. That of a missing standby continues until {@link #reset}. */
+  /**
+   * Ends the backoff of the primary. That of a missing standby continues until {@link
+   * #resetBackoff}.
+   */
   void recordTimelyGrant() {
     grantedSinceWastedAttempt = true;
   }
 
   /** Called while the worker has all its connections and gets its grants. */
-  void reset() {
+  void resetBackoff() {
     wastedAttemptCount = 0;
     lastAttemptNanos = 0;
   }

@@ -16,7 +16,7 @@ public interface GatewayConnector {
   /** Delivers messages in order, or closes. */
   interface Connection {
     /** Called only after {@link Listener#onConnected}. */
-    void send(WorkerMessage message);
+    void sendMessage(WorkerMessage message);
 
     /** Also aborts a connection attempt. The agent ignores the listener's calls from here on. */
     void close();
@@ -32,5 +32,5 @@ public interface GatewayConnector {
     void onClosed(String cause);
   }
 
-  Connection connect(GatewayAddress address, Listener listener);
+  Connection openConnection(GatewayAddress address, Listener listener);
 }

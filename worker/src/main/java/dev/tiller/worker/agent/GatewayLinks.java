@@ -119,7 +119,7 @@ final class GatewayLinks {
   /** Drops the message if there is no primary; onPrimaryChanged follows later. */
   void sendOnPrimary(WorkerMessage message) {
     if (primary != null) {
-      primary.send(message);
+      primary.sendMessage(message);
     }
   }
 
@@ -148,11 +148,11 @@ final class GatewayLinks {
     overdueGrantCount = 0;
     pacer.recordTimelyGrant();
     if (findNeed() == Need.NONE) {
-      pacer.reset();
+      pacer.resetBackoff();
     }
     if (primary != null && candidate == null && loop.readNanos() - rebalanceAtNanos >= 0) {
       postponeRebalance();
-      rebalance(primary);
+      rebalanceLinks(primary);
     }
     updateLinks();
   }
@@ -199,7 +199,7 @@ final class GatewayLinks {
     cancelCandidateTimer();
     candidate = null;
     slowCandidate = link;
-    loop.schedule(
+    loop.scheduleAction(
         Math.max(0, ConnectPacer.MAX_TIMEOUT_NANOS - link.getAgeNanos()),
         () -> {
           if (link == slowCandidate) {
@@ -255,7 +255,7 @@ final class GatewayLinks {
     if (need != Need.STANDBY) {
       delayNanos = listener.limitWaitNanos(delayNanos, intervalNanos / 8);
     }
-    candidateTimer = loop.schedule(delayNanos, () -> openCandidate(gateway));
+    candidateTimer = loop.scheduleAction(delayNanos, () -> openCandidate(gateway));
   }
 
   private boolean isInUse(Gateway gateway) {
@@ -271,11 +271,11 @@ final class GatewayLinks {
     cancelCandidateTimer();
     var link = new Link(gateway);
     candidate = link;
-    link.connection = connector.connect(gateway.address, link);
+    link.connection = connector.openConnection(gateway.address, link);
     scheduleCandidateTimeout(link);
     // Without any connection, the whole fleet may be connecting, and slow handshakes are expected.
     if (primary != null) {
-      loop.schedule(
+      loop.scheduleAction(
           listener.getRenewalIntervalNanos() / 2,
           () -> {
             if (link == candidate && !link.answered) {
@@ -289,7 +289,7 @@ final class GatewayLinks {
   /** An attempt is abandoned early only while a lease depends on it. */
   private void scheduleCandidateTimeout(Link link) {
     candidateTimer =
-        loop.schedule(
+        loop.scheduleAction(
             listener.limitWaitNanos(
                 pacer.getUrgentTimeoutNanos(listener.getShortestLeaseNanos()),
                 listener.getRenewalIntervalNanos()),
@@ -356,7 +356,7 @@ final class GatewayLinks {
 
   private void sendStandby() {
     if (standby != null) {
-      standby.send(
+      standby.sendMessage(
           WorkerMessage.newBuilder()
               .setStandby(Standby.newBuilder().setPrimaryServerId(getPrimaryServerId()))
               .build());
@@ -364,7 +364,7 @@ final class GatewayLinks {
   }
 
   /** Takes one step towards the preferred gateways, and detects a standby that has gone silent. */
-  private void rebalance(Link currentPrimary) {
+  private void rebalanceLinks(Link currentPrimary) {
     int lastRank = directory.getRank(currentPrimary.gateway.serverId);
     if (standby != null && standby.awaitingStatus) {
       standby.serving = false;
@@ -422,7 +422,7 @@ final class GatewayLinks {
   private final class Link implements GatewayConnector.Listener {
     private final Gateway gateway;
     private final long openedNanos = loop.readNanos();
-    private final Consumer<WorkerMessage> sender = this::send;
+    private final Consumer<WorkerMessage> sender = this::sendMessage;
 
     /** Null once closed. */
     private @Nullable Connection connection;
@@ -439,9 +439,9 @@ final class GatewayLinks {
       this.gateway = gateway;
     }
 
-    void send(WorkerMessage message) {
+    void sendMessage(WorkerMessage message) {
       if (connection != null) {
-        connection.send(message);
+        connection.sendMessage(message);
       }
     }
 
@@ -463,7 +463,7 @@ final class GatewayLinks {
 
     void requestStatus() {
       awaitingStatus = true;
-      send(registration);
+      sendMessage(registration);
     }
 
     @Override

@@ -75,7 +75,7 @@ final class TaskTable {
       };
     }
 
-    boolean precedes(TrackedTask other) {
+    boolean precedesTask(TrackedTask other) {
       return slotHash == other.slotHash
           && id < other.id
           && launch.getSlotIndex() == other.launch.getSlotIndex()
@@ -312,7 +312,7 @@ final class TaskTable {
   private boolean hasLivePredecessor(TrackedTask task) {
     for (int index = 0; index < tasks.size(); index++) {
       TrackedTask other = tasks.get(index);
-      if (other.phase != Phase.ENDED && other.precedes(task)) {
+      if (other.phase != Phase.ENDED && other.precedesTask(task)) {
         return true;
       }
     }

@@ -11,5 +11,5 @@ public interface EventLoop {
   long readNanos();
 
   /** Runs {@code action} later, never within this call. A negative delay counts as 0. */
-  Timer schedule(long delayNanos, Runnable action);
+  Timer scheduleAction(long delayNanos, Runnable action);
 }

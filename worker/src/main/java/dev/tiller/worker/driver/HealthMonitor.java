@@ -62,7 +62,7 @@ final class HealthMonitor {
     long intervalNanos =
         MILLISECONDS.toNanos(launch.getTemplate().getHealthCheck().getIntervalMs());
     checkTimer =
-        loop.schedule(
+        loop.scheduleAction(
             passedOnce ? intervalNanos : Math.min(intervalNanos, STARTUP_INTERVAL_NANOS),
             () -> process.checkHealth(this::recordResult));
   }
@@ -87,7 +87,7 @@ final class HealthMonitor {
     if (!passing) {
       passing = true;
       minHealthyTimer =
-          loop.schedule(
+          loop.scheduleAction(
               MILLISECONDS.toNanos(launch.getMinHealthyMs()),
               () -> listener.onHealthChanged(true, ""));
     }

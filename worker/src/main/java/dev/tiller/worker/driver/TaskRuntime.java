@@ -12,7 +12,7 @@ public interface TaskRuntime {
     void sendStopSignal(StopReason reason);
 
     /** Sends SIGKILL, which reaches every process of the task without further help. */
-    void kill(StopReason reason);
+    void killProcess(StopReason reason);
 
     /** Runs the task's health check once. The listener is called once, within its timeout. */
     void checkHealth(HealthListener listener);

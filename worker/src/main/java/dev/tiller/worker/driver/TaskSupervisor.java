@@ -99,7 +99,7 @@ public final class TaskSupervisor implements Driver {
   public void killTask(long taskId, StopReason reason) {
     SupervisedTask task = tasks.get(taskId);
     if (task != null) {
-      task.kill(reason);
+      task.killProcess(reason);
     }
   }
 
@@ -114,12 +114,12 @@ public final class TaskSupervisor implements Driver {
   /**
    * Ends the incarnation as the loss of its machine does: every task dies, and none is reported.
    */
-  public void crash() {
+  public void simulateCrash() {
     listener = _ -> {};
     if (leaseTimer != null) {
       leaseTimer.cancel();
     }
-    tasks.values().forEach(task -> task.kill(StopReason.WORKER_STOPPED));
+    tasks.values().forEach(task -> task.killProcess(StopReason.WORKER_STOPPED));
   }
 
   private void updateWatchdog() {
@@ -140,7 +140,7 @@ public final class TaskSupervisor implements Driver {
       leaseTimer.cancel();
     }
     leaseTimerNanos = atNanos;
-    leaseTimer = loop.schedule(atNanos - loop.readNanos(), this::enforceLeases);
+    leaseTimer = loop.scheduleAction(atNanos - loop.readNanos(), this::enforceLeases);
   }
 
   private long computeKillNanos(long leaseNanos) {
@@ -199,7 +199,7 @@ public final class TaskSupervisor implements Driver {
       long timeoutMs = launch.getTemplate().getTimeoutMs();
       if (timeoutMs > 0) {
         timeoutTimer =
-            loop.schedule(
+            loop.scheduleAction(
                 MILLISECONDS.toNanos(timeoutMs),
                 () -> stop(StopReason.TIMED_OUT, "exceeded its timeout of " + timeoutMs + " ms"));
       }
@@ -216,7 +216,7 @@ public final class TaskSupervisor implements Driver {
       }
       long nowNanos = loop.readNanos();
       if (nowNanos - getKillNanos() >= 0) {
-        kill(StopReason.LEASE_EXPIRED);
+        killProcess(StopReason.LEASE_EXPIRED);
       } else if (nowNanos - getStopSignalNanos() >= 0) {
         scheduleLeaseCheck(getKillNanos());
         stop(StopReason.LEASE_EXPIRED, "");
@@ -234,11 +234,11 @@ public final class TaskSupervisor implements Driver {
       cancelTimers();
       process.sendStopSignal(reason);
       if (live) {
-        timeoutTimer = loop.schedule(getStopTimeoutNanos(), () -> kill(reason));
+        timeoutTimer = loop.scheduleAction(getStopTimeoutNanos(), () -> killProcess(reason));
       }
     }
 
-    void kill(StopReason reason) {
+    void killProcess(StopReason reason) {
       if (process == null || !live) {
         return;
       }
@@ -246,7 +246,7 @@ public final class TaskSupervisor implements Driver {
         stopReason = reason;
       }
       cancelTimers();
-      process.kill(stopReason);
+      process.killProcess(stopReason);
       setLive(false);
     }
 

@@ -39,7 +39,7 @@ public record CgroupDetector(Path mountPoint, Path membershipFile) {
       try {
         probe.create(Resources.newBuilder().setCpuMillis(10).setMemoryMib(16).build());
       } finally {
-        probe.delete();
+        probe.deleteDirectories();
       }
       return settings;
     } catch (IOException e) {

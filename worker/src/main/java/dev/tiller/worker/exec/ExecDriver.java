@@ -38,12 +38,13 @@ public final class ExecDriver implements Driver, AutoCloseable {
   }
 
   /** Starts a supervisor if none runs, and blocks until it answers or the thread is interrupted. */
-  public static ExecDriver attach(WorkerDirectory directory, ExecSettings settings)
+  public static ExecDriver attachToSupervisor(WorkerDirectory directory, ExecSettings settings)
       throws IOException, InterruptedException {
     var channel =
-        new MessageChannel<>(SupervisorLauncher.connect(directory), SupervisorEvent.parser());
-    channel.send(SupervisorRequest.newBuilder().setAttach(settings).build());
-    SupervisorEvent event = channel.receive();
+        new MessageChannel<>(
+            SupervisorLauncher.openConnection(directory), SupervisorEvent.parser());
+    channel.sendMessage(SupervisorRequest.newBuilder().setAttach(settings).build());
+    SupervisorEvent event = channel.receiveMessage();
     if (event == null) {
       channel.close();
       throw new IOException("the supervisor exited; see " + directory.getSupervisorLog());
@@ -65,7 +66,7 @@ public final class ExecDriver implements Driver, AutoCloseable {
   /** Passes reports to the listener on {@code loop}, and blocks until the connection has closed. */
   public void deliverReports(Executor loop) {
     SupervisorEvent event;
-    while ((event = channel.receive()) != null) {
+    while ((event = channel.receiveMessage()) != null) {
       if (event.hasReport()) {
         TaskReport report = event.getReport();
         loop.execute(() -> listener.accept(report));
@@ -128,6 +129,6 @@ public final class ExecDriver implements Driver, AutoCloseable {
   }
 
   private void sendRequest(SupervisorRequest.Builder request) {
-    channel.send(request.build());
+    channel.sendMessage(request.build());
   }
 }

@@ -38,7 +38,8 @@ final class SupervisorLauncher {
 
   private SupervisorLauncher() {}
 
-  static SocketChannel connect(WorkerDirectory directory) throws IOException, InterruptedException {
+  static SocketChannel openConnection(WorkerDirectory directory)
+      throws IOException, InterruptedException {
     SocketChannel socket = tryConnect(directory);
     if (socket != null) {
       return socket;
@@ -62,7 +63,7 @@ final class SupervisorLauncher {
   private static @Nullable SocketChannel tryConnect(WorkerDirectory directory) throws IOException {
     try (var handle = new Linux.DirectoryHandle(directory.getRunDirectory())) {
       return SocketChannel.open(
-          UnixDomainSocketAddress.of(handle.resolve(WorkerDirectory.SOCKET_NAME)));
+          UnixDomainSocketAddress.of(handle.resolveFile(WorkerDirectory.SOCKET_NAME)));
     } catch (SocketException e) {
       return null;
     }

@@ -35,7 +35,7 @@ public final class ExecutorEventLoop implements EventLoop, Executor {
   }
 
   @Override
-  public Timer schedule(long delayNanos, Runnable action) {
+  public Timer scheduleAction(long delayNanos, Runnable action) {
     var timer = new ScheduledAction(action);
     if (!executor.isShuttingDown()) {
       timer.future = executor.schedule(() -> runAction(timer), delayNanos, NANOSECONDS);
@@ -54,7 +54,7 @@ public final class ExecutorEventLoop implements EventLoop, Executor {
   }
 
   /** Like {@link #execute}, but runs {@code action} at once if called on the loop. */
-  public void dispatch(Runnable action) {
+  public void dispatchAction(Runnable action) {
     if (executor.inEventLoop()) {
       runAction(action);
     } else {
@@ -62,15 +62,15 @@ public final class ExecutorEventLoop implements EventLoop, Executor {
     }
   }
 
-  /** Withholds every action until {@link #resume}, as SIGSTOP would. Called on the loop. */
-  public void pause() {
+  /** Withholds every action until {@link #resumeActions}, as SIGSTOP would. Called on the loop. */
+  public void pauseActions() {
     if (deferredActions == null) {
       deferredActions = new ArrayDeque<>();
     }
   }
 
   /** Called on the loop. */
-  public void resume() {
+  public void resumeActions() {
     Queue<Runnable> actions = deferredActions;
     deferredActions = null;
     if (actions != null) {

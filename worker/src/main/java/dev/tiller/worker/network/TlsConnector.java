@@ -30,7 +30,7 @@ public final class TlsConnector implements GatewayConnector {
   }
 
   @Override
-  public Connection connect(GatewayAddress address, Listener listener) {
+  public Connection openConnection(GatewayAddress address, Listener listener) {
     return new TlsConnection(address, listener);
   }
 
@@ -41,7 +41,9 @@ public final class TlsConnector implements GatewayConnector {
 
     TlsConnection(GatewayAddress address, Listener listener) {
       this.listener = listener;
-      attempt = transport.connect(address.host(), address.port(), tls, Limits.WORKER, this::accept);
+      attempt =
+          transport.connect(
+              address.host(), address.port(), tls, Limits.WORKER, this::acceptConnection);
       var _ =
           attempt.whenComplete((_, error) -> {
             if (error != null) {
@@ -50,18 +52,18 @@ public final class TlsConnector implements GatewayConnector {
           });
     }
 
-    private @Nullable ConnectionHandler accept(
+    private @Nullable ConnectionHandler acceptConnection(
         dev.tiller.protocol.transport.Connection connection) {
       if (!(connection.getPeer() instanceof Identity.Server)) {
         return null;
       }
       established = connection;
-      loop.dispatch(listener::onConnected);
+      loop.dispatchAction(listener::onConnected);
       return this;
     }
 
     @Override
-    public void send(WorkerMessage message) {
+    public void sendMessage(WorkerMessage message) {
       var connection = established;
       if (connection != null) {
         connection.send(message);
@@ -80,7 +82,7 @@ public final class TlsConnector implements GatewayConnector {
     @Override
     public void onFrame(ByteBuffer frame) throws IOException {
       GatewayMessage message = GatewayMessage.parseFrom(frame);
-      loop.dispatch(() -> listener.onMessage(message));
+      loop.dispatchAction(() -> listener.onMessage(message));
     }
 
     @Override

@@ -99,15 +99,15 @@ public final class SimulatedRuntime implements TaskRuntime {
     @Override
     public void sendStopSignal(StopReason reason) {
       if (stopMs == 0) {
-        exit(reason, SIGTERM_EXIT_CODE);
+        reportExit(reason, SIGTERM_EXIT_CODE);
       } else {
         scheduleExit(stopMs, reason, SIGTERM_EXIT_CODE);
       }
     }
 
     @Override
-    public void kill(StopReason reason) {
-      exit(reason, SIGKILL_EXIT_CODE);
+    public void killProcess(StopReason reason) {
+      reportExit(reason, SIGKILL_EXIT_CODE);
     }
 
     @Override
@@ -120,10 +120,11 @@ public final class SimulatedRuntime implements TaskRuntime {
 
     private void scheduleExit(long delayMs, StopReason reason, int exitCode) {
       cancelExitTimer();
-      exitTimer = loop.schedule(MILLISECONDS.toNanos(delayMs), () -> exit(reason, exitCode));
+      exitTimer =
+          loop.scheduleAction(MILLISECONDS.toNanos(delayMs), () -> reportExit(reason, exitCode));
     }
 
-    private void exit(StopReason reason, int exitCode) {
+    private void reportExit(StopReason reason, int exitCode) {
       cancelExitTimer();
       observer.onTaskStopped(workerName, launch, reason, loop.readNanos());
       listener.onExited(reason, exitCode, "");

@@ -63,11 +63,11 @@ public final class SimulatedWorker {
 
   /** Suspends the agent. As on a real worker, the tasks run on until their leases end. */
   public void pause() {
-    executor.execute(agentLoop::pause);
+    executor.execute(agentLoop::pauseActions);
   }
 
   public void resume() {
-    executor.execute(agentLoop::resume);
+    executor.execute(agentLoop::resumeActions);
   }
 
   /** Ends the agent and every task at once, with no report. */
@@ -87,7 +87,7 @@ public final class SimulatedWorker {
               new TaskSupervisor(
                   loop,
                   new SimulatedRuntime(info.getName(), loop, options.observer()),
-                  agentLoop::dispatch));
+                  agentLoop::dispatchAction));
       replaceAgent();
     });
   }
@@ -109,7 +109,7 @@ public final class SimulatedWorker {
 
   private void destroyMachine() {
     if (machine != null) {
-      machine.supervisor().crash();
+      machine.supervisor().simulateCrash();
       machine = null;
     }
     replaceAgent();
@@ -120,7 +120,7 @@ public final class SimulatedWorker {
       agent.close();
       agent = null;
     }
-    agentLoop.resume();
+    agentLoop.resumeActions();
     if (machine != null) {
       agent =
           new Agent(

@@ -84,7 +84,7 @@ final class ExecProcess implements TaskProcess {
   }
 
   @Override
-  public synchronized void kill(StopReason reason) {
+  public synchronized void killProcess(StopReason reason) {
     cancelled = true;
     if (init != null) {
       init.destroyForcibly();
@@ -132,7 +132,7 @@ final class ExecProcess implements TaskProcess {
     } catch (IOException | RuntimeException e) {
       exit = new Exit(StopReason.START_FAILED, 0, describeError(e));
     }
-    cgroup.delete();
+    cgroup.deleteDirectories();
     collector.releaseDirectory(launch.getTaskId());
     Exit result = exit;
     loop.execute(() -> listener.onExited(result.reason(), result.exitCode(), result.detail()));

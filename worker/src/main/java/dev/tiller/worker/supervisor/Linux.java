@@ -28,13 +28,15 @@ public final class Linux {
   private static final SymbolLookup LIBRT =
       SymbolLookup.libraryLookup("librt.so.1", Arena.global());
 
-  private static final MethodHandle CLOCK_GETTIME = link("clock_gettime", JAVA_INT, ADDRESS);
-  private static final MethodHandle TIMER_CREATE = link("timer_create", JAVA_INT, ADDRESS, ADDRESS);
+  private static final MethodHandle CLOCK_GETTIME =
+      linkFunction("clock_gettime", JAVA_INT, ADDRESS);
+  private static final MethodHandle TIMER_CREATE =
+      linkFunction("timer_create", JAVA_INT, ADDRESS, ADDRESS);
   private static final MethodHandle TIMER_SETTIME =
-      link("timer_settime", JAVA_LONG, JAVA_INT, ADDRESS, ADDRESS);
-  private static final MethodHandle GETEUID = link("geteuid");
-  private static final MethodHandle OPEN = link("open", ADDRESS, JAVA_INT);
-  private static final MethodHandle CLOSE = link("close", JAVA_INT);
+      linkFunction("timer_settime", JAVA_LONG, JAVA_INT, ADDRESS, ADDRESS);
+  private static final MethodHandle GETEUID = linkFunction("geteuid");
+  private static final MethodHandle OPEN = linkFunction("open", ADDRESS, JAVA_INT);
+  private static final MethodHandle CLOSE = linkFunction("close", JAVA_INT);
 
   private Linux() {}
 
@@ -48,13 +50,13 @@ public final class Linux {
         MemorySegment event = arena.allocate(SIGEVENT_BYTES, Long.BYTES);
         event.set(JAVA_INT, SIGEVENT_SIGNO_OFFSET, SIGKILL);
         MemorySegment id = arena.allocate(JAVA_LONG);
-        requireSuccess("timer_create", call(TIMER_CREATE, CLOCK_BOOTTIME, event, id));
+        requireSuccess("timer_create", callFunction(TIMER_CREATE, CLOCK_BOOTTIME, event, id));
         timerId = id.get(JAVA_LONG, 0);
       }
     }
 
     /** Sets the expiry on the clock of {@link #readBootNanos}. A past time expires at once. */
-    void arm(long deadlineNanos) {
+    void setDeadline(long deadlineNanos) {
       try (var arena = Arena.ofConfined()) {
         MemorySegment itimerspec =
             arena.allocateFrom(
@@ -65,12 +67,12 @@ public final class Linux {
                 deadlineNanos % NANOS_PER_SECOND);
         requireSuccess(
             "timer_settime",
-            call(TIMER_SETTIME, timerId, TIMER_ABSTIME, itimerspec, MemorySegment.NULL));
+            callFunction(TIMER_SETTIME, timerId, TIMER_ABSTIME, itimerspec, MemorySegment.NULL));
       }
     }
 
-    void disarm() {
-      arm(0);
+    void clearDeadline() {
+      setDeadline(0);
     }
   }
 
@@ -80,20 +82,20 @@ public final class Linux {
 
     public DirectoryHandle(Path directory) throws IOException {
       try (var arena = Arena.ofConfined()) {
-        descriptor = call(OPEN, arena.allocateFrom(directory.toString()), O_RDONLY_CLOEXEC);
+        descriptor = callFunction(OPEN, arena.allocateFrom(directory.toString()), O_RDONLY_CLOEXEC);
       }
       if (descriptor < 0) {
         throw new IOException("cannot open directory " + directory);
       }
     }
 
-    public Path resolve(String name) {
+    public Path resolveFile(String name) {
       return Path.of("/proc/self/fd", Integer.toString(descriptor), name);
     }
 
     @Override
     public void close() {
-      requireSuccess("close", call(CLOSE, descriptor));
+      requireSuccess("close", callFunction(CLOSE, descriptor));
     }
   }
 
@@ -101,22 +103,22 @@ public final class Linux {
   public static long readBootNanos() {
     try (var arena = Arena.ofConfined()) {
       MemorySegment timespec = arena.allocate(JAVA_LONG, 2);
-      requireSuccess("clock_gettime", call(CLOCK_GETTIME, CLOCK_BOOTTIME, timespec));
+      requireSuccess("clock_gettime", callFunction(CLOCK_GETTIME, CLOCK_BOOTTIME, timespec));
       return timespec.getAtIndex(JAVA_LONG, 0) * NANOS_PER_SECOND
           + timespec.getAtIndex(JAVA_LONG, 1);
     }
   }
 
   public static boolean isRoot() {
-    return call(GETEUID) == 0;
+    return callFunction(GETEUID) == 0;
   }
 
-  private static MethodHandle link(String name, MemoryLayout... parameters) {
+  private static MethodHandle linkFunction(String name, MemoryLayout... parameters) {
     return Linker.nativeLinker()
         .downcallHandle(LIBRT.findOrThrow(name), FunctionDescriptor.of(JAVA_INT, parameters));
   }
 
-  private static int call(MethodHandle function, Object... arguments) {
+  private static int callFunction(MethodHandle function, Object... arguments) {
     try {
       return (int) function.invokeWithArguments(arguments);
     } catch (Throwable e) {

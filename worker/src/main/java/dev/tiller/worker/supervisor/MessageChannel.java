@@ -36,14 +36,14 @@ public final class MessageChannel<I> implements AutoCloseable {
   /**
    * Never blocks, so that a paused peer cannot stall the caller. A full queue closes the channel.
    */
-  public void send(MessageLite message) {
+  public void sendMessage(MessageLite message) {
     if (!outbound.offer(message)) {
       close();
     }
   }
 
   /** Blocks, and returns null once either end has closed. */
-  public @Nullable I receive() {
+  public @Nullable I receiveMessage() {
     try {
       return parser.parseDelimitedFrom(input);
     } catch (IOException e) {

@@ -86,12 +86,12 @@ public final class SupervisorProcess implements TaskRuntime {
 
   @Override
   public void armWatchdog(long deadlineNanos) {
-    killTimer.arm(deadlineNanos);
+    killTimer.setDeadline(deadlineNanos);
   }
 
   @Override
   public void disarmWatchdog() {
-    killTimer.disarm();
+    killTimer.clearDeadline();
   }
 
   private void serveAgents() throws IOException {
@@ -103,7 +103,7 @@ public final class SupervisorProcess implements TaskRuntime {
     loop.execute(this::exitIfIdle);
     try (var handle = new Linux.DirectoryHandle(directory.getRunDirectory());
         var server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
-      Path socketPath = handle.resolve(WorkerDirectory.SOCKET_NAME);
+      Path socketPath = handle.resolveFile(WorkerDirectory.SOCKET_NAME);
       Files.deleteIfExists(socketPath);
       server.bind(UnixDomainSocketAddress.of(socketPath));
       // Only one agent holds the directory's lock. Reading its connection to the end first orders
@@ -119,7 +119,7 @@ public final class SupervisorProcess implements TaskRuntime {
 
   private void readRequests(MessageChannel<SupervisorRequest> channel) {
     while (true) {
-      SupervisorRequest request = channel.receive();
+      SupervisorRequest request = channel.receiveMessage();
       if (request == null) {
         return;
       }
@@ -164,7 +164,7 @@ public final class SupervisorProcess implements TaskRuntime {
 
   private void sendEvent(SupervisorEvent.Builder event) {
     if (agent != null) {
-      agent.send(event.build());
+      agent.sendMessage(event.build());
     }
   }
 
@@ -180,7 +180,7 @@ public final class SupervisorProcess implements TaskRuntime {
       Runtime.getRuntime().halt(0);
     }
     idleAtLastCheck = idle;
-    loop.schedule(IDLE_CHECK_INTERVAL.toNanos(), this::exitIfIdle);
+    loop.scheduleAction(IDLE_CHECK_INTERVAL.toNanos(), this::exitIfIdle);
   }
 
   private static boolean isRunning(RetainedTask task) {

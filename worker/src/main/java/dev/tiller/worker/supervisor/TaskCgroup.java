@@ -101,7 +101,7 @@ public final class TaskCgroup {
             .anyMatch(line -> line.startsWith("oom_kill ") && !line.equals("oom_kill 0"));
   }
 
-  public void delete() {
+  public void deleteDirectories() {
     directories.forEach(TaskCgroup::deleteDirectory);
   }
 

@@ -61,11 +61,11 @@ final class TaskEnvironment {
             "environment variable name \"%s\" does not match %s"
                 .formatted(variable.getKey(), NAME));
       }
-      script.append("export %s=%s\n".formatted(variable.getKey(), quote(variable.getValue())));
+      script.append("export %s=%s\n".formatted(variable.getKey(), quoteWord(variable.getValue())));
     }
     script.append("set --");
     for (String argument : expandCommand(command)) {
-      script.append(' ').append(quote(argument));
+      script.append(' ').append(quoteWord(argument));
     }
     return script
         .append(
@@ -113,7 +113,7 @@ final class TaskEnvironment {
     return Matcher.quoteReplacement(escaped ? reference.group().substring(1) : value);
   }
 
-  private static String quote(String text) throws IOException {
+  private static String quoteWord(String text) throws IOException {
     if (text.indexOf('\0') >= 0) {
       throw new IOException("an argument or environment variable contains a NUL character");
     }

@@ -57,7 +57,7 @@ public record TaskLog(Path directory, String streamName) {
       int length;
       while ((length = input.read(buffer)) >= 0) {
         try {
-          writer.append(ByteBuffer.wrap(buffer, 0, length));
+          writer.appendBytes(ByteBuffer.wrap(buffer, 0, length));
         } catch (IOException e) {
           if (!warned) {
             logger.warn("dropping {} output in {}: {}", streamName, directory, e.toString());
@@ -109,7 +109,7 @@ public record TaskLog(Path directory, String streamName) {
       this.segmentCount = segmentCount;
     }
 
-    void append(ByteBuffer data) throws IOException {
+    void appendBytes(ByteBuffer data) throws IOException {
       while (data.hasRemaining()) {
         if (segment == null) {
           Files.deleteIfExists(getSegment(offset - segmentCount * segmentBytes));

@@ -36,8 +36,9 @@ final class AgentTest {
 
   @Test
   void updateStopsPredecessorAndStartsSuccessorWithOneMessage() {
-    assign(createAssignment(1).addLaunches(createLaunch(1).setSlotIndex(0)));
-    assign(createAssignment(2).addStoppingTaskIds(1).addLaunches(createLaunch(2).setSlotIndex(0)));
+    sendAssignment(createAssignment(1).addLaunches(createLaunch(1).setSlotIndex(0)));
+    sendAssignment(
+        createAssignment(2).addStoppingTaskIds(1).addLaunches(createLaunch(2).setSlotIndex(0)));
 
     assertThat(observer.events).containsExactly("start 1", "stop 1 JOB_STOPPED", "start 2");
     assertThat(listReports(getPrimary()))
@@ -47,8 +48,8 @@ final class AgentTest {
   @Test
   void successorWaitsUntilItsPredecessorHasExited() {
     var slow = addVariable(createLaunch(1).setSlotIndex(0), SimulatedRuntime.STOP_MS, 700);
-    assign(createAssignment(1).addLaunches(slow));
-    assign(
+    sendAssignment(createAssignment(1).addLaunches(slow));
+    sendAssignment(
         createAssignment(2)
             .addStoppingTaskIds(1)
             .addLaunches(createLaunch(2).setSlotIndex(0))
@@ -63,12 +64,12 @@ final class AgentTest {
   @Test
   void endedTaskIsNotStartedAgainWhileItIsStillListedAsALaunch() {
     var batch = addVariable(createLaunch(1), SimulatedRuntime.RUN_MS, 10);
-    assign(createAssignment(1).addLaunches(batch));
+    sendAssignment(createAssignment(1).addLaunches(batch));
     loop.advanceMillis(10);
-    assign(createAssignment(2).addLaunches(batch));
+    sendAssignment(createAssignment(2).addLaunches(batch));
     gateways.grantVersion = 2;
     restartAgent();
-    assign(createAssignment(3).addLaunches(batch));
+    sendAssignment(createAssignment(3).addLaunches(batch));
     loop.advanceMillis(5000);
 
     assertThat(observer.events).containsExactly("start 1", "stop 1 COMPLETED");
@@ -77,12 +78,12 @@ final class AgentTest {
   /** https://github.com/hashicorp/nomad/issues/18267 */
   @Test
   void olderEmptyAssignmentIsIgnored() {
-    assign(createAssignment(5).addLaunches(createLaunch(1)));
-    assign(createAssignment(4));
-    assign(createAssignment(5));
+    sendAssignment(createAssignment(5).addLaunches(createLaunch(1)));
+    sendAssignment(createAssignment(4));
+    sendAssignment(createAssignment(5));
     assertThat(observer.events).containsExactly("start 1");
 
-    assign(createAssignment(6));
+    sendAssignment(createAssignment(6));
     assertThat(observer.events).containsExactly("start 1", "stop 1 LOST");
     assertThat(driver.listTasks()).isEmpty();
   }
@@ -90,13 +91,13 @@ final class AgentTest {
   /** https://github.com/hashicorp/nomad/issues/10901 */
   @Test
   void restartedAgentNeitherStartsNorKillsOnAStaleAssignment() {
-    assign(createAssignment(9).addLaunches(createLaunch(2)));
+    sendAssignment(createAssignment(9).addLaunches(createLaunch(2)));
     gateways.grantVersion = 9;
     restartAgent();
 
-    assign(createAssignment(3).addLaunches(createLaunch(1)));
+    sendAssignment(createAssignment(3).addLaunches(createLaunch(1)));
     loop.advanceMillis(500);
-    assign(createAssignment(9).addHealthyTaskIds(2));
+    sendAssignment(createAssignment(9).addHealthyTaskIds(2));
     loop.advanceMillis(60_000);
 
     assertThat(observer.events).containsExactly("start 2");
@@ -104,7 +105,7 @@ final class AgentTest {
 
   @Test
   void deadlineCountsFromWhenTheRenewalWasSent() {
-    assign(createAssignment(1).addLaunches(createLaunch(1)));
+    sendAssignment(createAssignment(1).addLaunches(createLaunch(1)));
     gateways.droppingServerIds.addAll(InMemoryGateways.SERVER_IDS);
     Session session = getPrimary();
     while (session.listRequestIds().size() < 2) {
@@ -122,7 +123,7 @@ final class AgentTest {
 
   @Test
   void grantExtendsNothingUntilItsAssignmentVersionIsApplied() {
-    assign(createAssignment(1).addLaunches(createLaunch(1)));
+    sendAssignment(createAssignment(1).addLaunches(createLaunch(1)));
     gateways.grantVersion = 2;
     loop.advanceMillis(20_000);
 
@@ -131,12 +132,12 @@ final class AgentTest {
 
   @Test
   void grantForAnEarlierAgentExtendsNothing() {
-    assign(createAssignment(1).addLaunches(createLaunch(1)));
+    sendAssignment(createAssignment(1).addLaunches(createLaunch(1)));
     long earlierRequestId = getPrimary().listRequestIds().getLast();
     gateways.droppingServerIds.addAll(InMemoryGateways.SERVER_IDS);
     loop.advanceMillis(10_000);
     restartAgent();
-    assign(createAssignment(2).addHealthyTaskIds(1));
+    sendAssignment(createAssignment(2).addHealthyTaskIds(1));
     getPrimary().sendGrant(earlierRequestId, 1);
     loop.advanceMillis(10_000);
 
@@ -147,7 +148,7 @@ final class AgentTest {
   void taskWaitsForAGrantIfTooLittleOfItsLeaseIsLeft() {
     gateways.droppingServerIds.addAll(InMemoryGateways.SERVER_IDS);
     loop.advanceMillis(16_000);
-    assign(createAssignment(1).addLaunches(createLaunch(1)));
+    sendAssignment(createAssignment(1).addLaunches(createLaunch(1)));
     assertThat(observer.events).isEmpty();
 
     gateways.droppingServerIds.clear();
@@ -157,20 +158,20 @@ final class AgentTest {
 
   @Test
   void shortLeaseShortensTheRenewalIntervalWhileItsTaskIsAssigned() {
-    assign(createAssignment(1).addLaunches(setLease(createLaunch(1), 5000)));
+    sendAssignment(createAssignment(1).addLaunches(setLease(createLaunch(1), 5000)));
     assertThat(countRenewalsDuring(10_000)).isBetween(9, 12);
 
-    assign(createAssignment(2));
+    sendAssignment(createAssignment(2));
     assertThat(countRenewalsDuring(10_000)).isBetween(4, 6);
   }
 
   @Test
   void reportIsResentAfterEachGrantUntilTheAssignmentReflectsIt() {
-    assign(createAssignment(1).addLaunches(createLaunch(1)));
+    sendAssignment(createAssignment(1).addLaunches(createLaunch(1)));
     loop.advanceMillis(2200);
     assertThat(listReports(getPrimary())).containsExactly(List.of("1 NONE"), List.of("1 NONE"));
 
-    assign(createAssignment(2).addHealthyTaskIds(1));
+    sendAssignment(createAssignment(2).addHealthyTaskIds(1));
     loop.advanceMillis(10_000);
     assertThat(listReports(getPrimary())).hasSize(2);
   }
@@ -178,8 +179,8 @@ final class AgentTest {
   @Test
   void unrecordedReportsGoToTheStandbyWhenThePrimaryCloses() {
     loop.advanceMillis(500);
-    assign(createAssignment(1).addLaunches(createLaunch(1)));
-    assign(createAssignment(2).addHealthyTaskIds(1).addLaunches(createLaunch(2)));
+    sendAssignment(createAssignment(1).addLaunches(createLaunch(1)));
+    sendAssignment(createAssignment(2).addHealthyTaskIds(1).addLaunches(createLaunch(2)));
     Session standby = gateways.getSession(agent.getStandbyServerId());
     standby.received.clear();
 
@@ -191,7 +192,7 @@ final class AgentTest {
 
   @Test
   void unknownTasksAreReportedAsEnded() {
-    assign(createAssignment(1).addHealthyTaskIds(1).addStoppingTaskIds(2));
+    sendAssignment(createAssignment(1).addHealthyTaskIds(1).addStoppingTaskIds(2));
 
     assertThat(listReports(getPrimary()).getFirst())
         .containsExactlyInAnyOrder("1 WORKER_STOPPED", "2 WORKER_STOPPED");
@@ -199,7 +200,7 @@ final class AgentTest {
 
   @Test
   void shutdownReportsEveryTaskOnceAllHaveExited() {
-    assign(
+    sendAssignment(
         createAssignment(1)
             .addLaunches(createLaunch(1))
             .addLaunches(addVariable(createLaunch(2), SimulatedRuntime.STOP_MS, 300)));
@@ -220,7 +221,7 @@ final class AgentTest {
 
   @Test
   void tasksSurviveAClusterThatGrantsLaterThanTheFirstTimeout() {
-    assign(createAssignment(1).addLaunches(createLaunch(1)));
+    sendAssignment(createAssignment(1).addLaunches(createLaunch(1)));
     gateways.grantDelayNanos = Duration.ofSeconds(6).toNanos();
     loop.advanceMillis(120_000);
 
@@ -243,8 +244,8 @@ final class AgentTest {
     return gateways.getSession(agent.getPrimaryServerId());
   }
 
-  private void assign(Assignment.Builder assignment) {
-    getPrimary().deliver(GatewayMessage.newBuilder().setAssignment(assignment));
+  private void sendAssignment(Assignment.Builder assignment) {
+    getPrimary().deliverMessage(GatewayMessage.newBuilder().setAssignment(assignment));
   }
 
   private static Assignment.Builder createAssignment(long version) {

@@ -129,7 +129,7 @@ final class GatewayLinksTest {
           Assignment.newBuilder().setVersion(1).addLaunches(setLease(createLaunch(1), leaseMs));
       gateways
           .getSession(agent.getPrimaryServerId())
-          .deliver(GatewayMessage.newBuilder().setAssignment(assignment));
+          .deliverMessage(GatewayMessage.newBuilder().setAssignment(assignment));
       loop.advanceMillis(3000 + index * 7);
 
       gateways.pausedServerIds.addAll(
@@ -153,7 +153,7 @@ final class GatewayLinksTest {
       var assignment = Assignment.newBuilder().setVersion(1).addLaunches(createLaunch(1));
       gateways
           .getSession(agent.getPrimaryServerId())
-          .deliver(GatewayMessage.newBuilder().setAssignment(assignment));
+          .deliverMessage(GatewayMessage.newBuilder().setAssignment(assignment));
       gateways.droppingServerIds.addAll(InMemoryGateways.SERVER_IDS);
       loop.advanceMillis(12_000);
 

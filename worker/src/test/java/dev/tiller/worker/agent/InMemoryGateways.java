@@ -52,18 +52,19 @@ final class InMemoryGateways implements GatewayConnector {
     }
 
     @Override
-    public void send(WorkerMessage message) {
+    public void sendMessage(WorkerMessage message) {
       received.add(message);
       if (pausedServerIds.contains(serverId)) {
         return;
       }
       if (message.hasRegistration()) {
-        loop.schedule(0, this::sendStatus);
+        loop.scheduleAction(0, this::sendStatus);
       } else if (message.hasRenew()
           && !droppingServerIds.contains(serverId)
           && !notServingServerIds.contains(serverId)) {
         long version = grantVersion;
-        loop.schedule(grantDelayNanos, () -> sendGrant(message.getRenew().getRequestId(), version));
+        loop.scheduleAction(
+            grantDelayNanos, () -> sendGrant(message.getRenew().getRequestId(), version));
       }
     }
 
@@ -72,18 +73,18 @@ final class InMemoryGateways implements GatewayConnector {
       sessions.remove(this);
     }
 
-    void deliver(GatewayMessage.Builder message) {
+    void deliverMessage(GatewayMessage.Builder message) {
       listener.onMessage(message.build());
     }
 
     void sendGrant(long requestId, long version) {
-      deliver(
+      deliverMessage(
           GatewayMessage.newBuilder()
               .setGrant(Grant.newBuilder().setRequestId(requestId).setAssignmentVersion(version)));
     }
 
     void sendTakeover(int primaryServerId) {
-      deliver(
+      deliverMessage(
           GatewayMessage.newBuilder()
               .setTakeover(Takeover.newBuilder().setPrimaryServerId(primaryServerId)));
     }
@@ -95,7 +96,7 @@ final class InMemoryGateways implements GatewayConnector {
               .setServing(!notServingServerIds.contains(serverId));
       SERVER_IDS.forEach(
           id -> status.addMembers(Member.newBuilder().setId(id).setHost("s").setWorkerPort(id)));
-      deliver(GatewayMessage.newBuilder().setStatus(status));
+      deliverMessage(GatewayMessage.newBuilder().setStatus(status));
     }
 
     List<Long> listRequestIds() {
@@ -107,10 +108,10 @@ final class InMemoryGateways implements GatewayConnector {
   }
 
   @Override
-  public Connection connect(GatewayAddress address, Listener listener) {
+  public Connection openConnection(GatewayAddress address, Listener listener) {
     var session = new Session(address.port(), listener);
     if (downServerIds.contains(session.serverId)) {
-      loop.schedule(0, () -> listener.onClosed("connection refused"));
+      loop.scheduleAction(0, () -> listener.onClosed("connection refused"));
     } else if (!pausedServerIds.contains(session.serverId)) {
       sessions.add(session);
       handshakeNanos.add(loop.readNanos());
@@ -118,11 +119,12 @@ final class InMemoryGateways implements GatewayConnector {
           Math.max(handshakeQueueEndNanos, loop.readNanos()) + handshakeCostNanos;
       long delayNanos = handshakeQueueEndNanos - loop.readNanos();
       if (delayNanos <= HANDSHAKE_TIMEOUT_NANOS) {
-        loop.schedule(delayNanos, listener::onConnected);
+        loop.scheduleAction(delayNanos, listener::onConnected);
       } else {
         // The server closes it unprocessed, as the transport does.
         handshakeQueueEndNanos -= handshakeCostNanos;
-        loop.schedule(HANDSHAKE_TIMEOUT_NANOS, () -> listener.onClosed("handshake timed out"));
+        loop.scheduleAction(
+            HANDSHAKE_TIMEOUT_NANOS, () -> listener.onClosed("handshake timed out"));
       }
     }
     return session;

@@ -98,10 +98,11 @@ public final class DataDirectory implements Closeable {
     // A mark with another token was left by an earlier cluster in the same directory.
     if (isUnused(disk) && mark.getTokenHash() != tokenHash) {
       var snapshots = new SnapshotStore(disk);
-      snapshots.load();
+      snapshots.loadLatestSnapshot();
       LogPosition position = snapshots.getDescriptor().getPosition();
-      mark.delete();
-      metadata.update(builder -> builder.setTerm(position.getTerm()).setMembership(founders));
+      mark.deleteFile();
+      metadata.updateMetadata(
+          builder -> builder.setTerm(position.getTerm()).setMembership(founders));
       mark.create(tokenHash, metadata.get().getSequence(), position);
     }
     Files.delete(tokenFile);
@@ -109,7 +110,7 @@ public final class DataDirectory implements Closeable {
   }
 
   public static void deleteMark(Path directory, Path markDirectory) throws IOException {
-    new HighWaterMark(markDirectory, directory).delete();
+    new HighWaterMark(markDirectory, directory).deleteFile();
   }
 
   /** Stores the snapshot from which a founding member of a restored cluster starts. */
@@ -117,12 +118,12 @@ public final class DataDirectory implements Closeable {
       throws IOException {
     var disk = new Disk(directory, DiskHook.NONE);
     var snapshots = new SnapshotStore(disk);
-    snapshots.load();
+    snapshots.loadLatestSnapshot();
     if (!isUnused(disk) || snapshots.getLatest() != null) {
       throw new IOException(
           "%s already holds data; restore needs an empty one".formatted(directory));
     }
-    snapshots.publish(snapshots.write(descriptor, body));
+    snapshots.publishSnapshot(snapshots.writeSnapshot(descriptor, body));
   }
 
   public MetadataFile getMetadata() {
@@ -141,7 +142,7 @@ public final class DataDirectory implements Closeable {
     if (!metadata.get().getDamage().isEmpty()) {
       return Status.DAMAGED;
     }
-    return mark.exists() ? Status.INTACT : Status.UNVERIFIED;
+    return mark.isPresent() ? Status.INTACT : Status.UNVERIFIED;
   }
 
   /** Returns the last entry that the log or the snapshot holds durably. */
@@ -168,7 +169,7 @@ public final class DataDirectory implements Closeable {
   /** Stores the outcome of recovery, after which the directory is intact. */
   public void completeRecovery(long term, String spentVote, LogPosition floor, Membership members)
       throws IOException {
-    metadata.update(builder ->
+    metadata.updateMetadata(builder ->
         builder
             .setTerm(Math.max(term, builder.getTerm()))
             .setVotedFor(spentVote)
@@ -180,8 +181,8 @@ public final class DataDirectory implements Closeable {
 
   /** Imposes {@code survivors}, and gives up whatever none of their disks holds. */
   public void forceMembership(Membership survivors) throws IOException {
-    mark.delete();
-    metadata.update(builder ->
+    mark.deleteFile();
+    metadata.updateMetadata(builder ->
         builder.clearFloor().clearDamage().setMembership(survivors).setIsMembershipForced(true));
   }
 
@@ -206,7 +207,7 @@ public final class DataDirectory implements Closeable {
       return;
     }
     try {
-      metadata.load();
+      metadata.loadFile();
     } catch (CorruptionException e) {
       recordDamage(String.valueOf(e.getMessage()));
       return;
@@ -217,13 +218,13 @@ public final class DataDirectory implements Closeable {
               .formatted(metadata.get().getSequence(), mark.getMetadataSequence()));
     } else if (metadata.get().getSequence() > mark.getMetadataSequence()) {
       // The directory may have run under another mark, for example on another machine.
-      mark.delete();
+      mark.deleteFile();
     }
   }
 
   private void loadSnapshot() throws IOException {
     try {
-      snapshots.load();
+      snapshots.loadLatestSnapshot();
     } catch (CorruptionException e) {
       discardSnapshot(String.valueOf(e.getMessage()));
     }
@@ -251,7 +252,7 @@ public final class DataDirectory implements Closeable {
   private void recordDamage(String damage) throws IOException {
     if (metadata.get().getDamage().isEmpty()) {
       logger.warn("this server recovers from its peers: {}", damage);
-      metadata.update(builder -> builder.setDamage(damage));
+      metadata.updateMetadata(builder -> builder.setDamage(damage));
     }
   }
 }

@@ -26,7 +26,7 @@ public final class DirectoryLock implements Closeable {
   }
 
   /** Creates {@code directory} durably if it is missing. */
-  public static DirectoryLock acquire(Path directory) throws IOException {
+  public static DirectoryLock acquireLock(Path directory) throws IOException {
     PrivateFiles.createDirectories(directory);
     Path realDirectory = directory.toRealPath();
     for (Path parent = realDirectory.getParent();

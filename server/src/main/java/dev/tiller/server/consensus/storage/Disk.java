@@ -55,7 +55,7 @@ final class Disk {
     }
   }
 
-  Path resolve(String fileName) {
+  Path resolveFile(String fileName) {
     return directory.resolve(fileName);
   }
 
@@ -70,7 +70,7 @@ final class Disk {
     hook.beforeWrite(target);
   }
 
-  /** Writes a durable file that {@link #publish} can name. Leaves no file if it fails. */
+  /** Writes a durable file that {@link #publishFile} can name. Leaves no file if it fails. */
   Path writeTemporaryFile(Target target, FileContent content) throws IOException {
     Path file = Files.createTempFile(directory, "", TEMPORARY_SUFFIX);
     boolean isComplete = false;
@@ -87,8 +87,8 @@ final class Disk {
   }
 
   /** Renames {@code temporaryFile} atomically and durably. */
-  Path publish(Path temporaryFile, String fileName) throws IOException {
-    Path file = Files.move(temporaryFile, resolve(fileName), ATOMIC_MOVE);
+  Path publishFile(Path temporaryFile, String fileName) throws IOException {
+    Path file = Files.move(temporaryFile, resolveFile(fileName), ATOMIC_MOVE);
     syncDirectory(directory);
     return file;
   }
@@ -105,18 +105,18 @@ final class Disk {
   }
 
   /** Moves a damaged file to a subdirectory, which keeps the files of the latest incident. */
-  void discard(Path file) throws IOException {
+  void discardFile(Path file) throws IOException {
     Files.move(file, prepareDiscardedFile(file), REPLACE_EXISTING);
     syncDirectory(directory);
   }
 
-  /** Like {@link #discard}, for a file whose undamaged part stays in use. */
+  /** Like {@link #discardFile}, for a file whose undamaged part stays in use. */
   void discardCopy(Path file) throws IOException {
     Files.copy(file, prepareDiscardedFile(file), REPLACE_EXISTING);
   }
 
   private Path prepareDiscardedFile(Path file) throws IOException {
-    Path discardedDirectory = Files.createDirectories(resolve(DISCARDED_DIRECTORY));
+    Path discardedDirectory = Files.createDirectories(resolveFile(DISCARDED_DIRECTORY));
     if (!hasDiscarded) {
       MoreFiles.deleteDirectoryContents(discardedDirectory);
       hasDiscarded = true;

@@ -30,7 +30,7 @@ enum FileHeader {
     return PREFIX_BYTES + payloadBytes + Integer.BYTES;
   }
 
-  ByteBuffer encode(byte[] payload) {
+  ByteBuffer encodeHeader(byte[] payload) {
     ByteBuffer header = ByteBuffer.allocate(computeSize(payload.length));
     header.putInt(magic).putInt(FORMAT_VERSION).putInt(payload.length).put(payload);
     return header.putInt(computeChecksum(header, header.position())).flip();

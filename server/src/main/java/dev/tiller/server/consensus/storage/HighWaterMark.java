@@ -55,7 +55,7 @@ final class HighWaterMark {
     }
   }
 
-  boolean exists() {
+  boolean isPresent() {
     return mapping != null;
   }
 
@@ -102,7 +102,7 @@ final class HighWaterMark {
     mapping = mapFile();
   }
 
-  void delete() throws IOException {
+  void deleteFile() throws IOException {
     mapping = null;
     Files.deleteIfExists(file);
   }

@@ -35,14 +35,14 @@ public final class MetadataFile {
     return lastWriteMillis;
   }
 
-  public synchronized void update(Consumer<Metadata.Builder> change) throws IOException {
+  public synchronized void updateMetadata(Consumer<Metadata.Builder> change) throws IOException {
     long startNanos = System.nanoTime();
     Metadata.Builder builder = metadata.toBuilder();
     change.accept(builder);
     long sequence = Math.max(metadata.getSequence(), mark.getMetadataSequence()) + 1;
     Metadata updated = builder.setServerId(serverId).setSequence(sequence).build();
-    byte[] content = FileHeader.METADATA.encode(updated.toByteArray()).array();
-    disk.publish(
+    byte[] content = FileHeader.METADATA.encodeHeader(updated.toByteArray()).array();
+    disk.publishFile(
         disk.writeTemporaryFile(Target.METADATA, output -> output.write(content)), FILE_NAME);
     mark.setMetadataSequence(sequence);
     metadata = updated;
@@ -52,16 +52,16 @@ public final class MetadataFile {
   /** Enters {@code term} without a vote, if it is later than the stored term. */
   public synchronized void advanceTerm(long term) throws IOException {
     if (term > metadata.getTerm()) {
-      update(builder -> builder.setTerm(term).clearVotedFor());
+      updateMetadata(builder -> builder.setTerm(term).clearVotedFor());
     }
   }
 
   static boolean existsIn(Disk disk) {
-    return Files.exists(disk.resolve(FILE_NAME));
+    return Files.exists(disk.resolveFile(FILE_NAME));
   }
 
-  void load() throws IOException {
-    Path file = disk.resolve(FILE_NAME);
+  void loadFile() throws IOException {
+    Path file = disk.resolveFile(FILE_NAME);
     try (FileChannel channel = FileChannel.open(file)) {
       metadata = Metadata.parseFrom(FileHeader.METADATA.readPayload(channel, file));
     }

@@ -52,7 +52,7 @@ final class RecordCodec {
   }
 
   /** Decodes a record that {@link #measureRecord} has accepted. */
-  static LogEntry decode(ByteBuffer buffer, int offset) throws IOException {
+  static LogEntry decodeRecord(ByteBuffer buffer, int offset) throws IOException {
     ByteBuffer payload = buffer.slice(offset + HEADER_BYTES, buffer.getInt(offset + LENGTH_OFFSET));
     var entry = new LogEntry();
     entry.setId(new LogId(getIndex(buffer, offset), buffer.getLong(offset + TERM_OFFSET)));
@@ -66,7 +66,7 @@ final class RecordCodec {
     return entry;
   }
 
-  void encode(ByteBuffer buffer, LogEntry entry, ByteBuffer payload, int batchPosition) {
+  void encodeRecord(ByteBuffer buffer, LogEntry entry, ByteBuffer payload, int batchPosition) {
     int offset = buffer.position();
     buffer
         .putInt(0)

@@ -57,7 +57,7 @@ final class Segment implements Closeable {
         disk.writeTemporaryFile(
             Target.LOG,
             output -> {
-              output.write(FileHeader.SEGMENT.encode(salt).array());
+              output.write(FileHeader.SEGMENT.encodeHeader(salt).array());
               // Larger writes create large folios, which each append would then dirty as a whole.
               int offset = FIRST_RECORD_OFFSET;
               while (offset < capacityBytes) {
@@ -66,12 +66,12 @@ final class Segment implements Closeable {
                 offset += length;
               }
             });
-    Path file = disk.publish(temporaryFile, "%016d%s".formatted(fileNumber, SUFFIX));
+    Path file = disk.publishFile(temporaryFile, "%016d%s".formatted(fileNumber, SUFFIX));
     return new Segment(file, FileChannel.open(file, READ, WRITE), salt, capacityBytes);
   }
 
   /** Opens {@code file} for reading, up to its first invalid record. */
-  static Segment scan(Path file) throws IOException {
+  static Segment scanFile(Path file) throws IOException {
     FileChannel channel = FileChannel.open(file, READ, WRITE);
     try {
       var segment = new Segment(file, channel, FileHeader.SEGMENT.readPayload(channel, file), 0);
@@ -121,7 +121,7 @@ final class Segment implements Closeable {
    * Writes and syncs as many of {@code entries} as fit, and returns their number. An empty segment
    * grows to fit one entry.
    */
-  int append(List<LogEntry> entries, ByteBuffer scratch) throws IOException {
+  int appendEntries(List<LogEntry> entries, ByteBuffer scratch) throws IOException {
     int startOffset = getEndOffset();
     var payloads = new ArrayList<ByteBuffer>(entries.size());
     int batchBytes = 0;
@@ -142,7 +142,7 @@ final class Segment implements Closeable {
         batchBytes <= scratch.capacity() ? scratch.clear() : ByteBuffer.allocate(batchBytes);
     int[] endOffsets = new int[payloads.size()];
     for (int position = 0; position < payloads.size(); position++) {
-      codec.encode(batch, entries.get(position), payloads.get(position), position);
+      codec.encodeRecord(batch, entries.get(position), payloads.get(position), position);
       endOffsets[position] = startOffset + batch.position();
     }
     batch.flip();
@@ -172,14 +172,14 @@ final class Segment implements Closeable {
       throw new CorruptionException(
           "index %d at offset %d of %s fails its checksum".formatted(index, offset, file));
     }
-    return RecordCodec.decode(record, 0);
+    return RecordCodec.decodeRecord(record, 0);
   }
 
   /**
    * Cuts the file after {@code lastIndexKept}, durably, and accepts no further appends. Overwriting
    * the tail instead could, after a crash, leave old records behind a gap.
    */
-  void seal(long lastIndexKept) throws IOException {
+  void sealAtIndex(long lastIndexKept) throws IOException {
     synchronized (this) {
       recordCount = Math.clamp(lastIndexKept + 1 - firstIndex, 0, recordCount);
     }
@@ -202,7 +202,7 @@ final class Segment implements Closeable {
         break;
       }
       if (RecordCodec.isConfiguration(content, offset)) {
-        scannedConfigurations.add(RecordCodec.decode(content, offset));
+        scannedConfigurations.add(RecordCodec.decodeRecord(content, offset));
       }
       addRecord(RecordCodec.getIndex(content, offset), offset + recordBytes);
       offset += recordBytes;

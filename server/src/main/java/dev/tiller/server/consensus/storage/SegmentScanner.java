@@ -54,7 +54,7 @@ final class SegmentScanner {
   private void scanFile(Path file) throws IOException {
     Segment segment;
     try {
-      segment = Segment.scan(file);
+      segment = Segment.scanFile(file);
     } catch (CorruptionException e) {
       noteDamage(String.valueOf(e.getMessage()));
       return;
@@ -104,7 +104,7 @@ final class SegmentScanner {
       if (damage.isEmpty()) {
         disk.deleteDurably(file);
       } else {
-        disk.discard(file);
+        disk.discardFile(file);
       }
     }
     if (!segments.isEmpty()) {
@@ -112,7 +112,7 @@ final class SegmentScanner {
       if (!damage.isEmpty()) {
         disk.discardCopy(last.getFile());
       }
-      last.seal(last.getLastIndex());
+      last.sealAtIndex(last.getLastIndex());
     }
   }
 

@@ -83,7 +83,7 @@ public final class SegmentedLog implements Closeable {
     return first == null ? lastPosition.getIndex() + 1 : first.getKey();
   }
 
-  /** Returns the last durable entry. The term is 0 if {@link #reset} has emptied the log. */
+  /** Returns the last durable entry. The term is 0 if {@link #resetToIndex} has emptied the log. */
   public LogPosition getLastPosition() {
     return lastPosition;
   }
@@ -122,7 +122,7 @@ public final class SegmentedLog implements Closeable {
   }
 
   /** Appends durably, with one sync for each segment that it touches. */
-  public void append(List<LogEntry> entries) throws IOException {
+  public void appendEntries(List<LogEntry> entries) throws IOException {
     if (entries.isEmpty()) {
       return;
     }
@@ -150,7 +150,7 @@ public final class SegmentedLog implements Closeable {
   /** Deletes whole segments before {@code firstIndexKept}, which a durable snapshot must cover. */
   public void truncatePrefix(long firstIndexKept) throws IOException {
     if (firstIndexKept > lastPosition.getIndex()) {
-      reset(firstIndexKept);
+      resetToIndex(firstIndexKept);
       return;
     }
     var _ =
@@ -171,7 +171,7 @@ public final class SegmentedLog implements Closeable {
   }
 
   /** Deletes all entries. A durable snapshot must cover the indexes before {@code nextIndex}. */
-  public void reset(long nextIndex) throws IOException {
+  public void resetToIndex(long nextIndex) throws IOException {
     setLastPosition(Positions.of(0, nextIndex - 1));
     deleteEntriesAfter(0);
   }
@@ -210,10 +210,10 @@ public final class SegmentedLog implements Closeable {
 
   private void writeEntries(List<LogEntry> entries) throws IOException {
     Map.Entry<Long, Segment> last = segmentsByFirstIndex.lastEntry();
-    int writtenCount = last == null ? 0 : last.getValue().append(entries, scratch);
+    int writtenCount = last == null ? 0 : last.getValue().appendEntries(entries, scratch);
     while (writtenCount < entries.size()) {
       Segment segment = awaitSpareSegment();
-      writtenCount += segment.append(entries.subList(writtenCount, entries.size()), scratch);
+      writtenCount += segment.appendEntries(entries.subList(writtenCount, entries.size()), scratch);
       segmentsByFirstIndex.put(segment.getFirstIndex(), segment);
       spareSegment = prepareSegment();
     }
@@ -235,7 +235,7 @@ public final class SegmentedLog implements Closeable {
     }
     Map.Entry<Long, Segment> last = segmentsByFirstIndex.lastEntry();
     if (last != null) {
-      last.getValue().seal(index);
+      last.getValue().sealAtIndex(index);
     }
   }
 

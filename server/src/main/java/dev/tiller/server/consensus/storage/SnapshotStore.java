@@ -53,8 +53,9 @@ public final class SnapshotStore {
   }
 
   /** Writes a temporary file, which the caller must publish or abandon. */
-  public Snapshot write(SnapshotDescriptor descriptor, FileContent body) throws IOException {
-    byte[] header = FileHeader.SNAPSHOT.encode(descriptor.toByteArray()).array();
+  public Snapshot writeSnapshot(SnapshotDescriptor descriptor, FileContent body)
+      throws IOException {
+    byte[] header = FileHeader.SNAPSHOT.encodeHeader(descriptor.toByteArray()).array();
     Path file =
         disk.writeTemporaryFile(
             Target.SNAPSHOT,
@@ -76,8 +77,8 @@ public final class SnapshotStore {
         System.currentTimeMillis());
   }
 
-  /** Like {@link #write}, from the bytes of another server's file, which it verifies. */
-  public Snapshot download(FileContent fileContent) throws IOException {
+  /** Like {@link #writeSnapshot}, from the bytes of another server's file, which it verifies. */
+  public Snapshot downloadSnapshot(FileContent fileContent) throws IOException {
     Path file = disk.writeTemporaryFile(Target.SNAPSHOT, fileContent);
     try {
       return verifyFile(file);
@@ -87,8 +88,8 @@ public final class SnapshotStore {
     }
   }
 
-  public synchronized void publish(Snapshot pending) throws IOException {
-    Path file = disk.publish(pending.file(), "%016d%s".formatted(pending.getIndex(), SUFFIX));
+  public synchronized void publishSnapshot(Snapshot pending) throws IOException {
+    Path file = disk.publishFile(pending.file(), "%016d%s".formatted(pending.getIndex(), SUFFIX));
     Snapshot previous = latest;
     latest =
         new Snapshot(
@@ -102,7 +103,7 @@ public final class SnapshotStore {
     }
   }
 
-  public void abandon(Snapshot pending) throws IOException {
+  public void abandonSnapshot(Snapshot pending) throws IOException {
     Files.deleteIfExists(pending.file());
   }
 
@@ -130,7 +131,7 @@ public final class SnapshotStore {
   }
 
   /** Verifies the newest file and deletes older ones. */
-  void load() throws IOException {
+  void loadLatestSnapshot() throws IOException {
     List<Path> files = disk.listFiles(SUFFIX);
     if (!files.isEmpty()) {
       latest = verifyFile(files.getLast());
@@ -143,7 +144,7 @@ public final class SnapshotStore {
   void discardFiles() throws IOException {
     latest = null;
     for (Path file : disk.listFiles(SUFFIX)) {
-      disk.discard(file);
+      disk.discardFile(file);
     }
   }
 

@@ -50,14 +50,14 @@ public final class ClusterEndpoints {
 
   public List<Route> createRoutes() {
     return List.of(
-        Route.define(
+        Route.defineRoute(
                 "GET",
                 "/v1/cluster",
                 READ,
                 "getCluster",
                 "Get the servers and totals, also without a quorum")
             .buildJson(ClusterStatus.class, this::getCluster),
-        Route.define(
+        Route.defineRoute(
                 "GET",
                 "/v1/cluster/activity",
                 READ,
@@ -68,22 +68,24 @@ public final class ClusterEndpoints {
                 exchange ->
                     CompletableFuture.supplyAsync(
                         sampler::getActivity, exchange.getScanExecutor())),
-        Route.define(
+        Route.defineRoute(
                 "GET",
                 "/v1/cluster/repairs",
                 READ,
                 "listRepairs",
                 "List repairs and rejections, newest first")
             .buildPaged(Repair.class, ClusterEndpoints::listRepairs),
-        Route.define(
+        Route.defineRoute(
                 "GET", "/v1/cluster/backup", ADMIN, "getBackup", "Download a consistent snapshot")
-            .buildStream(Content.BINARY, exchange -> exchange.scan(ClusterEndpoints::createBackup)),
-        Route.define("POST", "/v1/cluster/servers", ADMIN, "addServer", "Add a running server")
+            .buildStream(
+                Content.BINARY, exchange -> exchange.scanState(ClusterEndpoints::createBackup)),
+        Route.defineRoute("POST", "/v1/cluster/servers", ADMIN, "addServer", "Add a running server")
             .withBody(AddServerRequest.class)
             .buildJson(Acknowledgement.class, ClusterEndpoints::addServer),
-        Route.define("DELETE", "/v1/cluster/servers/{id}", ADMIN, "removeServer", "Remove a server")
+        Route.defineRoute(
+                "DELETE", "/v1/cluster/servers/{id}", ADMIN, "removeServer", "Remove a server")
             .buildJson(Acknowledgement.class, ClusterEndpoints::removeServer),
-        Route.define(
+        Route.defineRoute(
                 "POST",
                 "/v1/cluster/transfer-leader",
                 ADMIN,
@@ -107,7 +109,7 @@ public final class ClusterEndpoints {
 
   private static CompletableFuture<Page<Repair>> listRepairs(Exchange exchange) {
     var paging = new Paging(exchange);
-    return exchange.scan(state -> {
+    return exchange.scanState(state -> {
       // Incidents have no id. Their time, made unique, does not change as older ones are dropped.
       List<NumberedIncident> incidents = new ArrayList<>();
       long number = 0;
@@ -162,7 +164,7 @@ public final class ClusterEndpoints {
   private static CompletableFuture<Acknowledgement> changeMembership(
       Exchange exchange, Command.Builder command) {
     return exchange
-        .read(state -> state)
+        .readState(state -> state)
         .thenCompose(_ -> Results.submitAndAcknowledge(exchange, command));
   }
 

@@ -34,14 +34,14 @@ public final class DiscoveryEndpoints {
 
   public static List<Route> createRoutes() {
     return List.of(
-        Route.define(
+        Route.defineRoute(
                 "GET",
                 "/v1/jobs/{name}/addresses",
                 READ,
                 "listJobAddresses",
                 "List the addresses of a job's healthy tasks")
             .buildPaged(TaskAddress.class, DiscoveryEndpoints::listJobAddresses),
-        Route.define(
+        Route.defineRoute(
                 "GET",
                 "/v1/discovery/prometheus",
                 READ,
@@ -53,7 +53,7 @@ public final class DiscoveryEndpoints {
 
   private static CompletableFuture<Page<TaskAddress>> listJobAddresses(Exchange exchange) {
     var paging = new Paging(exchange);
-    return exchange.scan(state ->
+    return exchange.scanState(state ->
         paging.selectByNumber(
             listAddresses(state, JobReadEndpoints.requireJob(state, exchange.getPathName()))
                 .stream(),
@@ -66,7 +66,7 @@ public final class DiscoveryEndpoints {
       Exchange exchange) {
     String jobName = exchange.findParameter(JOB);
     String portName = exchange.findParameter(PORT);
-    return exchange.scan(state -> {
+    return exchange.scanState(state -> {
       List<PrometheusTargetGroup> groups = new ArrayList<>();
       for (JobState job : state.getJobs()) {
         if ((jobName == null || job.name().equals(jobName)) && job.isVisible() && hasPorts(job)) {

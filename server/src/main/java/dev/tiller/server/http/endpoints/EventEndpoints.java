@@ -1,6 +1,6 @@
 package dev.tiller.server.http.endpoints;
 
-import static dev.tiller.client.json.InvalidFieldException.quote;
+import static dev.tiller.client.json.InvalidFieldException.quoteValue;
 import static dev.tiller.core.model.Token.Role.READ;
 
 import dev.tiller.client.Api;
@@ -87,7 +87,7 @@ public final class EventEndpoints {
 
   public List<Route> createRoutes() {
     return List.of(
-        Route.define("GET", "/v1/events", READ, "readEvents", "Read the events after a cursor")
+        Route.defineRoute("GET", "/v1/events", READ, "readEvents", "Read the events after a cursor")
             .withParameters(AFTER, JOB, WORKER, WAIT, Paging.LIMIT)
             .buildJson(EventPage.class, this::readEvents));
   }
@@ -117,7 +117,8 @@ public final class EventEndpoints {
           429, "%d requests are already waiting for events".formatted(MAX_WAITING_REQUESTS));
     }
     return exchange
-        .scan(state -> after == null ? readLatest(state, query) : readAfter(state, query, after))
+        .scanState(
+            state -> after == null ? readLatest(state, query) : readAfter(state, query, after))
         .thenCompose(page -> waitWhileEmpty(exchange, query, page))
         .whenComplete((_, _) -> waitPermits.release(waitMillis > 0 ? 1 : 0));
   }
@@ -155,7 +156,7 @@ public final class EventEndpoints {
     Matcher matcher = CURSOR.matcher(cursor);
     if (!matcher.matches()) {
       throw new InvalidFieldException(
-          AFTER.name(), "expected the cursor of an event or a page, found " + quote(cursor));
+          AFTER.name(), "expected the cursor of an event or a page, found " + quoteValue(cursor));
     }
     long sequence = Long.parseLong(matcher.group(1));
     int skipCount = matcher.group(2) == null ? 0 : Integer.parseInt(matcher.group(2)) + 1;

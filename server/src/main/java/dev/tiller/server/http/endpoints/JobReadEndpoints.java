@@ -40,19 +40,20 @@ public final class JobReadEndpoints {
 
   public static List<Route> createRoutes() {
     return List.of(
-        Route.define("GET", "/v1/jobs", READ, "listJobs", "List jobs by name")
+        Route.defineRoute("GET", "/v1/jobs", READ, "listJobs", "List jobs by name")
             .withParameters(PREFIX, TYPE, STATUS)
             .buildPaged(JobSummary.class, JobReadEndpoints::listJobs),
-        Route.define("GET", "/v1/jobs/{name}", READ, "getJob", "Get a job's state and definition")
+        Route.defineRoute(
+                "GET", "/v1/jobs/{name}", READ, "getJob", "Get a job's state and definition")
             .buildJson(JobDetail.class, JobReadEndpoints::getJob),
-        Route.define(
+        Route.defineRoute(
                 "GET",
                 "/v1/jobs/{name}/versions",
                 READ,
                 "listJobVersions",
                 "List a job's retained versions, newest first")
             .buildPaged(JobRevision.class, JobReadEndpoints::listVersions),
-        Route.define(
+        Route.defineRoute(
                 "POST",
                 "/v1/jobs/{name}/plan",
                 READ,
@@ -75,7 +76,7 @@ public final class JobReadEndpoints {
     String prefix = exchange.getParameter(PREFIX, "");
     JobType type = exchange.findParameter(TYPE);
     JobStatus status = exchange.findParameter(STATUS);
-    return exchange.scan(state -> {
+    return exchange.scanState(state -> {
       Stream<JobState> jobs =
           Streams.stream(state.getJobs())
               .filter(job -> job.name().startsWith(prefix) && job.isVisible())
@@ -86,14 +87,14 @@ public final class JobReadEndpoints {
   }
 
   private static CompletableFuture<JobDetail> getJob(Exchange exchange) {
-    return exchange.read(state ->
+    return exchange.readState(state ->
         JobViews.renderDetail(
             state, requireJob(state, exchange.getPathName()), System.currentTimeMillis()));
   }
 
   private static CompletableFuture<Page<JobRevision>> listVersions(Exchange exchange) {
     var paging = new Paging(exchange);
-    return exchange.scan(state -> {
+    return exchange.scanState(state -> {
       JobState job = requireJob(state, exchange.getPathName());
       return paging.selectByNumber(
           job.versions().stream(),
@@ -105,7 +106,7 @@ public final class JobReadEndpoints {
   private static CompletableFuture<JobPlan> planJob(Exchange exchange) {
     JobSpec spec =
         JobSpecParser.parseJob(exchange.getPathName(), exchange.parseBody(JobDefinition.class));
-    return exchange.scan(state -> {
+    return exchange.scanState(state -> {
       JobPreview preview = JobPreview.previewJob(state, spec, System.currentTimeMillis());
       ProblemException.requireSuccess(preview.result());
       return JobViews.renderPlan(state.findVisibleJob(spec.getName()), spec, preview);

@@ -43,18 +43,18 @@ public final class JobWriteEndpoints {
 
   public static List<Route> createRoutes() {
     return List.of(
-        Route.define("PUT", "/v1/jobs/{name}", DEPLOY, "putJob", "Create or update a job")
+        Route.defineRoute("PUT", "/v1/jobs/{name}", DEPLOY, "putJob", "Create or update a job")
             .withParameters(EXPECTED_VERSION)
             .withBody(JobDefinition.class)
             .buildJson(JobChange.class, JobWriteEndpoints::putJob),
-        Route.define("DELETE", "/v1/jobs/{name}", DEPLOY, "stopJob", "Stop a job's tasks")
+        Route.defineRoute("DELETE", "/v1/jobs/{name}", DEPLOY, "stopJob", "Stop a job's tasks")
             .withParameters(PURGE, EXPECTED_VERSION)
             .buildJson(JobChange.class, JobWriteEndpoints::stopJob),
-        Route.define("POST", "/v1/jobs/{name}/scale", DEPLOY, "scaleJob", "Set a job's count")
+        Route.defineRoute("POST", "/v1/jobs/{name}/scale", DEPLOY, "scaleJob", "Set a job's count")
             .withParameters(EXPECTED_VERSION)
             .withBody(ScaleRequest.class)
             .buildJson(JobChange.class, JobWriteEndpoints::scaleJob),
-        Route.define(
+        Route.defineRoute(
                 "POST",
                 "/v1/jobs/{name}/revert",
                 DEPLOY,
@@ -63,14 +63,14 @@ public final class JobWriteEndpoints {
             .withParameters(EXPECTED_VERSION)
             .withBody(RevertRequest.class)
             .buildJson(JobChange.class, JobWriteEndpoints::revertJob),
-        Route.define(
+        Route.defineRoute(
                 "POST",
                 "/v1/jobs/{name}/promote",
                 DEPLOY,
                 "promoteJob",
                 "Continue a rollout past its canaries")
             .buildJson(JobChange.class, JobWriteEndpoints::promoteJob),
-        Route.define(
+        Route.defineRoute(
                 "POST",
                 "/v1/jobs/{name}/dispatch",
                 DEPLOY,
@@ -78,7 +78,7 @@ public final class JobWriteEndpoints {
                 "Launch a child of a parameterized or scheduled job")
             .withBody(DispatchRequest.class)
             .buildJson(JobChange.class, JobWriteEndpoints::dispatchJob),
-        Route.define(
+        Route.defineRoute(
                 "POST",
                 "/v1/batch/submit",
                 DEPLOY,
@@ -86,7 +86,7 @@ public final class JobWriteEndpoints {
                 "Create or update several jobs, with a result for each")
             .withBody(BatchSubmitRequest.class)
             .buildJson(BatchResponse.class, JobWriteEndpoints::putJobs),
-        Route.define(
+        Route.defineRoute(
                 "POST",
                 "/v1/batch/delete",
                 DEPLOY,
@@ -188,7 +188,7 @@ public final class JobWriteEndpoints {
   private static CompletableFuture<JobChange> submitChange(
       Exchange exchange, Command.Builder command) {
     return exchange
-        .submit(command)
+        .submitCommand(command)
         .thenApply(result -> Results.renderJobChange(exchange.getPathName(), result));
   }
 

@@ -25,24 +25,25 @@ public final class MonitoringEndpoints {
     Supplier<Content> openApi =
         Suppliers.memoize(() -> new Content(Content.JSON, openApiRenderer.get()));
     return List.of(
-        Route.define(
+        Route.defineRoute(
                 "GET", "/health/live", null, "checkLiveness", "Succeeds while the process answers")
             .buildContent(Content.TEXT, _ -> completedFuture(OK)),
-        Route.define(
+        Route.defineRoute(
                 "GET",
                 "/health/ready",
                 null,
                 "checkReadiness",
                 "Succeeds while this server can serve requests")
             .buildContent(Content.TEXT, _ -> completedFuture(checkReadiness(node))),
-        Route.define("GET", "/metrics", READ, "getMetrics", "Get this server's Prometheus metrics")
+        Route.defineRoute(
+                "GET", "/metrics", READ, "getMetrics", "Get this server's Prometheus metrics")
             .buildContent(
                 Content.TEXT,
                 exchange ->
                     supplyAsync(
                         () -> new Content(PROMETHEUS_TEXT, metrics.get().getBytes(UTF_8)),
                         exchange.getScanExecutor())),
-        Route.define("GET", "/openapi.json", null, "getOpenApiDocument", "Get this document")
+        Route.defineRoute("GET", "/openapi.json", null, "getOpenApiDocument", "Get this document")
             .buildContent(
                 Content.JSON, exchange -> supplyAsync(openApi, exchange.getScanExecutor())));
   }

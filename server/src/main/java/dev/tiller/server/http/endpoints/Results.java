@@ -14,7 +14,9 @@ final class Results {
 
   static CompletableFuture<Acknowledgement> submitAndAcknowledge(
       Exchange exchange, Command.Builder command) {
-    return exchange.submit(command).thenApply(result -> new Acknowledgement(getOutcome(result)));
+    return exchange
+        .submitCommand(command)
+        .thenApply(result -> new Acknowledgement(getOutcome(result)));
   }
 
   static JobChange renderJobChange(String name, CommandResult result) {

@@ -68,7 +68,7 @@ public final class TaskEndpoints {
 
   public List<Route> createRoutes() {
     return List.of(
-        Route.define(
+        Route.defineRoute(
                 "GET",
                 "/v1/jobs/{name}/tasks",
                 READ,
@@ -76,7 +76,7 @@ public final class TaskEndpoints {
                 "List a job's live and recently stopped tasks, by id")
             .withParameters(STATE, NEWEST_FIRST)
             .buildPaged(TaskInfo.class, exchange -> listTasks(exchange, exchange.getPathName())),
-        Route.define(
+        Route.defineRoute(
                 "GET",
                 "/v1/tasks",
                 READ,
@@ -85,9 +85,9 @@ public final class TaskEndpoints {
             .withParameters(JOB, WORKER, STATE, NEWEST_FIRST)
             .buildPaged(
                 TaskInfo.class, exchange -> listTasks(exchange, exchange.findParameter(JOB))),
-        Route.define("GET", "/v1/tasks/{id}", READ, "getTask", "Get a task")
+        Route.defineRoute("GET", "/v1/tasks/{id}", READ, "getTask", "Get a task")
             .buildJson(TaskInfo.class, this::getTask),
-        Route.define(
+        Route.defineRoute(
                 "GET", "/v1/tasks/{id}/logs", READ, "readTaskLog", "Read a part of a task's output")
             .withParameters(STREAM, OFFSET)
             .buildContent(Content.TEXT, this::readLog));
@@ -98,7 +98,7 @@ public final class TaskEndpoints {
     String workerName = exchange.findParameter(WORKER);
     TaskState taskState = exchange.findParameter(STATE);
     int sign = exchange.getParameter(NEWEST_FIRST, false) ? -1 : 1;
-    return exchange.scan(state -> {
+    return exchange.scanState(state -> {
       JobState job = jobName == null ? null : JobReadEndpoints.requireJob(state, jobName);
       WorkerState worker =
           workerName == null ? null : WorkerEndpoints.requireWorker(state, workerName);
@@ -106,14 +106,15 @@ public final class TaskEndpoints {
           streamTasks(state, job)
               .filter(task -> worker == null || task.isOnWorker(worker))
               .filter(task -> taskState == null || task.getState() == taskState);
-      return paging.selectByNumber(tasks, task -> sign * task.getId(), task -> task.render(state));
+      return paging.selectByNumber(
+          tasks, task -> sign * task.getId(), task -> task.renderTask(state));
     });
   }
 
   private CompletableFuture<TaskInfo> getTask(Exchange exchange) {
     long taskId = exchange.getPathId();
     TaskInfo known = foundTasksById.getIfPresent(taskId);
-    return exchange.scan(state -> {
+    return exchange.scanState(state -> {
       TaskInfo found =
           streamTasks(state, known == null ? null : state.findJob(known.job()))
               .filter(task -> task.getId() == taskId)
@@ -121,7 +122,7 @@ public final class TaskEndpoints {
               .orElseThrow(() ->
                   new ProblemException(
                       404, "task %d does not exist, or stopped too long ago".formatted(taskId)))
-              .render(state);
+              .renderTask(state);
       foundTasksById.put(taskId, found);
       return found;
     });
@@ -135,7 +136,7 @@ public final class TaskEndpoints {
             .setStderr(exchange.findParameter(STREAM) == OutputStreamName.STDERR)
             .setOffset(exchange.getParameter(OFFSET, 0L));
     TaskInfo known = foundTasksById.getIfPresent(taskId);
-    return (known == null ? getTask(exchange) : exchange.read(_ -> known))
+    return (known == null ? getTask(exchange) : exchange.readState(_ -> known))
         .thenCompose(task -> logs.readLog(request.setWorkerName(task.worker()).build()))
         .thenApply(TaskEndpoints::renderLog);
   }

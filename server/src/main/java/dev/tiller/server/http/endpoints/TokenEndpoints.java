@@ -35,18 +35,18 @@ public final class TokenEndpoints {
 
   public static List<Route> createRoutes() {
     return List.of(
-        Route.define("GET", "/v1/tokens", ADMIN, "listTokens", "List tokens by name")
+        Route.defineRoute("GET", "/v1/tokens", ADMIN, "listTokens", "List tokens by name")
             .buildPaged(TokenInfo.class, TokenEndpoints::listTokens),
-        Route.define("POST", "/v1/tokens", ADMIN, "createToken", "Create a token")
+        Route.defineRoute("POST", "/v1/tokens", ADMIN, "createToken", "Create a token")
             .withBody(TokenRequest.class)
             .buildJson(CreatedToken.class, TokenEndpoints::createToken),
-        Route.define("DELETE", "/v1/tokens/{name}", ADMIN, "revokeToken", "Revoke a token")
+        Route.defineRoute("DELETE", "/v1/tokens/{name}", ADMIN, "revokeToken", "Revoke a token")
             .buildJson(Acknowledgement.class, TokenEndpoints::revokeToken));
   }
 
   private static CompletableFuture<Page<TokenInfo>> listTokens(Exchange exchange) {
     var paging = new Paging(exchange);
-    return exchange.scan(state ->
+    return exchange.scanState(state ->
         paging.selectByName(
             Streams.stream(state.getTokens()), Token::getName, TokenEndpoints::renderToken));
   }
@@ -73,7 +73,7 @@ public final class TokenEndpoints {
             .setExpiresAtMs(parseExpiry(request))
             .setHash(Secrets.hashSecret(secret));
     return exchange
-        .submit(Command.newBuilder().setPutToken(token))
+        .submitCommand(Command.newBuilder().setPutToken(token))
         .thenApply(
             _ -> new CreatedToken(request.name(), request.role(), request.expiresAt(), secret));
   }

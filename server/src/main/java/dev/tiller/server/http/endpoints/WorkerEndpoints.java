@@ -38,25 +38,25 @@ public final class WorkerEndpoints {
 
   public static List<Route> createRoutes() {
     return List.of(
-        Route.define(
+        Route.defineRoute(
                 "GET", "/v1/workers", READ, "listWorkers", "List workers and their load, by name")
             .withParameters(PREFIX, DATACENTER, STATUS)
             .buildPaged(WorkerSummary.class, WorkerEndpoints::listWorkers),
-        Route.define(
+        Route.defineRoute(
                 "GET",
                 "/v1/workers/{name}",
                 READ,
                 "getWorker",
                 "Get a worker, its tasks and what blocks its drain")
             .buildJson(WorkerDetail.class, WorkerEndpoints::getWorker),
-        Route.define(
+        Route.defineRoute(
                 "DELETE",
                 "/v1/workers/{name}",
                 ADMIN,
                 "removeWorker",
                 "Remove a worker that is down")
             .buildJson(Acknowledgement.class, WorkerEndpoints::removeWorker),
-        Route.define(
+        Route.defineRoute(
                 "POST",
                 "/v1/workers/{name}/drain",
                 ADMIN,
@@ -64,7 +64,7 @@ public final class WorkerEndpoints {
                 "Move all tasks off a worker")
             .withBody(DrainRequest.class)
             .buildJson(Acknowledgement.class, WorkerEndpoints::drainWorker),
-        Route.define(
+        Route.defineRoute(
                 "DELETE",
                 "/v1/workers/{name}/drain",
                 ADMIN,
@@ -88,7 +88,7 @@ public final class WorkerEndpoints {
     String prefix = exchange.getParameter(PREFIX, "");
     String datacenter = exchange.findParameter(DATACENTER);
     WorkerStatus status = exchange.findParameter(STATUS);
-    return exchange.scan(state -> {
+    return exchange.scanState(state -> {
       Stream<WorkerState> workers =
           state.getWorkers().toList().stream()
               .filter(worker -> worker.info().getName().startsWith(prefix))
@@ -101,7 +101,7 @@ public final class WorkerEndpoints {
   }
 
   private static CompletableFuture<WorkerDetail> getWorker(Exchange exchange) {
-    return exchange.read(
+    return exchange.readState(
         state -> WorkerViews.renderDetail(state, requireWorker(state, exchange.getPathName())));
   }
 

@@ -1,7 +1,7 @@
 package dev.tiller.server.http.jobspec;
 
 import static dev.tiller.client.json.InvalidFieldException.appendIndex;
-import static dev.tiller.client.json.InvalidFieldException.quote;
+import static dev.tiller.client.json.InvalidFieldException.quoteValue;
 
 import com.google.common.base.Utf8;
 import dev.tiller.client.json.InvalidFieldException;
@@ -38,7 +38,7 @@ public final class Fields {
     String text = requirePresent(field, value);
     if (!pattern.matcher(text).matches()) {
       throw new InvalidFieldException(
-          field, "expected %s, found %s".formatted(expectation, quote(text)));
+          field, "expected %s, found %s".formatted(expectation, quoteValue(text)));
     }
     return text;
   }

@@ -1,6 +1,6 @@
 package dev.tiller.server.http.jobspec;
 
-import static dev.tiller.client.json.InvalidFieldException.quote;
+import static dev.tiller.client.json.InvalidFieldException.quoteValue;
 import static dev.tiller.server.http.jobspec.Fields.parseInteger;
 import static dev.tiller.server.http.jobspec.Units.DAY;
 import static dev.tiller.server.http.jobspec.Units.HOUR;
@@ -45,7 +45,9 @@ public final class JobSpecParser {
   public static JobSpec parseJob(@Nullable String name, JobDefinition job) {
     if (job.name() != null && !job.name().equals(name)) {
       throw new InvalidFieldException(
-          "name", "is %s in the body but %s in the URL".formatted(quote(job.name()), quote(name)));
+          "name",
+          "is %s in the body but %s in the URL"
+              .formatted(quoteValue(job.name()), quoteValue(name)));
     }
     JobType type = job.type() == null ? JobType.SERVICE : JobType.valueOf(job.type().name());
     JobSpec.Builder builder =
@@ -167,7 +169,7 @@ public final class JobSpecParser {
     } catch (DateTimeException _) {
       throw new InvalidFieldException(
           "schedule.time_zone",
-          "expected an IANA name such as America/New_York, found " + quote(timeZone));
+          "expected an IANA name such as America/New_York, found " + quoteValue(timeZone));
     }
     Schedule schedule =
         Schedule.newBuilder()
@@ -194,7 +196,8 @@ public final class JobSpecParser {
     List<String> optional = parseParameterNames("parameters.optional", parameters.optional());
     for (String name : optional) {
       if (required.contains(name)) {
-        throw new InvalidFieldException("parameters.optional", quote(name) + " is also required");
+        throw new InvalidFieldException(
+            "parameters.optional", quoteValue(name) + " is also required");
       }
     }
     return Parameters.newBuilder().addAllRequired(required).addAllOptional(optional).build();

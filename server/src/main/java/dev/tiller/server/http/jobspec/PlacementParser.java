@@ -1,6 +1,6 @@
 package dev.tiller.server.http.jobspec;
 
-import static dev.tiller.client.json.InvalidFieldException.quote;
+import static dev.tiller.client.json.InvalidFieldException.quoteValue;
 
 import com.google.common.collect.ImmutableBiMap;
 import com.google.re2j.PatternSyntaxException;
@@ -58,7 +58,7 @@ final class PlacementParser {
       throw new InvalidFieldException(
           field + ".operator",
           "expected one of %s, found %s"
-              .formatted(String.join(", ", OPERATORS.keySet()), quote(name)));
+              .formatted(String.join(", ", OPERATORS.keySet()), quoteValue(name)));
     }
     Constraint.Builder builder = Constraint.newBuilder().setOperator(operator);
     String unused = "does not apply to operator " + name;
@@ -101,7 +101,7 @@ final class PlacementParser {
       throw new InvalidFieldException(
           field,
           "expected meta.KEY or one of %s, found %s"
-              .formatted(String.join(", ", DETECTED_ATTRIBUTES), quote(text)));
+              .formatted(String.join(", ", DETECTED_ATTRIBUTES), quoteValue(text)));
     }
     return attribute;
   }
@@ -126,7 +126,7 @@ final class PlacementParser {
       throw new InvalidFieldException(
           field,
           "invalid RE2 regexp: %s: %s"
-              .formatted(invalid.getDescription(), quote(invalid.getPattern())));
+              .formatted(invalid.getDescription(), quoteValue(invalid.getPattern())));
     }
     if (instructionCount > MAX_REGEXP_INSTRUCTIONS) {
       throw new InvalidFieldException(

@@ -2,7 +2,7 @@ package dev.tiller.server.http.jobspec;
 
 import static dev.tiller.client.json.InvalidFieldException.appendField;
 import static dev.tiller.client.json.InvalidFieldException.appendIndex;
-import static dev.tiller.client.json.InvalidFieldException.quote;
+import static dev.tiller.client.json.InvalidFieldException.quoteValue;
 import static dev.tiller.server.http.jobspec.Units.DAY;
 import static dev.tiller.server.http.jobspec.Units.HOUR;
 import static dev.tiller.server.http.jobspec.Units.SECOND;
@@ -96,7 +96,7 @@ public final class TaskTemplateParser {
 
   static String parseVariableName(String field, String name) {
     if (RESERVED_VARIABLES.contains(name) || name.startsWith("TILLER_PORT_")) {
-      throw new InvalidFieldException(field, "%s is set by Tiller".formatted(quote(name)));
+      throw new InvalidFieldException(field, "%s is set by Tiller".formatted(quoteValue(name)));
     }
     return Fields.requireMatch(
         field,
@@ -146,7 +146,8 @@ public final class TaskTemplateParser {
     if (!STOP_SIGNALS.contains(signal)) {
       throw new InvalidFieldException(
           "stop_signal",
-          "expected one of %s, found %s".formatted(String.join(", ", STOP_SIGNALS), quote(text)));
+          "expected one of %s, found %s"
+              .formatted(String.join(", ", STOP_SIGNALS), quoteValue(text)));
     }
     return signal;
   }
@@ -160,7 +161,7 @@ public final class TaskTemplateParser {
         if (path.startsWith(earlier.getPath() + "/") || earlier.getPath().startsWith(path)) {
           throw new InvalidFieldException(
               appendIndex("files", index) + ".path",
-              "conflicts with the file " + quote(earlier.getPath()));
+              "conflicts with the file " + quoteValue(earlier.getPath()));
         }
       }
     }

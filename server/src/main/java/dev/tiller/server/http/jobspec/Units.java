@@ -1,6 +1,6 @@
 package dev.tiller.server.http.jobspec;
 
-import static dev.tiller.client.json.InvalidFieldException.quote;
+import static dev.tiller.client.json.InvalidFieldException.quoteValue;
 
 import dev.tiller.client.json.InvalidFieldException;
 import java.math.BigDecimal;
@@ -55,16 +55,16 @@ public final class Units {
         throw new InvalidFieldException(
             field,
             "expected a duration with a unit (ms, s, m, h or d), such as 20s or 1h30m, found "
-                + quote(text));
+                + quoteValue(text));
       }
-      millis = millis.add(multiply(matcher, unit));
+      millis = millis.add(multiplyQuantity(matcher, unit));
       matcher.region(matcher.end(), matcher.regionEnd());
     } while (matcher.regionStart() < matcher.regionEnd());
     if (!isWithin(millis, minMillis, maxMillis)) {
       throw new InvalidFieldException(
           field,
           "must be from %s to %s, found %s"
-              .formatted(formatDuration(minMillis), formatDuration(maxMillis), quote(text)));
+              .formatted(formatDuration(minMillis), formatDuration(maxMillis), quoteValue(text)));
     }
     return roundUp(millis);
   }
@@ -84,12 +84,12 @@ public final class Units {
     Matcher matcher = QUANTITY.matcher(text);
     if (!matcher.matches() || !(matcher.group(2).isEmpty() || matcher.group(2).equals("m"))) {
       throw new InvalidFieldException(
-          field, "expected cores such as 2 or millicores such as 500m, found " + quote(text));
+          field, "expected cores such as 2 or millicores such as 500m, found " + quoteValue(text));
     }
-    BigDecimal millicores = multiply(matcher, matcher.group(2).isEmpty() ? 1000 : 1);
+    BigDecimal millicores = multiplyQuantity(matcher, matcher.group(2).isEmpty() ? 1000 : 1);
     if (!isWithin(millicores, 1, MAX_CORES * 1000L)) {
       throw new InvalidFieldException(
-          field, "must be from 1m to %d cores, found %s".formatted(MAX_CORES, quote(text)));
+          field, "must be from 1m to %d cores, found %s".formatted(MAX_CORES, quoteValue(text)));
     }
     return (int) roundUp(millicores);
   }
@@ -106,12 +106,15 @@ public final class Units {
     if (unit == null) {
       throw new InvalidFieldException(
           field,
-          "expected a size with a unit (MiB, GiB, MB or GB), such as 256MiB, found " + quote(text));
+          "expected a size with a unit (MiB, GiB, MB or GB), such as 256MiB, found "
+              + quoteValue(text));
     }
     BigDecimal mebibytes =
-        multiply(matcher, unit).divide(BigDecimal.valueOf(1 << 20), 0, RoundingMode.CEILING);
+        multiplyQuantity(matcher, unit)
+            .divide(BigDecimal.valueOf(1 << 20), 0, RoundingMode.CEILING);
     if (!isWithin(mebibytes, 1, MAX_MEMORY_MIB)) {
-      throw new InvalidFieldException(field, "must be from 1MiB to 64TiB, found " + quote(text));
+      throw new InvalidFieldException(
+          field, "must be from 1MiB to 64TiB, found " + quoteValue(text));
     }
     return mebibytes.intValueExact();
   }
@@ -120,7 +123,7 @@ public final class Units {
     return mebibytes % 1024 == 0 ? mebibytes / 1024 + "GiB" : mebibytes + "MiB";
   }
 
-  private static BigDecimal multiply(Matcher quantity, long unit) {
+  private static BigDecimal multiplyQuantity(Matcher quantity, long unit) {
     return new BigDecimal(quantity.group(1)).multiply(BigDecimal.valueOf(unit));
   }
 

@@ -35,7 +35,7 @@ final class Authenticator {
   }
 
   /** Returns the hash of the token in the {@code authorization} header, if it has {@code role}. */
-  CompletableFuture<String> authenticate(@Nullable String authorization, Token.Role role) {
+  CompletableFuture<String> authenticateRequest(@Nullable String authorization, Token.Role role) {
     if (authorization == null
         || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
       throw new ProblemException(

@@ -1,7 +1,7 @@
 package dev.tiller.server.http.routing;
 
 import static dev.tiller.client.json.InvalidFieldException.findNearestName;
-import static dev.tiller.client.json.InvalidFieldException.quote;
+import static dev.tiller.client.json.InvalidFieldException.quoteValue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -103,16 +103,19 @@ public final class Exchange {
   }
 
   /** Runs {@code reader}, which must be quick, on a state that reflects every earlier write. */
-  public <T> CompletableFuture<T> read(Function<ClusterState, T> reader) {
+  public <T> CompletableFuture<T> readState(Function<ClusterState, T> reader) {
     return node.read().thenApplyAsync(state -> reader.apply(checkToken(state)), eventLoop);
   }
 
-  /** Like {@link #read}, but off the event loops, for a {@code reader} that visits many records. */
-  public <T> CompletableFuture<T> scan(Function<ClusterState, T> reader) {
+  /**
+   * Like {@link #readState}, but off the event loops, for a {@code reader} that visits many
+   * records.
+   */
+  public <T> CompletableFuture<T> scanState(Function<ClusterState, T> reader) {
     return node.read().thenApplyAsync(state -> reader.apply(checkToken(state)), getScanExecutor());
   }
 
-  /** Returns the executor of {@link #scan}, for work that needs no read barrier. */
+  /** Returns the executor of {@link #scanState}, for work that needs no read barrier. */
   public Executor getScanExecutor() {
     scan = true;
     return scanExecutor;
@@ -131,7 +134,7 @@ public final class Exchange {
   /**
    * Submits the request's command. The result fails with a problem unless the command succeeded.
    */
-  public CompletableFuture<CommandResult> submit(Command.Builder command) {
+  public CompletableFuture<CommandResult> submitCommand(Command.Builder command) {
     return submitItem(command, 0);
   }
 
@@ -167,7 +170,7 @@ public final class Exchange {
           validNames.isEmpty()
               ? "this request takes no query parameters"
               : "unknown query parameter; the nearest valid name is "
-                  + quote(findNearestName(name, validNames)));
+                  + quoteValue(findNearestName(name, validNames)));
     }
     if (query.getAll(name).size() > 1) {
       throw new InvalidFieldException(name, "is given more than once");

@@ -20,7 +20,7 @@ public final class OpenApiDocument {
 
   private OpenApiDocument() {}
 
-  public static byte[] render(List<Route> routes) {
+  public static byte[] renderDocument(List<Route> routes) {
     return ApiJson.MAPPER
         .writerWithDefaultPrettyPrinter()
         .writeValueAsBytes(new OpenApiDocument().describeApi(routes));

@@ -1,6 +1,6 @@
 package dev.tiller.server.http.routing;
 
-import static dev.tiller.client.json.InvalidFieldException.quote;
+import static dev.tiller.client.json.InvalidFieldException.quoteValue;
 
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.json.InvalidFieldException;
@@ -27,14 +27,14 @@ public record Parameter<T>(String name, Class<T> type, String description) {
     throw new InvalidFieldException(
         name,
         "expected one of %s, found %s"
-            .formatted(ApiJson.MAPPER.writeValueAsString(values), quote(text)));
+            .formatted(ApiJson.MAPPER.writeValueAsString(values), quoteValue(text)));
   }
 
   static long parseLong(String name, String text) {
     try {
       return Long.parseLong(text);
     } catch (NumberFormatException _) {
-      throw new InvalidFieldException(name, "expected an integer, found " + quote(text));
+      throw new InvalidFieldException(name, "expected an integer, found " + quoteValue(text));
     }
   }
 }

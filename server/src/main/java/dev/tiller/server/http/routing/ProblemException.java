@@ -31,7 +31,7 @@ public final class ProblemException extends RuntimeException {
 
   public static ProblemException createNotFound(String kind, Object name) {
     return new ProblemException(
-        404, "%s %s does not exist".formatted(kind, InvalidFieldException.quote(name)));
+        404, "%s %s does not exist".formatted(kind, InvalidFieldException.quoteValue(name)));
   }
 
   public static ProblemException createUnauthorized() {

@@ -45,7 +45,7 @@ public final class Route {
    * Starts a route. One segment of {@code path} may be "{name}" or "{id}". A null {@code role}
    * admits requests without a token.
    */
-  public static Builder define(
+  public static Builder defineRoute(
       String method, String path, Token.@Nullable Role role, String operationId, String summary) {
     return new Builder(method, path, role, operationId, summary);
   }

@@ -1,6 +1,6 @@
 package dev.tiller.server.http.routing;
 
-import static dev.tiller.client.json.InvalidFieldException.quote;
+import static dev.tiller.client.json.InvalidFieldException.quoteValue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
@@ -84,7 +84,8 @@ public final class Router implements Handler<HttpServerRequest> {
       try {
         segments.add(URLDecoder.decode(segment.replace("+", "%2B"), UTF_8));
       } catch (IllegalArgumentException _) {
-        throw new ProblemException(400, "the path has a malformed escape in " + quote(segment));
+        throw new ProblemException(
+            400, "the path has a malformed escape in " + quoteValue(segment));
       }
     }
     return segments;
@@ -122,7 +123,7 @@ public final class Router implements Handler<HttpServerRequest> {
       for (Route route : routes) {
         String pathVariable = route.matchPath(segments);
         if (pathVariable != null && route.method.equals(method)) {
-          admit(route, pathVariable);
+          admitRequest(route, pathVariable);
           return;
         } else if (pathVariable != null) {
           allowedMethods.add(route.method);
@@ -135,12 +136,12 @@ public final class Router implements Handler<HttpServerRequest> {
       Content file = method.equals("GET") ? findStaticFile.apply(path) : null;
       if (file == null) {
         throw new ProblemException(
-            404, "no endpoint has the path %s; see /openapi.json".formatted(quote(path)));
+            404, "no endpoint has the path %s; see /openapi.json".formatted(quoteValue(path)));
       }
-      send(200, file);
+      sendContent(200, file);
     }
 
-    private void admit(Route route, String pathVariable) {
+    private void admitRequest(Route route, String pathVariable) {
       if (route.role == null) {
         invokeHandler(route, pathVariable, "");
         return;
@@ -151,7 +152,8 @@ public final class Router implements Handler<HttpServerRequest> {
             429, "the server has %d requests in flight".formatted(limits.requestsInFlight()));
       }
       CompletableFuture<String> tokenHash =
-          authenticator.authenticate(request.getHeader(HttpHeaders.AUTHORIZATION), route.role);
+          authenticator.authenticateRequest(
+              request.getHeader(HttpHeaders.AUTHORIZATION), route.role);
       if (!tokenHash.isDone()) {
         request.pause();
       }
@@ -234,7 +236,7 @@ public final class Router implements Handler<HttpServerRequest> {
                 } else if (result instanceof StreamedContent streamed) {
                   runStep(() -> sendStream(streamed));
                 } else {
-                  send(200, (Content) result);
+                  sendContent(200, (Content) result);
                 }
               },
               eventLoop);
@@ -285,12 +287,12 @@ public final class Router implements Handler<HttpServerRequest> {
       if (!request.isEnded()) {
         request.resume();
       }
-      send(
+      sendContent(
           problem.status(),
           new Content(Content.PROBLEM_JSON, ApiJson.MAPPER.writeValueAsBytes(problem)));
     }
 
-    private void send(int status, Content content) {
+    private void sendContent(int status, Content content) {
       if (finished) {
         return;
       }

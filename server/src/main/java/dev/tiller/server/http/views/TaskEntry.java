@@ -30,7 +30,7 @@ public sealed interface TaskEntry {
 
   String jobName();
 
-  TaskInfo render(ClusterState state);
+  TaskInfo renderTask(ClusterState state);
 
   /** Visits the live tasks of {@code job}, and the last task that ended in each slot. */
   static void forEachOfJob(JobState job, Consumer<TaskEntry> action) {
@@ -80,7 +80,7 @@ public sealed interface TaskEntry {
     }
 
     @Override
-    public TaskInfo render(ClusterState state) {
+    public TaskInfo renderTask(ClusterState state) {
       return new TaskInfo(
           task.getId(),
           jobName,
@@ -131,7 +131,7 @@ public sealed interface TaskEntry {
     }
 
     @Override
-    public TaskInfo render(ClusterState state) {
+    public TaskInfo renderTask(ClusterState state) {
       boolean hasExitCode = end.getExitCode() != 0 || end.getReason() == StopReason.COMPLETED;
       return new TaskInfo(
           end.getTaskId(),

@@ -64,7 +64,7 @@ public final class WorkerViews {
     return new WorkerDetail(
         renderSummary(worker),
         JobSpecFormatter.formatVariables(worker.info().getAttributesList()),
-        tasks.stream().map(task -> task.render(state)).toList(),
+        tasks.stream().map(task -> task.renderTask(state)).toList(),
         Values.toInstantOrNull(worker.worker().getDrainDeadlineAtMs()),
         blockingTasks);
   }

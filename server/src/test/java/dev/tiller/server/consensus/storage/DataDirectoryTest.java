@@ -46,7 +46,7 @@ class DataDirectoryTest {
   private DataDirectory storage;
 
   @BeforeEach
-  void bootstrap() throws IOException {
+  void bootstrapDirectory() throws IOException {
     options =
         new DataDirectory.Options(dataDirectory, markDirectory, 1, DiskHook.NONE, SEGMENT_BYTES);
     DataDirectory.consumeBootstrapToken(
@@ -79,7 +79,7 @@ class DataDirectoryTest {
             storage.getLog().truncatePrefix(previousIndex + 1);
           }
         }
-        case 2 -> reopen();
+        case 2 -> reopenDirectory();
         default -> appendBatch(term, 1 + random.nextInt(8), random.nextInt(10) == 0 ? 2_000 : 60);
       }
       assertThat(storage.getStatus()).isEqualTo(Status.INTACT);
@@ -94,7 +94,7 @@ class DataDirectoryTest {
     appendBatch(1, 3, 20);
     corruptEntry(4);
 
-    reboot();
+    rebootMachine();
 
     assertThat(storage.getStatus()).isEqualTo(Status.UNVERIFIED);
     assertThat(storage.getLastPosition().getIndex()).isEqualTo(3);
@@ -106,12 +106,12 @@ class DataDirectoryTest {
     appendBatch(1, 1, 20);
     corruptEntry(3);
 
-    reboot();
+    rebootMachine();
 
     assertThat(storage.getMetadata().get().getDamage()).contains("index 3 in");
     assertThat(storage.getLastPosition().getIndex()).isEqualTo(2);
     assertThat(dataDirectory.resolve("discarded")).isNotEmptyDirectory();
-    reboot();
+    rebootMachine();
     assertThat(storage.getStatus()).isEqualTo(Status.DAMAGED);
   }
 
@@ -120,7 +120,7 @@ class DataDirectoryTest {
     appendBatch(1, 3, 20);
     corruptEntry(3);
 
-    reopen();
+    reopenDirectory();
 
     assertThat(storage.getMetadata().get().getDamage()).contains("high-water mark, index 3");
   }
@@ -134,15 +134,15 @@ class DataDirectoryTest {
     appendBatch(3, 1, 20);
     Map<Path, byte[]> beforeVote = readFiles(dataDirectory);
     Map<Path, byte[]> mark = readFiles(markDirectory);
-    storage.getMetadata().update(metadata -> metadata.setVotedFor("s:2"));
+    storage.getMetadata().updateMetadata(metadata -> metadata.setVotedFor("s:2"));
 
     restoreFiles(dataDirectory, beforeVote);
-    reopen();
+    reopenDirectory();
     assertThat(storage.getMetadata().get().getDamage()).contains("sequence");
 
     restoreFiles(dataDirectory, beforeOverwrite);
     restoreFiles(markDirectory, mark);
-    reopen();
+    reopenDirectory();
     assertThat(storage.getMetadata().get().getDamage()).contains("high-water mark, index 2");
   }
 
@@ -153,7 +153,7 @@ class DataDirectoryTest {
     appendBatch(1, 2, 20);
 
     restoreFiles(markDirectory, mark);
-    reopen();
+    reopenDirectory();
 
     assertThat(storage.getStatus()).isEqualTo(Status.INTACT);
     assertThat(storage.getLastPosition().getIndex()).isEqualTo(2);
@@ -163,12 +163,12 @@ class DataDirectoryTest {
   void markFromBeforeTheDirectoryRanElsewhereIsIgnored() throws IOException {
     appendBatch(1, 2, 20);
     Map<Path, byte[]> staleMark = readFiles(markDirectory);
-    reboot();
+    rebootMachine();
     storage.completeRecovery(1, "s:1", storage.getLastPosition(), MEMBERSHIP);
     appendBatch(1, 2, 20);
 
     restoreFiles(markDirectory, staleMark);
-    reopen();
+    reopenDirectory();
 
     assertThat(storage.getStatus()).isEqualTo(Status.UNVERIFIED);
     assertThat(storage.getLastPosition().getIndex()).isEqualTo(4);
@@ -179,7 +179,7 @@ class DataDirectoryTest {
     appendBatch(1, 5, 20);
     saveSnapshot(2, 4);
 
-    reboot();
+    rebootMachine();
 
     assertThat(storage.getStatus()).isEqualTo(Status.UNVERIFIED);
     assertThat(storage.getLastPosition()).isEqualTo(Positions.of(2, 4));
@@ -194,7 +194,7 @@ class DataDirectoryTest {
     checksum.update(bytes.array(), 0, bytes.limit() - 4);
     Files.write(file, bytes.putInt(bytes.limit() - 4, (int) checksum.getValue()).array());
 
-    assertThatThrownBy(this::reopen)
+    assertThatThrownBy(this::reopenDirectory)
         .isInstanceOf(IncompatibleDataException.class)
         .hasMessageContaining("format version 2");
     assertThat(file).hasBinaryContent(bytes.array());
@@ -269,7 +269,7 @@ class DataDirectoryTest {
       batch.add(entry);
       expected.add(entry);
     }
-    storage.getLog().append(batch);
+    storage.getLog().appendEntries(batch);
   }
 
   private void saveSnapshot(long term, long index) throws IOException {
@@ -279,7 +279,7 @@ class DataDirectoryTest {
             .setMembership(MEMBERSHIP)
             .build();
     SnapshotStore store = storage.getSnapshots();
-    store.publish(store.write(descriptor, output -> output.write(SNAPSHOT_BODY)));
+    store.publishSnapshot(store.writeSnapshot(descriptor, output -> output.write(SNAPSHOT_BODY)));
   }
 
   private void assertLogIsPrefixAfter(long snapshotIndex) throws IOException {
@@ -298,14 +298,14 @@ class DataDirectoryTest {
     }
   }
 
-  private void reopen() throws IOException {
+  private void reopenDirectory() throws IOException {
     storage.close();
     storage = DataDirectory.open(options);
   }
 
-  private void reboot() throws IOException {
+  private void rebootMachine() throws IOException {
     MoreFiles.deleteDirectoryContents(markDirectory);
-    reopen();
+    reopenDirectory();
   }
 
   private Map<Path, byte[]> readFiles(Path directory) throws IOException {
