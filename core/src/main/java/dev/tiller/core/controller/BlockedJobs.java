@@ -26,8 +26,7 @@ final class BlockedJobs {
    *
    * @param exclusiveJobName the job's name if it allows one task per worker, or else empty
    */
-  private record Request(
-      int priority, Resources resources, Placement placement, String exclusiveJobName) {
+  record Request(int priority, Resources resources, Placement placement, String exclusiveJobName) {
 
     static Request of(String jobName, JobSpec spec) {
       boolean exclusive =
@@ -76,10 +75,11 @@ final class BlockedJobs {
         .add(jobName);
   }
 
-  void removeJob(String jobName) {
+  /** Returns the request with which the job was blocked, or null if it was not. */
+  @Nullable Request removeJob(String jobName) {
     Request request = requestsByJob.remove(jobName);
     if (request == null) {
-      return;
+      return null;
     }
     groupsByPriority.computeIfPresent(
         request.priority(),
@@ -88,6 +88,7 @@ final class BlockedJobs {
               request, (_, names) -> names.remove(jobName) && names.isEmpty() ? null : names);
           return groups.isEmpty() ? null : groups;
         });
+    return request;
   }
 
   /** Removes and returns the job that has gone longest without a check. */
@@ -102,7 +103,7 @@ final class BlockedJobs {
 
   /**
    * Passes to {@code placeJob}, highest priority first, each job that fits one of {@code
-   * workerIds}. It places the job at once, so that no other takes the capacity.
+   * workerIds}. It removes the job and places it at once, so that no other takes the capacity.
    *
    * @return false if the open entry filled up first
    */
@@ -123,7 +124,6 @@ final class BlockedJobs {
           return false;
         }
         String jobName = names.getFirst();
-        removeJob(jobName);
         placeJob.accept(jobName);
         if (group.getKey().equals(requestsByJob.get(jobName))) {
           break;

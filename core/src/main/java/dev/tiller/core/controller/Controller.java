@@ -207,6 +207,7 @@ public final class Controller {
 
   /** Queues again the jobs that {@code entry}, which will not apply, had changed. */
   public void retryEntry(Entry entry) {
+    leaseMonitor.forgetCheckedWorkers();
     for (Transaction transaction : entry.getTransactionsList()) {
       for (JobWrite write : transaction.getJobWritesList()) {
         scheduler.retryJob(write.getName());

@@ -148,7 +148,7 @@ final class JobEdit {
         Task.newBuilder()
             .setId(lastTaskId + 1)
             .setWorkerId(workerId)
-            .setIncarnation(worker.worker().getIncarnation())
+            .setIncarnation(worker.incarnation())
             .setRevision(version.getRevision())
             .setJobVersion(version.getVersion())
             .setCpuMillis(resources.getCpuMillis())
@@ -195,8 +195,7 @@ final class JobEdit {
 
   private static boolean isOnCurrentIncarnation(List<Task> tasks, WorkerState worker) {
     for (Task task : tasks) {
-      if (task.getWorkerId() != worker.id()
-          || task.getIncarnation() != worker.worker().getIncarnation()) {
+      if (task.getWorkerId() != worker.id() || task.getIncarnation() != worker.incarnation()) {
         return false;
       }
     }

@@ -2,6 +2,7 @@ package dev.tiller.core.controller;
 
 import dev.tiller.core.controller.Reconciler.Demand;
 import dev.tiller.core.model.Evaluation;
+import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Plan;
 import dev.tiller.core.model.Rollout;
@@ -200,11 +201,48 @@ final class JobScheduler {
     runGuarded(
         jobName,
         () -> {
+          BlockedJobs.Request request = blockedJobs.removeJob(jobName);
           Demand demand = reconciler.reconcileJob(jobName, List.of());
-          if (demand != null) {
+          if (demand == null) {
+            return;
+          }
+          if (demand.spec().getType() != JobType.SYSTEM
+              && BlockedJobs.Request.of(jobName, demand.spec()).equals(request)) {
+            planOnImprovedWorkers(jobName, demand);
+          } else {
             planOnTip(jobName, demand);
           }
         });
+  }
+
+  /** The job fitted nowhere before, so a search of all workers would find no other room. */
+  private void planOnImprovedWorkers(String jobName, Demand demand) {
+    Evaluation evaluation = prepareEvaluation(demand);
+    Plan plan = planner.createPlanAmong(evaluation, improvedWorkerIds);
+    Demand remaining = reconciler.reconcileJob(jobName, plan.getWorkerIdsList());
+    if (remaining == null) {
+      return;
+    }
+    int placedCount = remaining.placedCount();
+    if (placedCount > 0
+        && placedCount == plan.getWorkerIdsCount()
+        && placedCount < evaluation.getTaskCount()) {
+      awaitCapacity(jobName, demand.spec());
+    } else {
+      planOnTip(jobName, remaining);
+    }
+  }
+
+  private Evaluation prepareEvaluation(Demand demand) {
+    planner.synchronize(tip.getState());
+    counters.plansOnTip.increment();
+    return demand.evaluation().addAllAvoidedWorkerIds(preemptions.getHeldWorkerIds()).build();
+  }
+
+  private void awaitCapacity(String jobName, JobSpec spec) {
+    blockedJobs.addJob(jobName, spec);
+    // Capacity that is freed later must be compared with the state that blocked this job.
+    improvedWorkerIds.addAll(workerWatcher.pollChanges());
   }
 
   private void evaluateJob(String jobName) {
@@ -254,11 +292,7 @@ final class JobScheduler {
               .formatted(demand.evaluation().getTaskCount()));
       return;
     }
-    Evaluation evaluation =
-        demand.evaluation().addAllAvoidedWorkerIds(preemptions.getHeldWorkerIds()).build();
-    planner.synchronize(tip.getState());
-    Plan plan = planner.createPlan(evaluation);
-    counters.plansOnTip.increment();
+    Plan plan = planner.createPlan(prepareEvaluation(demand));
     Demand remaining =
         plan.getWorkerIdsCount() == 0
             ? demand
@@ -286,9 +320,7 @@ final class JobScheduler {
 
   private void blockJob(String jobName, Demand demand, String reason) {
     budget -= BLOCKED_JOB_COST;
-    blockedJobs.addJob(jobName, demand.spec());
-    // Capacity that is freed later must be compared with the state that blocked this job.
-    improvedWorkerIds.addAll(workerWatcher.pollChanges());
+    awaitCapacity(jobName, demand.spec());
     preemptions.preemptTasks(jobName, demand);
     JobEdit edit =
         new JobEdit(tip, Objects.requireNonNull(tip.getState().findJob(jobName)), preemptions);

@@ -15,6 +15,8 @@ import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.IntTrie;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -36,6 +38,8 @@ final class LeaseMonitor {
   private final SortedSet<Long> neededElapsedMillis = new TreeSet<>();
   private List<Long> requestedElapsedMillis = List.of();
   private List<Attestation> attestations = List.of();
+  // Tasks start only on the current incarnation, so a worker stays here until its record changes.
+  private final Int2ObjectMap<Worker> recordsWithoutRetiredTask = new Int2ObjectOpenHashMap<>();
   private long lastScanNanos;
   private long overdueSequence;
   private IntTrie<WorkerState> scannedWorkers = IntTrie.empty();
@@ -74,36 +78,51 @@ final class LeaseMonitor {
   }
 
   /** Does a bounded amount of work, and returns whether more is ready. */
+  @SuppressWarnings("ReferenceEquality")
   boolean expireLeases() {
     int budget = SCANNED_WORKERS_PER_STEP;
     for (; budget > 0 && unscannedCount > 0 && !tip.isEntryFull(); budget--) {
       int workerId = nextWorkerId++;
       unscannedCount -= scannedWorkers.get(workerId) == null ? 0 : 1;
       WorkerState worker = tip.getState().findWorker(workerId);
-      if (worker != null && mayHaveExpired(worker)) {
+      if (worker == null) {
+        continue;
+      }
+      if (isOverdue(worker)) {
         budget -= EXPIRY_COST;
         expireWorker(worker);
+      } else if (recordsWithoutRetiredTask.get(workerId) != worker.worker()) {
+        budget -= worker.worker().getRetiredIncarnationsCount() == 0 ? 0 : worker.getSlotCount();
+        if (hasRetiredTask(worker)) {
+          expireWorker(worker);
+        } else {
+          recordsWithoutRetiredTask.put(workerId, worker.worker());
+        }
       }
     }
     return unscannedCount > 0;
   }
 
-  private boolean mayHaveExpired(WorkerState worker) {
+  /** Call it when decisions were discarded, which can bring back tasks that had ended. */
+  void forgetCheckedWorkers() {
+    recordsWithoutRetiredTask.clear();
+  }
+
+  private boolean isOverdue(WorkerState worker) {
     return tip.getState().getRenewalSequence(worker.id()) <= overdueSequence
-        ? worker.worker().getStatus() != Worker.Status.DOWN || !worker.slots().isEmpty()
-        : hasRetiredTask(worker);
+        && (worker.status() != Worker.Status.DOWN || worker.getSlotCount() > 0);
   }
 
   private static boolean hasRetiredTask(WorkerState worker) {
     return worker.worker().getRetiredIncarnationsCount() > 0
         && worker.slots().stream()
             .flatMap(assigned -> Slots.getLiveTasks(assigned.slot()).stream())
-            .anyMatch(task -> task.getIncarnation() != worker.worker().getIncarnation());
+            .anyMatch(task -> task.getIncarnation() != worker.incarnation());
   }
 
   private void expireWorker(WorkerState worker) {
     Transaction.Builder transaction = Transaction.newBuilder();
-    if (worker.worker().getStatus() != Worker.Status.DOWN
+    if (worker.status() != Worker.Status.DOWN
         && isExpired(tip.getState().getRenewalSequence(worker.id()), Leases.DEFAULT_LEASE_MILLIS)) {
       transaction.addPutWorkers(worker.worker().toBuilder().setStatus(Worker.Status.DOWN));
       counters.expiredWorkers.increment();
@@ -119,7 +138,7 @@ final class LeaseMonitor {
     }
     // A task with a short lease must not be placed on the silent worker again.
     if (transaction.getPutWorkersCount() == 0
-        && worker.worker().getStatus() == Worker.Status.READY
+        && worker.status() == Worker.Status.READY
         && isExpired(tip.getState().getRenewalSequence(worker.id()), Leases.MIN_LEASE_MILLIS)) {
       transaction.addPutWorkers(worker.worker().toBuilder().setStatus(Worker.Status.DISCONNECTED));
     }

@@ -47,7 +47,7 @@ final class WorkerCommands {
       if (worker != null) {
         renewals.addRenewedWorkerIds(worker.id());
         gatewayIdsByWorker.put(worker.id(), gatewayId);
-        if (worker.worker().getStatus() != Worker.Status.READY) {
+        if (worker.status() != Worker.Status.READY) {
           renewals.addPutWorkers(worker.worker().toBuilder().setStatus(Worker.Status.READY));
         }
       }
@@ -59,7 +59,7 @@ final class WorkerCommands {
     for (WorkerSession session : batch.getDisconnectionsList()) {
       WorkerState worker = findCurrentWorker(session);
       if (worker != null
-          && worker.worker().getStatus() == Worker.Status.READY
+          && worker.status() == Worker.Status.READY
           && gatewayIdsByWorker.getOrDefault(worker.id(), gatewayId) == gatewayId) {
         putWorker(worker.worker().toBuilder().setStatus(Worker.Status.DISCONNECTED));
       }
@@ -69,9 +69,7 @@ final class WorkerCommands {
 
   private @Nullable WorkerState findCurrentWorker(WorkerSession session) {
     WorkerState worker = tip.getState().findWorker(session.getWorkerId());
-    return worker != null && worker.worker().getIncarnation() == session.getIncarnation()
-        ? worker
-        : null;
+    return worker != null && worker.incarnation() == session.getIncarnation() ? worker : null;
   }
 
   private void registerWorker(Registration registration, int gatewayId) {
@@ -114,10 +112,10 @@ final class WorkerCommands {
         worker.addRetiredIncarnations(previous.get(index));
       }
     }
-    if (old.worker().getIncarnation() != 0) {
+    if (old.incarnation() != 0) {
       worker.addRetiredIncarnations(
           RetiredIncarnation.newBuilder()
-              .setIncarnation(old.worker().getIncarnation())
+              .setIncarnation(old.incarnation())
               .setRenewalSequence(tip.getState().getRenewalSequence(old.id())));
     }
   }
@@ -162,12 +160,12 @@ final class WorkerCommands {
     if (worker == null) {
       return Results.UNCHANGED;
     }
-    if (worker.worker().getStatus() != Worker.Status.DOWN || !worker.slots().isEmpty()) {
+    if (worker.status() != Worker.Status.DOWN || !worker.slots().isEmpty()) {
       return Results.createError(
           Code.CONFLICT,
           "worker=%s has status=%s and taskCount=%d; stop it and let its leases run out first",
           command.getName(),
-          worker.worker().getStatus(),
+          worker.status(),
           worker.slots().size());
     }
     tip.commit(Transaction.newBuilder().addDeletedWorkerIds(worker.id()).build());
@@ -176,9 +174,7 @@ final class WorkerCommands {
 
   CommandResult enrolWorker(EnrolWorker command) {
     WorkerState worker = tip.getState().findWorker(command.getName());
-    if (worker != null
-        && worker.worker().getIncarnation() == 0
-        && worker.worker().getKeyHash().isEmpty()) {
+    if (worker != null && worker.incarnation() == 0 && worker.worker().getKeyHash().isEmpty()) {
       // A restore releases every name, since the new cluster has another CA.
       putWorker(worker.worker().toBuilder().setKeyHash(command.getKeyHash()));
       return Results.APPLIED;

@@ -30,7 +30,7 @@ public final class Fit {
 
   /** Returns whether the worker takes new tasks. */
   public static boolean isPlaceable(WorkerState worker) {
-    return worker.worker().getStatus() == Worker.Status.READY && !worker.isDraining();
+    return worker.status() == Worker.Status.READY && !worker.isDraining();
   }
 
   /**
@@ -75,11 +75,7 @@ public final class Fit {
 
   /** An amount is negative if the worker registered again with less than its tasks use. */
   static WorkerUsage getFreeResources(WorkerState worker) {
-    return getCapacity(worker.info()).minus(worker.usage());
-  }
-
-  static WorkerUsage getCapacity(WorkerInfo worker) {
-    return new WorkerUsage(worker.getCpuMillis(), worker.getMemoryMib(), worker.getPortCount());
+    return worker.capacity().minus(worker.usage());
   }
 
   static boolean covers(WorkerUsage free, WorkerUsage demand) {

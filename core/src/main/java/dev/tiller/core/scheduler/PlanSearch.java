@@ -52,10 +52,13 @@ final class PlanSearch {
     distinctHosts = Fit.requiresDistinctHosts(evaluation.getPlacement());
   }
 
-  /** Call once. The plan has a blocked reason only if {@code explainsFailure}. */
-  Plan createPlan(boolean explainsFailure) {
+  /**
+   * Call once. It may reorder {@code workerIds}. The plan has a blocked reason only if {@code
+   * explainsFailure}.
+   */
+  Plan createPlan(IntArrayList workerIds, boolean explainsFailure) {
     try {
-      placeTasks();
+      placeTasks(workerIds);
       Plan.Builder plan = Plan.newBuilder().setEvaluationId(evaluation.getId());
       for (int i = 0; i < chosenWorkerIds.size(); i++) {
         plan.addWorkerIds(chosenWorkerIds.getInt(i));
@@ -75,7 +78,7 @@ final class PlanSearch {
     }
   }
 
-  private void placeTasks() {
+  private void placeTasks(IntArrayList workerIds) {
     if (distinctHosts) {
       for (int i = 0; i < evaluation.getOccupiedWorkerIdsCount(); i++) {
         excludeWorker(evaluation.getOccupiedWorkerIds(i));
@@ -88,9 +91,9 @@ final class PlanSearch {
       }
     }
     if (evaluation.getPlacement().getSpread().isEmpty()) {
-      fillPool(new CandidatePool(findCandidates()));
+      fillPool(new CandidatePool(findCandidates(workerIds)));
     } else {
-      spreadTasks(findCandidates());
+      spreadTasks(findCandidates(workerIds));
     }
     if (!isComplete()) {
       for (int i = 0; i < avoidedWorkerIds.size(); i++) {
@@ -111,8 +114,8 @@ final class PlanSearch {
   }
 
   /** Returns the shortest available list that contains every feasible worker. */
-  private IntArrayList findCandidates() {
-    IntArrayList candidates = attributes.getWorkerIds();
+  private IntArrayList findCandidates(IntArrayList workerIds) {
+    IntArrayList candidates = workerIds;
     for (ConstraintFilter filter : filters) {
       IntArrayList accepted = filter.findAcceptedWorkerIds(candidates.size() / SELECTIVITY);
       if (accepted != null && accepted.size() < candidates.size()) {

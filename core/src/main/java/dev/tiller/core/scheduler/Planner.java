@@ -6,6 +6,8 @@ import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.IntTrie;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.WorkerUsage;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
 import java.util.random.RandomGenerator;
 
@@ -54,7 +56,9 @@ public final class Planner {
   /** Returns a plan whose placements later plans do not count. */
   public Plan createPlan(Evaluation evaluation) {
     if (!reservations.isEmpty()) {
-      Plan plan = createSearch(evaluation).createPlan(/* explainsFailure= */ false);
+      Plan plan =
+          createSearch(evaluation)
+              .createPlan(attributes.getWorkerIds(), /* explainsFailure= */ false);
       if (plan.getWorkerIdsCount() >= evaluation.getTaskCount()) {
         return plan;
       }
@@ -63,7 +67,8 @@ public final class Planner {
         releaseOldestReservation();
       }
     }
-    return createSearch(evaluation).createPlan(/* explainsFailure= */ true);
+    return createSearch(evaluation)
+        .createPlan(attributes.getWorkerIds(), /* explainsFailure= */ true);
   }
 
   /**
@@ -83,6 +88,15 @@ public final class Planner {
     }
     reservations.add(new Reservation(plan, demand, nowNanos));
     return plan;
+  }
+
+  /**
+   * Returns a plan without a blocked reason, for tasks that are known to fit on no worker outside
+   * {@code workerIds}.
+   */
+  public Plan createPlanAmong(Evaluation evaluation, IntList workerIds) {
+    var knownIds = IntArrayList.toList(workerIds.intStream().filter(attributes::containsWorker));
+    return createSearch(evaluation).createPlan(knownIds, /* explainsFailure= */ false);
   }
 
   private PlanSearch createSearch(Evaluation evaluation) {

@@ -109,7 +109,7 @@ public final class Preemption {
     WorkerUsage demand = Fit.getDemand(spec.getTask().getResources());
     int fitCount = 0;
     for (WorkerState worker : state.getWorkers().toList()) {
-      if (worker.worker().getStatus() == Worker.Status.DISCONNECTED
+      if (worker.status() == Worker.Status.DISCONNECTED
           && !worker.isDraining()
           && isWorkerAvailable.test(worker.id())
           && Fit.matches(worker.info(), spec.getPlacement())
@@ -134,7 +134,7 @@ public final class Preemption {
 
   private static boolean canHostWhenIdle(WorkerState worker, JobSpec spec) {
     return Fit.isPlaceable(worker)
-        && Fit.covers(Fit.getCapacity(worker.info()), Fit.getDemand(spec.getTask().getResources()))
+        && Fit.covers(worker.capacity(), Fit.getDemand(spec.getTask().getResources()))
         && Fit.matches(worker.info(), spec.getPlacement());
   }
 
@@ -150,7 +150,7 @@ public final class Preemption {
   private static VictimSelector createSelector(
       ClusterState state, WorkerState worker, JobSpec spec) {
     // The free resources come from the primary records, so a stale usage never stops a task.
-    WorkerUsage free = Fit.getCapacity(worker.info());
+    WorkerUsage free = worker.capacity();
     List<Candidate> candidates = new ArrayList<>();
     for (AssignedSlot slot : worker.slots()) {
       if (Slots.isStopping(slot.slot().getTask())) {

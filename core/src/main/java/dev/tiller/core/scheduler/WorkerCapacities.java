@@ -36,8 +36,8 @@ final class WorkerCapacities {
     }
     if (current != null) {
       addWorker(workerId, current, 1);
-      cells[workerId * STRIDE + CPU_CAPACITY] = current.info().getCpuMillis();
-      cells[workerId * STRIDE + MEMORY_CAPACITY] = current.info().getMemoryMib();
+      cells[workerId * STRIDE + CPU_CAPACITY] = current.capacity().cpuMillis();
+      cells[workerId * STRIDE + MEMORY_CAPACITY] = current.capacity().memoryMib();
     }
     cells[workerId * STRIDE + FLAGS] = current != null && Fit.isPlaceable(current) ? PLACEABLE : 0;
   }
@@ -47,8 +47,8 @@ final class WorkerCapacities {
     addToWorker(workerId, free, sign);
     if (Fit.isPlaceable(worker)) {
       addToFreeTotals(free, sign);
-      totalCpuMillis += (long) sign * worker.info().getCpuMillis();
-      totalMemoryMib += (long) sign * worker.info().getMemoryMib();
+      totalCpuMillis += (long) sign * worker.capacity().cpuMillis();
+      totalMemoryMib += (long) sign * worker.capacity().memoryMib();
     }
   }
 

@@ -119,7 +119,7 @@ public final class ClusterState {
   /** Returns the sequence of the last renewal that extended the lease of {@code task}. */
   public long getRenewalSequence(Task task) {
     WorkerState worker = findWorker(task.getWorkerId());
-    if (worker != null && worker.worker().getIncarnation() != task.getIncarnation()) {
+    if (worker != null && worker.incarnation() != task.getIncarnation()) {
       for (RetiredIncarnation retired : worker.worker().getRetiredIncarnationsList()) {
         if (retired.getIncarnation() == task.getIncarnation()) {
           return retired.getRenewalSequence();

@@ -89,7 +89,7 @@ final class Invariants {
           "taskId=%d is not above lastTaskId=%d", task.getId(), lastTaskId);
     }
     WorkerState worker = state.findWorker(task.getWorkerId());
-    if (worker == null || worker.worker().getIncarnation() != task.getIncarnation()) {
+    if (worker == null || worker.incarnation() != task.getIncarnation()) {
       throw new InvariantViolationException(
           "taskId=%d is not on the current incarnation of workerId=%d",
           task.getId(), task.getWorkerId());
@@ -116,8 +116,7 @@ final class Invariants {
     if (old == null) {
       return;
     }
-    if (worker.getStatus() == Worker.Status.DOWN
-        && old.worker().getStatus() != Worker.Status.DOWN) {
+    if (worker.getStatus() == Worker.Status.DOWN && old.status() != Worker.Status.DOWN) {
       long renewalSequence = state.getRenewalSequence(worker.getId());
       checkExpiry(state, transaction, worker.getId(), renewalSequence, Leases.DEFAULT_LEASE_MILLIS);
     }

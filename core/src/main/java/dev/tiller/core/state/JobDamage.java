@@ -51,7 +51,7 @@ public record JobDamage(Kind kind, String detail) {
   public static boolean hasWorker(ClusterState state, Task task) {
     WorkerState worker = state.findWorker(task.getWorkerId());
     return worker != null
-        && (worker.worker().getIncarnation() == task.getIncarnation()
+        && (worker.incarnation() == task.getIncarnation()
             || worker.worker().getRetiredIncarnationsList().stream()
                 .anyMatch(retired -> retired.getIncarnation() == task.getIncarnation()));
   }

@@ -58,8 +58,10 @@ public final class TransactionApplier {
     for (Worker worker : transaction.getPutWorkersList()) {
       putWorker(worker);
     }
+    // Boxed once, so that a scan of all workers reads few distinct objects.
+    Long renewalSequence = transaction.getRenewalSequence();
     for (int index = 0; index < transaction.getRenewedWorkerIdsCount(); index++) {
-      renewWorker(transaction.getRenewedWorkerIds(index));
+      renewWorker(transaction.getRenewedWorkerIds(index), renewalSequence);
     }
     for (JobWrite write : transaction.getJobWritesList()) {
       writeJob(write);
@@ -110,17 +112,16 @@ public final class TransactionApplier {
     state.workerIdsByName = state.workerIdsByName.put(worker.getInfo().getName(), worker.getId());
   }
 
-  private void renewWorker(int workerId) {
-    if (state.findWorker(workerId) == null
-        || (checked && transaction.getRenewalSequence() != sequence)) {
+  private void renewWorker(int workerId, Long renewalSequence) {
+    if (state.findWorker(workerId) == null || (checked && renewalSequence != sequence)) {
       throw new InvariantViolationException(
           "workerId=%d is absent, or renewalSequence=%d is not sequence=%d",
-          workerId, transaction.getRenewalSequence(), sequence);
+          workerId, renewalSequence, sequence);
     }
-    setRenewalSequence(workerId, transaction.getRenewalSequence());
+    setRenewalSequence(workerId, renewalSequence);
   }
 
-  private void setRenewalSequence(int workerId, long renewalSequence) {
+  private void setRenewalSequence(int workerId, Long renewalSequence) {
     state.digest +=
         Digests.hashRenewal(workerId, renewalSequence)
             - Digests.hashRenewal(workerId, state.getRenewalSequence(workerId));
@@ -135,7 +136,7 @@ public final class TransactionApplier {
     if (checked && !old.slots().isEmpty()) {
       throw new InvariantViolationException("workerId=%d is deleted with live tasks", workerId);
     }
-    setRenewalSequence(workerId, 0);
+    setRenewalSequence(workerId, 0L);
     state.digest -= Digests.hashRecord(Digests.WORKER_SEED, old.worker());
     state.workers = state.workers.with(workerId, null);
     state.workerIdsByName = state.workerIdsByName.remove(old.info().getName());

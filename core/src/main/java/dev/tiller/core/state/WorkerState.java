@@ -20,6 +20,15 @@ public final class WorkerState {
   private static final int SEVERAL_TASKS = -1;
 
   private final Worker worker;
+  // Copies of what every placement and report reads of the record, which saves two cache misses.
+  private final int id;
+  private final long incarnation;
+  private final Worker.Status status;
+  private final boolean draining;
+  private final WorkerInfo info;
+  private final int cpuCapacity;
+  private final int memoryCapacity;
+  private final int portCapacity;
   // Parallel arrays, so that a slot is found by identity without a cache miss for each element.
   private final String[] jobNames;
   private final Slot[] slots;
@@ -28,10 +37,13 @@ public final class WorkerState {
   private final int[] taskIds;
   private final int[] slotUsages;
   private final long assignmentVersion;
-  private final WorkerUsage usage;
+  private final int usedCpuMillis;
+  private final int usedMemoryMib;
+  private final int usedPortCount;
 
   private WorkerState(
       Worker worker,
+      @Nullable WorkerState sameRecord,
       String[] jobNames,
       Slot[] slots,
       int[] taskIds,
@@ -39,12 +51,33 @@ public final class WorkerState {
       long assignmentVersion,
       WorkerUsage usage) {
     this.worker = worker;
+    if (sameRecord == null) {
+      this.id = worker.getId();
+      this.incarnation = worker.getIncarnation();
+      this.status = worker.getStatus();
+      this.draining = worker.getDrainDeadlineAtMs() != 0;
+      this.info = worker.getInfo();
+      this.cpuCapacity = info.getCpuMillis();
+      this.memoryCapacity = info.getMemoryMib();
+      this.portCapacity = info.getPortCount();
+    } else {
+      this.id = sameRecord.id;
+      this.incarnation = sameRecord.incarnation;
+      this.status = sameRecord.status;
+      this.draining = sameRecord.draining;
+      this.info = sameRecord.info;
+      this.cpuCapacity = sameRecord.cpuCapacity;
+      this.memoryCapacity = sameRecord.memoryCapacity;
+      this.portCapacity = sameRecord.portCapacity;
+    }
     this.jobNames = jobNames;
     this.slots = slots;
     this.taskIds = taskIds;
     this.slotUsages = slotUsages;
     this.assignmentVersion = assignmentVersion;
-    this.usage = usage;
+    this.usedCpuMillis = usage.cpuMillis();
+    this.usedMemoryMib = usage.memoryMib();
+    this.usedPortCount = usage.portCount();
   }
 
   public static WorkerState createIdle(Worker worker, long sequence) {
@@ -66,7 +99,7 @@ public final class WorkerState {
       writeUsage(slotUsages, index, usage);
       total = total.plus(usage);
     }
-    return new WorkerState(worker, jobNames, slots, taskIds, slotUsages, sequence, total);
+    return new WorkerState(worker, null, jobNames, slots, taskIds, slotUsages, sequence, total);
   }
 
   private static int getShortTaskId(Slot slot) {
@@ -84,11 +117,23 @@ public final class WorkerState {
   }
 
   public int id() {
-    return worker.getId();
+    return id;
+  }
+
+  public long incarnation() {
+    return incarnation;
+  }
+
+  public Worker.Status status() {
+    return status;
+  }
+
+  public WorkerUsage capacity() {
+    return new WorkerUsage(cpuCapacity, memoryCapacity, portCapacity);
   }
 
   public WorkerInfo info() {
-    return worker.getInfo();
+    return info;
   }
 
   /** A sequence since which the worker's record and slots have not changed. */
@@ -97,7 +142,7 @@ public final class WorkerState {
   }
 
   public WorkerUsage usage() {
-    return usage;
+    return new WorkerUsage(usedCpuMillis, usedMemoryMib, usedPortCount);
   }
 
   public List<AssignedSlot> slots() {
@@ -129,7 +174,7 @@ public final class WorkerState {
   }
 
   public boolean isDraining() {
-    return worker.getDrainDeadlineAtMs() != 0;
+    return draining;
   }
 
   /** Computes the usage from the primary records. */
@@ -143,7 +188,7 @@ public final class WorkerState {
 
   /** Returns whether the usage, in total and by slot, matches the primary records. */
   boolean isUsageCurrent() {
-    return usage.equals(computeUsage()) && usage.equals(sumUsage());
+    return usage().equals(computeUsage()) && usage().equals(sumUsage());
   }
 
   WorkerState rebuildUsage() {
@@ -165,11 +210,12 @@ public final class WorkerState {
 
   public WorkerState withUsage(WorkerUsage newUsage) {
     return new WorkerState(
-        worker, jobNames, slots, taskIds, slotUsages, assignmentVersion, newUsage);
+        worker, this, jobNames, slots, taskIds, slotUsages, assignmentVersion, newUsage);
   }
 
   WorkerState withWorker(Worker newWorker, long sequence) {
-    return new WorkerState(newWorker, jobNames, slots, taskIds, slotUsages, sequence, usage);
+    return new WorkerState(
+        newWorker, null, jobNames, slots, taskIds, slotUsages, sequence, usage());
   }
 
   /** Returns the position of the very object {@code slot} in {@link #slots}, or -1. */
@@ -232,8 +278,8 @@ public final class WorkerState {
         writeUsage(newUsages, position, added);
       }
     }
-    WorkerUsage newUsage = added.equals(removed) ? usage : usage.minus(removed).plus(added);
+    WorkerUsage newUsage = usage().minus(removed).plus(added);
     return new WorkerState(
-        worker, newJobNames, newSlots, newTaskIds, newUsages, sequence, newUsage);
+        worker, this, newJobNames, newSlots, newTaskIds, newUsages, sequence, newUsage);
   }
 }

@@ -54,8 +54,7 @@ class LeaseExpiryTest {
 
     assertThat(fixture.getJob("job").slots().get(0).getLastEnd().getReason())
         .isEqualTo(StopReason.LOST);
-    assertThat(fixture.getState().findWorker("a").worker().getStatus())
-        .isEqualTo(Worker.Status.DOWN);
+    assertThat(fixture.getState().findWorker("a").status()).isEqualTo(Worker.Status.DOWN);
   }
 
   @Test
@@ -85,6 +84,18 @@ class LeaseExpiryTest {
 
     attest(2, renewalSequence, EXPIRY_MILLIS);
 
+    assertThat(fixture.getTasks("job")).extracting(Task::getIncarnation).containsExactly(2L);
+  }
+
+  @Test
+  void restartOfAWorkerThatWasScannedBeforeIsNoticed() {
+    long renewalSequence = fixture.getState().getRenewalSequence(task);
+    attest(0, renewalSequence, EXPIRY_MILLIS);
+    fixture.registerWorker("a", 1000, 2);
+    attest(0, renewalSequence, EXPIRY_MILLIS);
+    assertThat(fixture.getTasks("job")).containsExactly(task);
+
+    attest(2, renewalSequence, EXPIRY_MILLIS);
     assertThat(fixture.getTasks("job")).extracting(Task::getIncarnation).containsExactly(2L);
   }
 

@@ -23,6 +23,26 @@ class PlacementTest {
   }
 
   @Test
+  void blockedJobTakesEachFreedPartAndKeepsItsReasonUntilItIsComplete() {
+    for (String name : List.of("x", "y", "z")) {
+      fixture.registerWorker("worker-" + name, 1000, 1);
+      fixture.putJob(createSpec(name, 1, 1000));
+    }
+    fixture.putJob(createSpec("waiting", 6, 500));
+    fixture.obeyAssignments();
+
+    int expectedCount = 0;
+    for (String name : List.of("x", "y", "z")) {
+      assertThat(fixture.getJob("waiting").job().getBlockedReason()).contains("free cpu");
+      fixture.stopJob(name, false);
+      fixture.obeyAssignments();
+      expectedCount += 2;
+      assertThat(fixture.getTasks("waiting")).hasSize(expectedCount);
+    }
+    assertThat(fixture.getJob("waiting").job().getBlockedReason()).isEmpty();
+  }
+
+  @Test
   void conflictingPlanIsCommittedInPartAndTheRestIsPlannedOnTheTip() {
     fixture.plannerIds = List.of(2);
     fixture.putJob(createSpec("job", 2, 1000));

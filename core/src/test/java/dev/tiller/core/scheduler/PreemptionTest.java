@@ -110,7 +110,7 @@ class PreemptionTest {
     return spec.getType() != JobType.SYSTEM
         && state.getWorkers().toList().stream()
             .anyMatch(worker ->
-                worker.worker().getStatus() == Worker.Status.DISCONNECTED
+                worker.status() == Worker.Status.DISCONNECTED
                     && Fit.matches(worker.info(), spec.getPlacement())
                     && Fit.hasCapacity(worker, spec.getTask().getResources(), null));
   }

@@ -97,8 +97,7 @@ final class AssignmentSender {
   }
 
   private static boolean isOwnTask(Task task, WorkerState worker) {
-    return task.getIncarnation() == worker.worker().getIncarnation()
-        && task.getWorkerId() == worker.id();
+    return task.getIncarnation() == worker.incarnation() && task.getWorkerId() == worker.id();
   }
 
   private void addTask(

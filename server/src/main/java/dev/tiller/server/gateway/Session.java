@@ -44,14 +44,15 @@ final class Session {
   }
 
   /** Returns the worker's record if this incarnation holds it. */
+  @SuppressWarnings("ReferenceEquality")
   @Nullable WorkerState findWorker(ClusterState state) {
     WorkerState worker = state.findWorker(indexedWorkerId);
-    if (worker == null || !worker.info().getName().equals(connection.getWorkerName())) {
+    if (worker == null
+        || (worker.info() != matchedInfo
+            && !worker.info().getName().equals(connection.getWorkerName()))) {
       worker = state.findWorker(connection.getWorkerName());
     }
-    return worker != null && worker.worker().getIncarnation() == registration.getIncarnation()
-        ? worker
-        : null;
+    return worker != null && worker.incarnation() == registration.getIncarnation() ? worker : null;
   }
 
   /** Returns whether {@code worker} holds what this session registered. */
