@@ -163,6 +163,8 @@ public final class Agent {
     if (requestId >= timedRequestId) {
       cancelGrantTimer();
       links.recordTimelyGrant();
+    } else {
+      links.recordLateGrant();
     }
     reconcileTasks();
   }

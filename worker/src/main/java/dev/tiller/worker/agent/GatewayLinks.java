@@ -11,6 +11,7 @@ import dev.tiller.worker.agent.GatewayConnector.Connection;
 import dev.tiller.worker.agent.GatewayDirectory.Gateway;
 import dev.tiller.worker.driver.EventLoop;
 import dev.tiller.worker.driver.EventLoop.Timer;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +78,7 @@ final class GatewayLinks {
   private Need scheduledNeed = Need.NONE;
 
   private int overdueGrantCount;
+  private OptionalLong lateGrantNanos = OptionalLong.empty();
 
   private boolean reportedUnreachable;
   private long rebalanceAtNanos;
@@ -146,6 +148,7 @@ final class GatewayLinks {
 
   void recordTimelyGrant() {
     overdueGrantCount = 0;
+    lateGrantNanos = OptionalLong.empty();
     pacer.recordTimelyGrant();
     if (findNeed() == Need.NONE) {
       pacer.resetBackoff();
@@ -155,6 +158,19 @@ final class GatewayLinks {
       rebalanceLinks(primary);
     }
     updateLinks();
+  }
+
+  void recordLateGrant() {
+    lateGrantNanos = OptionalLong.of(loop.readNanos());
+    updateLinks();
+  }
+
+  /** If grants arrive late through two gateways, handshakes would only slow the cluster further. */
+  private boolean isClusterSlow() {
+    return standby != null
+        && lateGrantNanos.isPresent()
+        && loop.readNanos() - lateGrantNanos.getAsLong()
+            < listener.limitWaitNanos(2 * listener.getRenewalIntervalNanos(), 0);
   }
 
   void recordOverdueGrant() {
@@ -229,7 +245,7 @@ final class GatewayLinks {
     // that lacks its standby needs the handshake in any case.
     boolean oneSuffices =
         (useStandby && standby == null) || (primary.serving && !isStandbyServing());
-    if (overdueGrantCount >= (oneSuffices ? 1 : 2)) {
+    if (overdueGrantCount >= (oneSuffices ? 1 : 2) && !isClusterSlow()) {
       return Need.RESPONSIVE_PRIMARY;
     }
     return useStandby && (standby == null || (primary.serving && !standby.serving))

@@ -337,7 +337,7 @@ final class GatewayLinksTest {
     gateways.grantDelayNanos = Duration.ofSeconds(6).toNanos();
     loop.advanceMillis(60_000);
 
-    assertThat(gateways.handshakeNanos).hasSizeLessThan(8 * FLEET_SIZE);
+    assertThat(gateways.handshakeNanos).hasSizeLessThan(2 * FLEET_SIZE);
   }
 
   private static void assertEvenLoad(List<Agent> agents) {
