@@ -24,8 +24,8 @@ class PlacementTest {
 
   @Test
   void blockedJobTakesEachFreedPartAndKeepsItsReasonUntilItIsComplete() {
+    fixture.registerWorker("c", 1000, 3);
     for (String name : List.of("x", "y", "z")) {
-      fixture.registerWorker("worker-" + name, 1000, 1);
       fixture.putJob(createSpec(name, 1, 1000));
     }
     fixture.putJob(createSpec("waiting", 6, 500));
