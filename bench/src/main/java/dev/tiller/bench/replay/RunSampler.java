@@ -74,6 +74,8 @@ final class RunSampler implements AutoCloseable {
             measurements.snapshottedServerCount++;
           }
         });
+    measurements.snapshotMillis =
+        findMax((servers, serverId) -> servers.readProbe(serverId).getLastSnapshotMs());
     measurements.liveHeapBytes = findMax(LocalServers::measureLiveHeap);
   }
 

@@ -23,6 +23,7 @@ public final class Measurements {
 
   public long elapsedUs;
   public int snapshottedServerCount;
+  public long snapshotMillis;
 
   /** Of the largest server, at the end, and halfway through a long run; 0 if not measured. */
   public long liveHeapBytes;

@@ -64,6 +64,7 @@ public final class Report {
     addRequestFigures(result);
     new FaultFigures(history, jobs).addFigures(result);
     result.put("snapshotted_servers", measurements.snapshottedServerCount);
+    result.put("snapshot_ms", measurements.snapshotMillis);
     putNumber(result, "setup_s", measurements.setupUs / 1e6);
     putNumber(result, "clock_error_ms", history.clockErrorUs / 1e3);
     ObjectNode violations = result.putObject("violations_by_kind");

@@ -1,5 +1,6 @@
 package dev.tiller.bench.server;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.tiller.bench.trace.FaultKind;
 import dev.tiller.core.model.Attestation;
@@ -40,6 +41,7 @@ final class FaultHooks implements ServerHooks {
   private final Path markDirectory;
   private final List<Integer> peerIds;
   private final AtomicInteger snapshotCount = new AtomicInteger();
+  private volatile long lastSnapshotMillis;
   private volatile Set<FaultKind> enabledKinds = EnumSet.noneOf(FaultKind.class);
   private volatile ClockSegment clockSegment = new ClockSegment(0, 0, 1);
   private volatile @Nullable RateLimiter applyLimiter;
@@ -86,6 +88,10 @@ final class FaultHooks implements ServerHooks {
         .setSequence(sequence)
         .setElapsedMs(TimeUnit.DAYS.toMillis(1))
         .build();
+  }
+
+  long getLastSnapshotMillis() {
+    return lastSnapshotMillis;
   }
 
   int getSnapshotCount() {
@@ -206,7 +212,9 @@ final class FaultHooks implements ServerHooks {
           .captureSnapshot()
           .thenApply(writer ->
               output -> {
+                var stopwatch = Stopwatch.createStarted();
                 writer.writeTo(output);
+                lastSnapshotMillis = stopwatch.elapsed().toMillis();
                 snapshotCount.incrementAndGet();
               });
     }

@@ -40,7 +40,8 @@ final class ServerProbe implements ControlServer.Handler {
           response.setStatus(
               ProbeStatus.newBuilder()
                   .addAllUnrepairedLines(listUnrepairedLines())
-                  .setSnapshotCount(hooks.getSnapshotCount()));
+                  .setSnapshotCount(hooks.getSnapshotCount())
+                  .setLastSnapshotMs(hooks.getLastSnapshotMillis()));
       case MEASURE_LIVE_HEAP -> response.setLiveHeapBytes(measureLiveHeap());
       default ->
           throw new IllegalArgumentException("not a server request: " + request.getKindCase());
