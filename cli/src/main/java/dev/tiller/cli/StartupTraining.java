@@ -23,6 +23,22 @@ final class StartupTraining {
       resources: {cpu: 100m}
       """;
 
+  /** A sample in the format of `cluster init`. Only this run reads it, and its key was deleted. */
+  private static final String CA_CERTIFICATE =
+      """
+      -----BEGIN CERTIFICATE-----
+      MIIBjzCCATWgAwIBAgIQXofqMDpr05aDCmrANdrfKTAKBggqhkjOPQQDAjAlMSMw
+      IQYDVQQDExpUaWxsZXIgQ0EgYjg4Mzk3YzA2NTFiMGUyODAgFw0yNzAxMDcwNjE3
+      NDFaGA8yMDU2MTIzMTA2MTc0MVowJTEjMCEGA1UEAxMaVGlsbGVyIENBIGI4ODM5
+      N2MwNjUxYjBlMjgwWTATBgcqhkjOPQIBBggqhkjOPQMBBwNCAAS8UbJj+tihmE4X
+      q4ethuMM6yTlRuFaE0S0A+rzBjiFNHEoyvykCip+OrNuqL/tJuVG11pXeZO/ur4I
+      St8f+G9wo0UwQzASBgNVHRMBAf8ECDAGAQH/AgEAMA4GA1UdDwEB/wQEAwICBDAd
+      BgNVHQ4EFgQUNEOsnNY8aCk86QqelE5AkgjBO6swCgYIKoZIzj0EAwIDSAAwRQIh
+      AMhncPILhJa+Mrrczcgyr2K42W5TC5XgacCHLkxMpALtAiAE68vQDs2HwQf8KLVp
+      godc0Rzld69RkmQXeVNoetTNsQ==
+      -----END CERTIFICATE-----
+      """;
+
   private static final List<String> COMMANDS =
       List.of(
           "job run --detach JOB_FILE",
@@ -44,7 +60,6 @@ final class StartupTraining {
   private StartupTraining() {}
 
   public static void main(String[] unused) throws IOException {
-    ClientPreloader.startPreloading(/* usesTls= */ true, /* caFile= */ null);
     System.err.println("Failed commands: " + runCommands());
   }
 
@@ -55,6 +70,8 @@ final class StartupTraining {
         var silentListener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
       Files.writeString(directory.resolve("job.yaml"), JOB_FILE);
       Files.writeString(directory.resolve("token"), "training");
+      Path caFile = Files.writeString(directory.resolve("ca.pem"), CA_CERTIFICATE);
+      ClientPreloader.startPreloading(/* usesTls= */ true, caFile);
       // This loads the classes that start a TLS handshake, and then times out.
       runCommand(
           "job list --request-timeout=1s",
@@ -73,7 +90,10 @@ final class StartupTraining {
         Stream.concat(
                 Stream.of(command.split(" "))
                     .map(word -> word.replace("JOB_FILE", directory + "/job.yaml")),
-                Stream.of("--address=" + url, "--token-file=" + directory.resolve("token")))
+                Stream.of(
+                    "--address=" + url,
+                    "--token-file=" + directory.resolve("token"),
+                    "--ca-file=" + directory.resolve("ca.pem")))
             .toArray(String[]::new));
   }
 }

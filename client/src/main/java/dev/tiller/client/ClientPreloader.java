@@ -7,13 +7,19 @@ import dev.tiller.client.model.TaskInfo;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyPair;
-import java.security.KeyPairGenerator;
-import java.security.Signature;
-import java.security.spec.ECGenParameterSpec;
+import java.security.cert.CertPathValidator;
+import java.security.cert.CertificateFactory;
+import java.security.cert.PKIXBuilderParameters;
+import java.security.cert.TrustAnchor;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +43,9 @@ public final class ClientPreloader {
       // An exit while Netty unpacks its native library would leave a temporary file behind.
       Runtime.getRuntime()
           .addShutdownHook(new Thread(new FutureTask<>(() -> tlsThread.join(MAX_EXIT_DELAY))));
-      startThread(ClientPreloader::preloadSignatures);
+      if (caFile != null) {
+        startThread(() -> preloadCertificateValidation(caFile));
+      }
     }
   }
 
@@ -62,14 +70,16 @@ public final class ClientPreloader {
         .finishAndReleaseAll();
   }
 
-  private static Object preloadSignatures() throws GeneralSecurityException {
-    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
-    generator.initialize(new ECGenParameterSpec("secp256r1"));
-    KeyPair keys = generator.generateKeyPair();
-    Signature signature = Signature.getInstance("SHA256withECDSA");
-    signature.initSign(keys.getPrivate());
-    byte[] signed = signature.sign();
-    signature.initVerify(keys.getPublic());
-    return signature.verify(signed);
+  /** Validates the CA's certificate against itself, with the code that validates a server's. */
+  private static Object preloadCertificateValidation(Path caFile)
+      throws GeneralSecurityException, IOException {
+    CertificateFactory factory = CertificateFactory.getInstance("X.509");
+    try (InputStream input = Files.newInputStream(caFile)) {
+      var authority = (X509Certificate) factory.generateCertificate(input);
+      var parameters = new PKIXBuilderParameters(Set.of(new TrustAnchor(authority, null)), null);
+      parameters.setRevocationEnabled(false);
+      return CertPathValidator.getInstance("PKIX")
+          .validate(factory.generateCertPath(List.of(authority)), parameters);
+    }
   }
 }

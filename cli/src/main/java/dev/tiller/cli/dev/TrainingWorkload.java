@@ -6,6 +6,7 @@ import dev.tiller.client.TillerClient;
 import dev.tiller.client.model.JobDefinition;
 import dev.tiller.client.model.JobDefinition.Constraint;
 import dev.tiller.client.model.JobType;
+import dev.tiller.client.model.TaskState;
 import dev.tiller.worker.simulated.SimulatedRuntime;
 import java.time.Duration;
 import java.util.List;
@@ -68,7 +69,12 @@ final class TrainingWorkload {
             Api.getBackup(),
             Api.listJobs(null, null, null),
             Api.listWorkers(null, null, null),
-            Api.listTasks(null, null, null));
+            Api.listTasks(null, null, null),
+            Api.listTasks(null, null, TaskState.RUNNING).withPage(Api.MAX_PAGE_SIZE, null),
+            Api.listRepairs(),
+            Api.listTokens(),
+            Api.readEvents(null, null, null, Duration.ZERO),
+            Api.readEvents(null, "job-0-0", null, Duration.ZERO));
     for (ApiRequest<?> request : requests) {
       // The client sends consecutive requests to different servers.
       IntStream.range(0, 6).forEach(_ -> client.execute(request));
