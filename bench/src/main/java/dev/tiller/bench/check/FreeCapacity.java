@@ -1,15 +1,12 @@
 package dev.tiller.bench.check;
 
 import dev.tiller.bench.history.History;
-import dev.tiller.bench.history.TaskRecord;
 import dev.tiller.bench.history.WorkerRecord;
 import dev.tiller.bench.trace.FaultKind;
 import dev.tiller.bench.trace.TraceConstraint;
 import dev.tiller.bench.trace.TraceJob;
 import dev.tiller.core.model.JobType;
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,7 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** The capacity that each worker had free throughout an interval. Thread-safe. */
 final class FreeCapacity {
-  /** The servers reserve a task's resources from its placement until after its stop. */
+  /** The time that an order or a report may take. */
   private static final long RESERVATION_MARGIN_US = 250_000;
 
   /** All of a job that decides where it fits. */
@@ -45,19 +42,6 @@ final class FreeCapacity {
         .filter(fault -> fault.event.kind() != FaultKind.CORRUPT && fault.startUs <= toUs)
         .filter(fault -> fromUs - StopCauses.getAftermathUs(fault) <= fault.endUs)
         .forEach(fault -> unavailableWorkers.or(fault.workers));
-  }
-
-  /**
-   * Lowers each task's {@code placedUs} to the earliest start of a task with a higher id. Ids
-   * increase in the order of placement, and a worker that changes its gateway starts tasks late.
-   */
-  static void inferPlacementTimes(List<List<Run>> runsByWorker) {
-    TaskRecord[] tasks =
-        runsByWorker.stream().flatMap(List::stream).map(Run::task).toArray(TaskRecord[]::new);
-    Arrays.parallelSort(tasks, Comparator.comparingLong(task -> task.id));
-    for (int index = tasks.length - 2; index >= 0; index--) {
-      tasks[index].placedUs = Math.min(tasks[index].placedUs, tasks[index + 1].placedUs);
-    }
   }
 
   /** Returns a worker on which the expectation's task would have fitted. */
@@ -108,6 +92,6 @@ final class FreeCapacity {
 
   private static boolean isReserved(Run run, long fromUs, long toUs) {
     return run.task().placedUs - RESERVATION_MARGIN_US <= toUs
-        && run.task().stopUs > fromUs - RESERVATION_MARGIN_US;
+        && run.task().releasedUs > fromUs - RESERVATION_MARGIN_US;
   }
 }

@@ -59,10 +59,11 @@ final class WorkerCheck {
   }
 
   void checkAll() {
-    FreeCapacity.inferPlacementTimes(runsByWorker);
+    runsByWorker.parallelStream()
+        .forEach(runs -> runs.sort(Comparator.comparingLong(run -> run.task().startUs)));
+    Reservations.inferIntervals(runsByWorker);
     for (WorkerRecord worker : history.workers) {
       List<Run> runs = runsByWorker.get(worker.index());
-      runs.sort(Comparator.comparingLong(run -> run.task().startUs));
       checkCapacity(worker, runs);
       runs.forEach(this::checkStop);
     }

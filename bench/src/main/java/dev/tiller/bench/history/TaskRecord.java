@@ -15,8 +15,10 @@ public final class TaskRecord {
   public final WorkerRecord worker;
   public final long startUs;
 
-  /** An upper bound of when the servers placed the task, which the checker may lower. */
+  /** From when until when the servers reserved its resources, as the checker infers it. */
   public long placedUs;
+
+  public long releasedUs;
 
   /** The job's version when the task was placed. */
   public long jobVersion;
@@ -39,7 +41,6 @@ public final class TaskRecord {
     this.revision = revision;
     this.worker = worker;
     this.startUs = startUs;
-    this.placedUs = startUs;
   }
 
   public boolean isRunning() {

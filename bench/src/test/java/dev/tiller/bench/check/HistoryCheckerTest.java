@@ -268,6 +268,41 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void lateSuccessorSharesTheReservationOfItsPredecessor() {
+    builder.submitJob(0, "victim", "'cpu':600");
+    builder.submitJob(0, "updated", "'priority':90,'cpu':400");
+    builder.submitJob(3_000, "updated", "'priority':90,'cpu':400,'revision':2");
+    builder.submitJob(5_100, "other", "'priority':90,'cpu':600");
+    stopTask(builder.startTask(5, "victim", 0, 1, 0), 5_105);
+    stopTask(builder.startTask(5, "updated", 0, 1, 1), 11_000);
+    builder.startTask(11_000, "updated", 0, 2, 1);
+    builder.startTask(5_110, "other", 0, 1, 0);
+
+    assertThat(checkHistory(builder.build()).counts().count(HEALTHY_TASK_STOPPED)).isEqualTo(1);
+  }
+
+  /** The stop at 45 s is a preemption only if the killed worker's tasks had not been released. */
+  @ParameterizedTest
+  @CsvSource({"60000, 0", "30000, 1"})
+  void lostTasksReserveCapacityUntilOneOfTheirSlotsRestarts(
+      int restartMs, int expectedViolationCount) {
+    builder.submitJob(0, "victim", "'cpu':600");
+    builder.submitJob(0, "lost", "'cpu':100");
+    builder.submitJob(0, "purged", "'cpu':800");
+    builder.addFault(FaultKind.KILL, "workers:b", 1_000, 2_000);
+    builder.stopJob(3_000, "purged", true);
+    builder.submitJob(45_100, "other", "'priority':90,'cpu':600");
+    stopTask(builder.startTask(5, "victim", 0, 1, 0), 45_105);
+    stopTask(builder.startTask(5, "lost", 0, 1, 1), 1_000, StopReason.WORKER_STOPPED);
+    stopTask(builder.startTask(5, "purged", 0, 1, 1), 1_000, StopReason.WORKER_STOPPED);
+    builder.startTask(restartMs, restartMs, "lost", 0, 1, 1);
+    builder.startTask(45_110, 45_110, "other", 0, 1, 0);
+
+    assertThat(checkHistory(builder.build()).counts().count(HEALTHY_TASK_STOPPED))
+        .isEqualTo(expectedViolationCount);
+  }
+
+  @Test
   void drainOrderMayArriveLateOnlyIfTheWorkerWasUnreachable() {
     replaceTaskAt(30_000, StopReason.JOB_STOPPED);
     builder.addFault(FaultKind.DRAIN, "workers:a", 17_000, 21_000);
