@@ -272,7 +272,8 @@ public final class Gateway {
                 .setGrant(
                     Grant.newBuilder()
                         .setRequestId(renewal.requestId())
-                        .setAssignmentVersion(worker.assignmentVersion())));
+                        .setAssignmentVersion(worker.assignmentVersion())
+                        .addAllFailedServerIds(view.failedServerIds())));
       }
     }
   }

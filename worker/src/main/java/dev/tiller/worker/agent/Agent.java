@@ -91,9 +91,7 @@ public final class Agent {
     closed = true;
     links.close();
     cancelGrantTimer();
-    if (renewalTimer != null) {
-      renewalTimer.cancel();
-    }
+    cancelRenewalTimer();
   }
 
   /** Stops every task, reports them as WORKER_STOPPED, closes, and then runs {@code callback}. */
@@ -208,9 +206,7 @@ public final class Agent {
   }
 
   private void sendRenewal() {
-    if (renewalTimer != null) {
-      renewalTimer.cancel();
-    }
+    cancelRenewalTimer();
     scheduledIntervalNanos = getRenewalIntervalNanos();
     if (links.getPrimaryServerId() == 0) {
       return;
@@ -221,14 +217,25 @@ public final class Agent {
             .setRenew(
                 Renew.newBuilder().setRequestId(requestId).setAssignmentVersion(assignmentVersion))
             .build());
-    // Without a takeover, only an overdue grant reveals a silent primary.
-    long delayNanos = scheduledIntervalNanos / (links.isTakeoverUnavailable() ? 2 : 1);
-    renewalTimer =
-        loop.scheduleAction(
-            random.nextLong(delayNanos * 9 / 10, delayNanos * 11 / 10), this::sendRenewal);
+    scheduleRenewal(0);
     if (grantTimer == null) {
       timedRequestId = requestId;
       scheduleGrantTimeout();
+    }
+  }
+
+  /** {@code elapsedNanos} is the part of the interval that has already passed. */
+  private void scheduleRenewal(long elapsedNanos) {
+    // Without a takeover, only an overdue grant reveals a silent primary.
+    long intervalNanos = scheduledIntervalNanos / (links.isTakeoverUnavailable() ? 2 : 1);
+    long delayNanos = random.nextLong(intervalNanos * 9 / 10, intervalNanos * 11 / 10);
+    cancelRenewalTimer();
+    renewalTimer = loop.scheduleAction(Math.max(0, delayNanos - elapsedNanos), this::sendRenewal);
+  }
+
+  private void cancelRenewalTimer() {
+    if (renewalTimer != null) {
+      renewalTimer.cancel();
     }
   }
 
@@ -289,6 +296,10 @@ public final class Agent {
         case GRANT -> {
           renewals.recordGrant(message.getGrant());
           honorGrants();
+          if (links.suspectStandby(message.getGrant().getFailedServerIdsList())) {
+            // The pending renewal was scheduled for a worker that has a standby.
+            scheduleRenewal(loop.readNanos() - leaseStartNanos);
+          }
         }
         case REFUSAL -> logRefusal(message.getRefusal().getReason());
         case LOG_REQUEST -> readLog(message.getLogRequest(), replySender);

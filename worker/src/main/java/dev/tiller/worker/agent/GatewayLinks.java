@@ -11,6 +11,7 @@ import dev.tiller.worker.agent.GatewayConnector.Connection;
 import dev.tiller.worker.agent.GatewayDirectory.Gateway;
 import dev.tiller.worker.driver.EventLoop;
 import dev.tiller.worker.driver.EventLoop.Timer;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -171,6 +172,20 @@ final class GatewayLinks {
         && lateGrantNanos.isPresent()
         && loop.readNanos() - lateGrantNanos.getAsLong()
             < listener.limitWaitNanos(2 * listener.getRenewalIntervalNanos(), 0);
+  }
+
+  /**
+   * If the standby's server is in {@code failedServerIds}, counts it as not serving until it
+   * answers, so a false report costs one round trip. Returns whether it counted as serving before.
+   */
+  boolean suspectStandby(List<Integer> failedServerIds) {
+    if (standby == null || !standby.serving || !failedServerIds.contains(getStandbyServerId())) {
+      return false;
+    }
+    standby.serving = false;
+    standby.requestStatus();
+    updateLinks();
+    return true;
   }
 
   void recordOverdueGrant() {

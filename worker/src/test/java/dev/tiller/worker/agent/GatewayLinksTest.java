@@ -203,6 +203,46 @@ final class GatewayLinksTest {
   }
 
   @Test
+  void failedPrimaryIsLeftWithin3100MillisAfterTheStandbyWentSilent() {
+    for (int index = 0; index < 200; index++) {
+      Agent agent = startAgent("w-" + index, true);
+      loop.advanceMillis(5000);
+      gateways.pausedServerIds.add(agent.getStandbyServerId());
+      gateways.reportedFailedServerIds.add(agent.getStandbyServerId());
+      loop.advanceMillis(2200 + index * 5);
+      // A new standby would take over at once, which these gateways do not model.
+      boolean hasSilentStandby = gateways.pausedServerIds.contains(agent.getStandbyServerId());
+
+      gateways.pausedServerIds.add(agent.getPrimaryServerId());
+      loop.advanceMillis(3100);
+
+      if (hasSilentStandby) {
+        assertThat(agent.getPrimaryServerId())
+            .as("worker %s", index)
+            .isNotIn(gateways.pausedServerIds);
+      }
+      agent.close();
+      gateways.pausedServerIds.clear();
+      gateways.reportedFailedServerIds.clear();
+    }
+  }
+
+  @Test
+  void falseReportOfAFailedStandbyCausesNoHandshakeAndFewRenewals() {
+    Agent agent = startAgent("w", true);
+    loop.advanceMillis(5000);
+    int standbyId = agent.getStandbyServerId();
+    int handshakeCount = gateways.handshakeNanos.size();
+
+    gateways.reportedFailedServerIds.add(standbyId);
+    loop.advanceMillis(10_000);
+
+    assertThat(agent.getStandbyServerId()).isEqualTo(standbyId);
+    assertThat(gateways.handshakeNanos).hasSize(handshakeCount);
+    assertThat(gateways.sessions).allMatch(session -> session.received.size() < 30);
+  }
+
+  @Test
   void backoffFromAnEarlierOutageDoesNotDelayTheNextFailover() {
     int checkedCount = 0;
     for (int index = 0; index < 200; index++) {

@@ -30,6 +30,9 @@ final class InMemoryGateways implements GatewayConnector {
   /** These claim to be serving, and grant nothing. */
   final Set<Integer> droppingServerIds = new HashSet<>();
 
+  /** Every grant names these. */
+  final Set<Integer> reportedFailedServerIds = new HashSet<>();
+
   final List<Session> sessions = new ArrayList<>();
   final List<Long> handshakeNanos = new ArrayList<>();
   List<GatewayAddress> seeds = SERVER_IDS.stream().map(id -> new GatewayAddress("s", id)).toList();
@@ -80,7 +83,11 @@ final class InMemoryGateways implements GatewayConnector {
     void sendGrant(long requestId, long version) {
       deliverMessage(
           GatewayMessage.newBuilder()
-              .setGrant(Grant.newBuilder().setRequestId(requestId).setAssignmentVersion(version)));
+              .setGrant(
+                  Grant.newBuilder()
+                      .setRequestId(requestId)
+                      .setAssignmentVersion(version)
+                      .addAllFailedServerIds(reportedFailedServerIds)));
     }
 
     void sendTakeover(int primaryServerId) {
