@@ -29,8 +29,11 @@ final class TraceBuilder {
   private static final int BATCH_JOBS_PER_SECOND = 100;
   private static final int WORKERS_PER_RACK = 40;
 
-  /** Two connections for each worker must fit 20,000 open files on the servers that remain. */
-  private static final int WORKERS_PER_SERVER = 6_250;
+  /**
+   * Two connections for each worker must fit the servers that remain. Linux prefers the even half
+   * of its 28,232 ephemeral ports, so a connect slows down beyond 14,000 to one address.
+   */
+  private static final int WORKERS_PER_SERVER = 5_000;
 
   private static final int VOTER_COUNT = 5;
 

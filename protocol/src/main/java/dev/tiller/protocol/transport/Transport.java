@@ -36,6 +36,9 @@ public final class Transport implements AutoCloseable {
   private static final int HANDSHAKE_TIMEOUT_MILLIS = 10_000;
   private static final int KEEPALIVE_IDLE_SECONDS = 30;
 
+  /** In a longer queue, a busy server would reach each connection only after its timeout. */
+  private static final int ACCEPT_BACKLOG = 512;
+
   /** Without it, retransmission backoff keeps a connection silent long after a partition ends. */
   private static final int UNACKNOWLEDGED_DATA_TIMEOUT_MILLIS = 10_000;
 
@@ -73,6 +76,7 @@ public final class Transport implements AutoCloseable {
             .group(handshakeLoops)
             .channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
             .childHandler(
                 new ChannelInitializer<EpollSocketChannel>() {
                   @Override
