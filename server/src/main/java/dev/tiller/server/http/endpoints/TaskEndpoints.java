@@ -4,12 +4,10 @@ import static dev.tiller.core.model.Token.Role.READ;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.collect.Streams;
 import dev.tiller.client.ApiHeaders;
 import dev.tiller.client.model.Page;
 import dev.tiller.client.model.TaskInfo;
 import dev.tiller.client.model.TaskState;
-import dev.tiller.core.model.EndedTask;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
@@ -24,11 +22,16 @@ import dev.tiller.server.http.routing.ProblemException;
 import dev.tiller.server.http.routing.Route;
 import dev.tiller.server.http.views.TaskEntry;
 import dev.tiller.server.network.TaskLogSource;
+import dev.tiller.server.replica.EncodedEntry;
 import dev.tiller.server.replica.ServerNode;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /** The routes of tasks and their output. */
@@ -53,6 +56,10 @@ public final class TaskEndpoints {
           "offset",
           Long.class,
           "The first byte; negative counts from the end. Continue from the Tiller-Next-Offset header.");
+
+  /** A visit of every task waits for memory, so a few threads divide its duration. */
+  private static final ForkJoinPool SCAN_POOL =
+      new ForkJoinPool(Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4));
 
   private final ServerNode node;
   private final TaskLogSource logs;
@@ -103,11 +110,19 @@ public final class TaskEndpoints {
       WorkerState worker =
           workerName == null ? null : WorkerEndpoints.requireWorker(state, workerName);
       Stream<TaskEntry> tasks =
-          streamTasks(state, job)
-              .filter(task -> worker == null || task.isOnWorker(worker))
-              .filter(task -> taskState == null || task.getState() == taskState);
-      return paging.selectByNumber(
-          tasks, task -> sign * task.getId(), task -> task.renderTask(state));
+          streamTasks(
+              state,
+              job,
+              task ->
+                  (worker == null || task.isOnWorker(worker))
+                      && (taskState == null || task.getState() == taskState),
+              // Each part of a parallel stream allocates a buffer of two pages.
+              /* parallel= */ !paging.isStreamed());
+      return reduceTasks(
+          tasks,
+          all ->
+              paging.selectByNumber(
+                  all, task -> sign * task.getId(), task -> task.renderTask(state)));
     });
   }
 
@@ -116,9 +131,13 @@ public final class TaskEndpoints {
     TaskInfo known = foundTasksById.getIfPresent(taskId);
     return exchange.scanState(state -> {
       TaskInfo found =
-          streamTasks(state, known == null ? null : state.findJob(known.job()))
-              .filter(task -> task.getId() == taskId)
-              .findFirst()
+          reduceTasks(
+                  streamTasks(
+                      state,
+                      known == null ? null : state.findJob(known.job()),
+                      task -> task.getId() == taskId,
+                      /* parallel= */ true),
+                  Stream::findAny)
               .orElseThrow(() ->
                   new ProblemException(
                       404, "task %d does not exist, or stopped too long ago".formatted(taskId)))
@@ -156,25 +175,39 @@ public final class TaskEndpoints {
   }
 
   /** A slot remembers at most one ended task; the change log supplies other recent ones. */
-  private Stream<TaskEntry> streamTasks(ClusterState state, @Nullable JobState onlyJob) {
-    Stream<JobState> jobs = onlyJob == null ? Streams.stream(state.getJobs()) : Stream.of(onlyJob);
+  private Stream<TaskEntry> streamTasks(
+      ClusterState state,
+      @Nullable JobState onlyJob,
+      Predicate<TaskEntry> filter,
+      boolean parallel) {
+    Iterable<JobState> jobs = onlyJob == null ? state.getJobs() : List.of(onlyJob);
+    List<EncodedEntry> entries = List.copyOf(node.getChangeLog().readEntries(0).entries());
     return Stream.concat(
-        jobs.mapMulti(TaskEntry::forEachOfJob),
-        node.getChangeLog().readEntries(0).entries().stream()
+        StreamSupport.stream(jobs.spliterator(), parallel)
+            .mapMulti(TaskEntry::forEachOfJob)
+            .filter(filter),
+        StreamSupport.stream(entries.spliterator(), parallel)
             .filter(entry -> entry.getSequence() <= state.getSequence())
-            .mapMulti((entry, action) ->
+            .<TaskEntry.Ended>mapMulti((entry, action) ->
                 entry.forEachEndedTask(
                     onlyJob == null ? null : onlyJob.name(),
-                    (jobName, ended) -> {
-                      if (!isLastOfSlot(state.findJob(jobName), ended)) {
+                    (jobName, ended) ->
                         action.accept(
-                            new TaskEntry.Ended(jobName, ended.getSlotIndex(), ended.getEnd(), 0));
-                      }
-                    })));
+                            new TaskEntry.Ended(jobName, ended.getSlotIndex(), ended.getEnd(), 0))))
+            .filter(task -> filter.test(task) && !isLastOfSlot(state, task)));
   }
 
-  private static boolean isLastOfSlot(@Nullable JobState job, EndedTask ended) {
-    Slot slot = job == null ? null : job.slots().get(ended.getSlotIndex());
-    return slot != null && slot.getLastEnd().getTaskId() == ended.getEnd().getTaskId();
+  /** Confines a parallel stream to {@link #SCAN_POOL}, instead of a thread for every core. */
+  private static <T> T reduceTasks(
+      Stream<TaskEntry> tasks, Function<Stream<TaskEntry>, T> reducer) {
+    return tasks.isParallel()
+        ? CompletableFuture.supplyAsync(() -> reducer.apply(tasks), SCAN_POOL).join()
+        : reducer.apply(tasks);
+  }
+
+  private static boolean isLastOfSlot(ClusterState state, TaskEntry.Ended task) {
+    JobState job = state.findJob(task.jobName());
+    Slot slot = job == null ? null : job.slots().get(task.slotIndex());
+    return slot != null && slot.getLastEnd().getTaskId() == task.getId();
   }
 }
