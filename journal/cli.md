@@ -46,6 +46,39 @@ after 0.63 s. Means of 5 to 10 runs on 8 cores that a cluster shared, unless a r
 No gain, within 0.84 to 1.0 s for `job status`: `-XX:-AOTClassLinking`, picocli first on the class path, `-Xmn64m` and
 transparent huge pages. picocli's 330 ms remain the longest step.
 
+### Third pass
+
+Beside a wave, commands still took 0.7 to 2.0 s, and each cost 1.5 CPU-seconds. A CPU profile of `job status` showed four C1
+threads with 1,040 of 2,250 samples, picocli's classes being read and verified from the jar, and Jackson generating method
+handles after the response had arrived. Nine alternating runs on 8 cores at a load average of 30 to 60, over HTTP; each row
+adds to the one above. The load makes the medians noisy, and the minimum and the CPU time are the better guides.
+
+| Change | Wall ms: min, median | CPU ms | Why |
+|---|---|---|---|
+| Before | 508, 611 | 1,493 | |
+| Train with requests that get answers | 443, 639 | 1,449 | The response path and the views were not in the cache. |
+| Rewrite picocli's class files with stack maps, at build time | 323, 502 | 1,351 | The cache now takes its 170 classes. |
+| `-XX:-AOTReplayTraining` | 376, 551 | 1,393 | No gain by itself. It is kept because the training now runs many commands; that was not measured. |
+| One compiler thread | 320, 523 | 1,045 | Four threads spent much of their time waking each other. |
+| No picocli closures and converters, no leak detection | 359, 459 | 1,015 | Each failed class lookup opens all 85 jars. |
+| `-XX:ArchiveRelocationMode=0` | 350, 393 | 882 | Patching the cache's pointers copied its pages. The cache's address is no longer random. |
+
+No gain: a larger young generation with huge pages, G1, higher compile thresholds, and no bytecode verification. `-Xint` took 1,024 ms.
+The experiment trained against a real server. The product trains against a stub in the same process that makes its answers from
+the API's records, because a first command should not start a cluster.
+
+Over HTTPS, with the launcher (nine alternating runs, load average 30):
+
+| Version | Wall ms: min, median, max | CPU ms |
+|---|---|---|
+| Before this pass | 616, 836, 1,031 | 2,149 |
+| The table above | 555, 616, 827 | 1,388 |
+| + records built by reflection, native reflection accessors, and certificate validation preloaded | 403, 517, 613 | 1,237 |
+
+The accessors alone gave 839 to 732 ms in another series; the other two were measured only together. What remains is the JVM's start
+with 5,300 cached classes (150 ms) and the initialization of BoringSSL, Netty and Jackson. A resident helper process would remove both,
+and was not built: it would hold the token and outlive the command.
+
 ## Long lists
 
 With 40,000 jobs and 245,000 tasks, at a load average of about 100, `job list` took 6.4 s (3.7 s of CPU) and
@@ -61,9 +94,20 @@ Later changes, made together:
 - A page is selected from a stream, so no list of 250,000 entries is alive during a collection.
 - `--json` copies each page's bytes without decoding them, and requests the next page first.
 
-`task list --json` still takes 5.9 s for 45 MB. Each of its 25 pages visits all 250,000 tasks, which takes 170 to 215 ms
+`task list --json` then took 5.9 s for 45 MB. Each of its 25 pages visited all 250,000 tasks, which takes 170 to 215 ms
 and is probably bound by memory latency; enabling C2 in the CLI changed nothing. An index of tasks by id would remove that, at
-a cost to every placement.
+a cost to every placement. These changes need no index, and were measured only together:
+
+- After its first page, a long list continues in pages of 250,000. The server renders such a page while it sends it, in chunks
+  of 256 KiB, and waits for the client. A backup takes the same path, where it used to be copied three times in memory.
+- The visit of every task is divided among up to four threads.
+- `job status` and `task logs JOB` ask for the newest 200 tasks, where they used to decode all of the job's.
+- The search for a worker's id in an encoded entry was a search for its bytes. For an id below 128 that is two bytes, which
+  nearly every entry contains, so the whole change log was parsed. It now follows the field numbers.
+
+A review of what reads share with writes found three ways in which a read could delay a job change: a request body over 16 KiB was
+parsed on the threads of the lists; a list that finished before its continuation was attached was encoded on the event loop; and so was
+the OpenAPI document. Each now has other threads.
 
 ## When `job run` returns
 

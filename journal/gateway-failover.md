@@ -86,6 +86,11 @@ a few workers then lost both gateways after the quorum had returned, and their l
 every delay and timeout on the way to a new primary is at most a quarter of the time that a running task has left,
 with a floor. The price is more handshakes in the last seconds of a lease.
 
+**One attempt at a time.** An attempt to a silent server blocked the next until its timeout. In a model of 500 workers without tasks
+that lose their standby and then their primary, while one more server is silent, the slowest failover took 15.0 s. A shorter timeout would waste
+handshakes, as above. Now an attempt that has had no answer for half a renewal interval stays open, and one more may start: 4.1 s.
+A worker that had no connection when the attempt began does not do this, because then the whole fleet may be connecting.
+
 **The order of two messages.** A worker that demoted a connection sent `Standby` and then asked for its status. The
 gateway's immediate `Takeover` therefore arrived while the connection did not yet count as serving, and was ignored.
 The status request now goes first, and 2 s of distrust keep two gateways from passing a worker back and forth.

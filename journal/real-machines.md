@@ -45,7 +45,7 @@ their state was inferred from the times at which their leases ended; each path w
 **A wrong guess:** after the first change 7035 passed, and seemed fixed. It failed again two rounds later, and both of its
 workers had been cut off half a minute before, which pointed to the backoff. In a model of that case with 66 workers, the
 third change took the median failover from 6.2 to 2.1 s. Five still took 3.7 to 8.5 s, probably because a worker makes one
-connection attempt at a time, and one to a silent server blocks the next until its timeout. That is not fixed.
+connection attempt at a time, and one to a silent server blocks the next until its timeout. [gateway-failover.md](gateway-failover.md) has the fix.
 
 Not built: replacing standbys at once, or a shorter grant timeout. Both put thousands of handshakes into the second
 after a leader fails.

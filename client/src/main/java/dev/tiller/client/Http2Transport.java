@@ -32,10 +32,14 @@ import io.netty.handler.codec.http2.Http2StreamFrame;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.AsciiString;
+import io.netty.util.NetUtil;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.URI;
+import java.net.UnknownHostException;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -143,6 +147,37 @@ final class Http2Transport implements Transport {
     void openConnection() {
       int port = server.getPort() >= 0 ? server.getPort() : sslContext == null ? 80 : 443;
       String host = server.getHost();
+      Future<?> timer =
+          eventLoop.schedule(
+              () ->
+                  close(
+                      new IOException(
+                          "no HTTP/2 handshake within %d ms".formatted(CONNECT_TIMEOUT_MILLIS))),
+              CONNECT_TIMEOUT_MILLIS,
+              TimeUnit.MILLISECONDS);
+      ready.addListener(_ -> timer.cancel(false));
+      if (NetUtil.createInetAddressFromIpAddressString(host) != null) {
+        openChannel(host, new InetSocketAddress(host, port));
+        return;
+      }
+      // A name lookup blocks, and would delay the requests to every other server.
+      Thread.ofPlatform().name("resolve-" + host).daemon().start(() -> resolveAddress(host, port));
+    }
+
+    private void resolveAddress(String host, int port) {
+      var address = new InetSocketAddress(host, port);
+      try {
+        eventLoop.execute(() -> openChannel(host, address));
+      } catch (RejectedExecutionException _) {
+        // The client was closed meanwhile.
+      }
+    }
+
+    private void openChannel(String host, InetSocketAddress address) {
+      if (retired || address.isUnresolved()) {
+        close(new UnknownHostException("cannot resolve host " + host));
+        return;
+      }
       var connected =
           new Bootstrap()
               .group(eventLoop)
@@ -156,7 +191,8 @@ final class Http2Transport implements Transport {
                       if (sslContext != null) {
                         socket
                             .pipeline()
-                            .addLast(sslContext.newHandler(socket.alloc(), host, port));
+                            .addLast(
+                                sslContext.newHandler(socket.alloc(), host, address.getPort()));
                       }
                       socket
                           .pipeline()
@@ -173,22 +209,13 @@ final class Http2Transport implements Transport {
                               Connection.this);
                     }
                   })
-              .connect(host, port);
+              .connect(address);
       channel = connected.channel();
       connected.addListener(result -> {
         if (!result.isSuccess()) {
           close(result.cause());
         }
       });
-      Future<?> timer =
-          eventLoop.schedule(
-              () ->
-                  close(
-                      new IOException(
-                          "no HTTP/2 handshake within %d ms".formatted(CONNECT_TIMEOUT_MILLIS))),
-              CONNECT_TIMEOUT_MILLIS,
-              TimeUnit.MILLISECONDS);
-      ready.addListener(_ -> timer.cancel(false));
     }
 
     void close(Throwable cause) {
