@@ -20,6 +20,7 @@ up to three servers overlap with those of one worker:
 | Target | Faults |
 |---|---|
 | One or two servers | SIGKILL, SIGTERM, SIGSTOP; a cut in one or both directions, or from the servers or workers only; an empty, old or bit-flipped disk; a lost high-water mark; a transfer of leadership |
+| One server | It is removed from the membership, emptied, and added again |
 | A bare majority | Two servers miss writes; one of the other three then loses its disk while the other two are cut off |
 | Three or five servers | SIGSTOP for 4 or 13 s; SIGKILL with and without the loss of every mark |
 | A worker | A cut in one or both directions; SIGKILL or SIGSTOP of the agent or of the supervisor, for 2 to 14 s |
@@ -40,11 +41,12 @@ up to three servers overlap with those of one worker:
 | Replicas do not diverge | P5 | Equal fingerprints, and no row in `cluster repairs` |
 | A lagging server delays no job | F1 | With a quorum, each batch job starts within 10 s of its acknowledgement |
 | A batch slot runs, and not again once complete | Job file | From the tasks' own records |
+| A scheduled time launches once | Job file | A job with a schedule of every minute; with a quorum, within 10 s |
 | The cluster recovers by itself | Operations | Every server and worker returns, and the running tasks are exactly the live processes |
 
 The shipped server cannot be made to commit a bad record or to lie, so only the simulator and
-`tiller-bench` cover those parts of P4, F2 and F3. Nor does this check cover overload, changes of
-membership, restores or schedules.
+`tiller-bench` cover those parts of P4, F2 and F3. Nor does this check cover overload or restores.
+Schedules and changes of membership were added after `d886055`.
 
 ## The checker can fail
 
@@ -94,8 +96,11 @@ of this check did.
 | 8 | Seeds 39602 and 42126 | A completed batch slot ran again. A completion was compared with the revision of the slot's newest task, so a late one from an earlier run overwrote it, and one behind a reverted change was dropped | It is compared with the job's current revision |
 | 9 | Comparing decisions with the log's limit of 4 MiB | The loss of a worker with 24,000 tasks, or a batch of status changes of 500 workers with 30 KB of attributes each, made a larger entry. The log throws on that, which ends the leader, and the next leader decides the same | At most 2,000 losses per transaction; a batch's weight counts attributes and splits one worker's reports. The model log now has the limit too |
 | 10 | The run | A starting agent exited, because the supervisor was killed between its connection and its answer. systemd would have restarted it | It attaches a second time |
+| 11 | Listing every commit of the controller | Finding 9 was not fixed for its whole kind. 16 workers with 2,000 tasks each, lost in one step, made an entry of 6.4 MB. The two repairs of 50,000 damaged slots made 4.7 and 5.6 MB, and a preemption of 24,000 tasks on one worker 4.4 MB | `3e5d606`: a lease scan stops at a full entry, and a repair at 2 MiB. Any other decision above 3,500 KiB is rolled back, and its job is quarantined |
+| 12 | Reading SOFAJRaft | A replicator derives each delay from two reads of the wall clock. A step back between them suspends that follower's heartbeats for the length of the step | Its delays are capped at the heartbeat interval |
+| 13 | Reading Netty | It resolves a peer's name on the handshake thread, so one name without an answer delays every new connection | `b95ea8d`: each name is resolved on its own thread |
 
-Findings 2, 3 and 5 to 10 each have a test that fails without the fix. No random seed could have found 5:
+Findings 2, 3 and 5 to 13 each have a test that fails without the fix. No random seed could have found 5:
 a run is too short to lag by 6,000 entries. Odd seeds now fetch at a lag of 20.
 
 The run at `cf18ffa` also showed an error of this checker: it blamed two tasks on a paused supervisor, although
@@ -112,10 +117,17 @@ the run on separate machines.
 
 Read without a finding: SOFAJRaft's elections, commit counting, log manager and snapshot installation
 against the adapters; the order of `fdatasync`, rename and directory sync; Netty's buffer ownership and
-change of event loop; the kill timer, the parent-death signal and the end of a PID namespace. Left alone:
-Netty resolves a peer's name on the handshake thread, so a slow resolver delays new connections; and
-SOFAJRaft derives a heartbeat's delay from two reads of the wall clock, so a step between them costs an election.
-The repair of a damaged job is one transaction, which for tens of thousands of damaged slots could exceed an entry.
+change of event loop; the kill timer, the parent-death signal and the end of a PID namespace. Also the cgroup files of both
+versions, the mapped high-water mark, the directory lock, the systemd units, and every use of the wall clock.
+
+## The review of the design
+
+| Question | Method | Result |
+|---|---|---|
+| Do modules and packages depend one way? | The graph of imports | No cycle. The replica took two utilities from the gateway's package; they now have their own |
+| Does logic exist twice? | A search for repeated runs of four lines | Only option declarations, methods that SOFAJRaft requires, test setup and single loops |
+| Is code dead? | Methods, types, constants and Protobuf fields that no product code names | One method that only tests called |
+| Do names have a verb and a noun? | A list of all methods with one word | 215 were renamed. Java's own conventions stay: `start`, `close`, `get`, factories, builders and accessors |
 
 ## Why `RecoveryTest` was flaky
 
