@@ -3,11 +3,13 @@ package dev.tiller.bench.replay;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.io.Closer;
+import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.tiller.bench.history.History;
 import dev.tiller.bench.report.Measurements;
 import dev.tiller.bench.trace.Trace;
 import dev.tiller.bench.trace.TraceEvent.Fault;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,6 +23,9 @@ public final class BenchmarkRun implements AutoCloseable {
   public record Outcome(History history, Measurements measurements) {}
 
   private static final Logger logger = LoggerFactory.getLogger(BenchmarkRun.class);
+
+  /** Twice the live size of the wave's history while it is checked. */
+  private static final long HEAP_BYTES_PER_EVENT = 2_500;
 
   private final ReplayOptions options;
   private final Path directory;
@@ -49,6 +54,7 @@ public final class BenchmarkRun implements AutoCloseable {
         options.clusterDirectory == null
             || trace.lines().stream().noneMatch(BenchmarkRun::isServerFault),
         "the trace has faults that need local servers; with --cluster, pass --no-server-faults");
+    raiseSoftHeapLimit(trace.lines().size() * HEAP_BYTES_PER_EVENT);
     logger.info("starting in {}", directory);
     try (Closer closer = Closer.create()) {
       Testbed testbed = Testbed.start(trace, options, directory, processes, clock, closer);
@@ -79,6 +85,15 @@ public final class BenchmarkRun implements AutoCloseable {
   public void close() {
     Runtime.getRuntime().removeShutdownHook(shutdownHook);
     cleanUp();
+  }
+
+  /** Above its soft limit ZGC collects continuously, which takes cores from the servers. */
+  private static void raiseSoftHeapLimit(long minBytes) {
+    var diagnostics = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    long limitBytes = Math.min(minBytes, Runtime.getRuntime().maxMemory());
+    if (limitBytes > Long.parseLong(diagnostics.getVMOption("SoftMaxHeapSize").getValue())) {
+      diagnostics.setVMOption("SoftMaxHeapSize", Long.toString(limitBytes));
+    }
   }
 
   private static boolean isServerFault(Trace.Line line) {
