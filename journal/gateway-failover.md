@@ -94,3 +94,29 @@ A worker that had no connection when the attempt began does not do this, because
 **The order of two messages.** A worker that demoted a connection sent `Standby` and then asked for its status. The
 gateway's immediate `Takeover` therefore arrived while the connection did not yet count as serving, and was ignored.
 The status request now goes first, and 2 s of distrust keep two gateways from passing a worker back and forth.
+
+## Handshakes that feed on themselves, at 50,000 workers
+
+With 50,000 workers and eight servers on one machine, the setup of `large-fleet` fell to 500 jobs a second and
+stayed there. No server had failed. The workers held 143,000 connections instead of 100,000 and opened 4,000 more each
+second. One run for each row, on 24 to 32 vCPUs that other programs also used:
+
+| Change | New connections/s | Setup |
+|---|---|---|
+| None | About 4,000 | 40,000 of 250,000 jobs after 80 s; stopped |
+| No third connection while grants arrive late through two gateways | About 1,700 | 48,000 after 70 s; stopped |
+| And an accept queue of 512 instead of 4,096, and ten servers | About 2,000 | Complete in 130 s; no lease expired |
+
+- Only a timely grant ended the search for another gateway, so a cluster that was merely slow got a handshake from
+  every worker every few seconds. In the model above, a minute of grants that take 6 s now costs 1,000 attempts
+  instead of 6,504.
+- Every accept queue was full. At the 220 connections a second that a starved server accepted, the wait was 19 s, and the
+  timeout is 10 s, so all that work was wasted. A dropped SYN costs the server nothing.
+- The simulated workers share one source address. Beyond about 14,000 connections to one server, 62% of their
+  handshake threads' time was in the kernel, presumably in the search for a free port, which tries the even ports
+  first. `large-fleet` now has ten servers, with 10,000 connections each.
+
+Handshakes still took a quarter of the CPU in the third run, which never left saturation. Rebalancing alone can make
+1,250 a second, so an overdue grant now postpones it; that was not measured by itself. A worker also tries a third
+gateway within 0.5 s of its first overdue grant. Waiting for the second would add 2 to 3 s to the failover from a
+partition, so that stays.

@@ -71,4 +71,13 @@ A unit test holds that order; the cause was inferred from the code and the times
 In `overload`, a job's changes wait for one another while new jobs do not, so the cluster fills up. The leader
 then answered about 3,000 requests a second, against about 7,500 before the client queued its writes. A profile
 put 58% of its thread in planning on the tip, half of that in the search for victims, and 25% in waking blocked
-jobs, which overlaps it. Nothing has been tried against this yet.
+jobs, which overlaps it.
+
+A woken job fits only on the workers that freed capacity, so it is now planned among those, without a new
+explanation or search for victims. Waking fell from 25% of the thread to 7%. In a loop without I/O on a full cluster, a change took
+192 µs instead of 210. The real run was no faster (2,861 changes a second, beside other load): new jobs
+that fit nowhere still cost 16% for the scan of all workers and 28% for victims. Fewer searches would raise the
+rate and delay preemption by as much, so they stay at one a tick.
+
+The checker needed over 11 minutes for that run's 107,433 preemptions, because it visits all 4 million expectations
+for each second. In parallel it needs about a minute. The run had 72,354 answers of 429, no expired lease and no violation.

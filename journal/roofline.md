@@ -67,6 +67,34 @@ collector for most of the rest, because 450 MB/s of garbage fills the young gene
 for short pauses. The next steps are fewer path copies (edit the maps in place within one entry) and
 hashing the entry's own bytes instead of serializing each record again.
 
+### The limit is memory latency
+
+A random pointer chase on this machine takes 25 ns a step within 1 MiB and **208 to 259 ns from 4 MiB on**: the
+shared cache gives a vCPU nothing. A change allocates 41 kB, so the private cache turns over every 25 changes, and the
+150 µs that a change took in the saturated cluster are the time of 700 misses in series. The profile is flat, with
+no function above 5%. The loop again, with the follower on a second thread; one run each, CPU time for a change in three
+successive thirds of the run:
+
+| Variant | Leader, µs | Follower, µs |
+|---|---|---|
+| Shipped flags | 102, 89, 69 | 62, 55, 45 |
+| Default inlining | 123, 74, 69 | 70, 50, 44 |
+| Non-temporal prefetch of allocations | 102, 92, 56 | 59, 56, 40 |
+| Shipped flags, in a later pair | 80, 87, 76 | 46, 55, 48 |
+| The other of that pair: a worker's id, status, incarnation, capacity and usage in its state object | 78, 88, 71 | 46, 54, 46 |
+
+I expected the last to save a tenth, and it saved about 3%, which is within the noise. Path copies are about half of the allocation
+(the job map 16%, workers' arrays 17%, the tries 12%, idempotency keys 4%) and the digest 9%.
+
+The target needs more than the rate. At 10,000 changes a second the busiest job gets 800, one at a time, so a p99 of
+100 ms needs acknowledgements within about 5 ms, and so a thread that is idle for a third of the time or more: 60 µs a change with
+collections and messages included. That takes mutable records in flat arrays, with an undo log instead of the immutable state
+that rollback, snapshots and planners rely on. It was not built.
+
+The same profile showed a cost that no scenario has. A worker whose supervisor has ever restarted keeps a retired
+incarnation, and the lease scan read all its slots four times a second. It now reads them until none is of
+a retired incarnation, and again only when the worker's record changes.
+
 ## Workloads beside the wave
 
 Same loop, leader's CPU time. The longest step is how long a small change can wait behind the work.

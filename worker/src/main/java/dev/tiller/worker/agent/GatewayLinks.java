@@ -190,6 +190,8 @@ final class GatewayLinks {
 
   void recordOverdueGrant() {
     overdueGrantCount++;
+    // Rebalancing costs handshakes, which a cluster that has just been slow cannot spare.
+    postponeRebalance();
     // A gateway that says it is not serving has not lied.
     if (primary != null && primary.serving) {
       primary.distrustFor(OVERDUE_DISTRUST_NANOS);
