@@ -18,8 +18,8 @@ These ran on older code. Their records are lost, and only these notes remain.
 
 ## Chaos
 
-Four rounds of 50 runs, at scale 0.05 on 4 vCPUs each. Each round repeated every seed that had failed before, and filled
-up with new ones. Seeds 7011 and 7031 passed all four.
+Rounds of 50 runs, at scale 0.05 on 4 vCPUs each. The first four repeated every seed that had failed before, the next two
+the failures of the preceding round, and each filled up with new ones. Nine more seeds, 7179 to 7187, passed at `65e6fae`.
 
 | Commit | New seeds | Passed | Failed |
 |---|---|---|---|
@@ -27,6 +27,8 @@ up with new ones. Seeds 7011 and 7031 passed all four.
 | `58a620b` | 7051 to 7094 | 48 | 7085, 7094 |
 | `27afe87` | 7095 to 7136 | 49 | 7035 |
 | `b150ea2` | 7137 to 7178 | 47 | 7151, 7160, 7178 |
+| `55f11b9` | 7201 to 7247 | 47 | 7206, 7234, 7247 |
+| `e625056` | 7248 to 7294 | 50 | |
 
 ### Leases lost by workers without a standby
 
@@ -46,6 +48,13 @@ their state was inferred from the times at which their leases ended; each path w
 workers had been cut off half a minute before, which pointed to the backoff. In a model of that case with 66 workers, the
 third change took the median failover from 6.2 to 2.1 s. Five still took 3.7 to 8.5 s, probably because a worker makes one
 connection attempt at a time, and one to a silent server blocks the next until its timeout. [gateway-failover.md](gateway-failover.md) has the fix.
+
+In 7247 one server paused, the leader stalled 4.6 s later, and the quorum was lost after 1.4 s more. One worker's lease ended
+0.3 s before the checker would have excused it. That fits a worker with the leader as its primary and the paused server as its
+standby: a worker probed its standby only every 20 to 60 s, so it renewed at the long interval and then failed over to a silent
+server. A grant now names the failed servers, and the worker probes a standby that is named (`e625056`). A status message to
+every worker would arrive up to 2 s sooner, but as a burst at the moment of a failure. Halving every worker's interval while any
+server is down would double the renewals when capacity is lowest.
 
 Not built: replacing standbys at once, or a shorter grant timeout. Both put thousands of handshakes into the second
 after a leader fails.
@@ -76,29 +85,73 @@ Each change had a review by a model that did not write it. None relaxes a limit 
 - **7094.** Three servers repaired a record within 2 s. But the harness waited for all to report no damage at the same
   moment, while later faults restarted them. It now observes each separately.
 
-### Open
+### Preemptions that the checker did not recognize
 
-- **7160.** One task of priority 20 was moved off a full `ssd` worker, 190 ms after a job of priority 90 had asked for 24
-  tasks on such workers. That job shrank to 8 before its task could start there. The records do not hold a stop's
-  reason, so a preemption is likely but not proven.
-- **7178.** As 7049, but the damage was to a derived record on the server that waited to reload. The checker excuses the outage only
-  for the divergence itself.
+The checker accepts a preemption only if a waiting task of higher priority fitted on no worker. It took a task's resources to be
+reserved from 250 ms before its start until 250 ms after its stop, and a killed worker to be unusable for 25 s. Under faults the
+servers reserve them for much longer, so the checker saw room that did not exist.
+
+| Seed | Evidence of a preemption | The room that the checker saw |
+|---|---|---|
+| 7160 | A job of priority 90 got 10 of 24 tasks. Eight tasks of priority 20 stopped on six of its eligible workers within 60 ms. The reported one left 2,050 millicores free for a task of 2,000 | One worker, which held four tasks with lower ids than the preemptor's, and started them 6 s later |
+| 7206 | A task of priority 50 started in the victim's room 23 ms later | 40 wiped workers, whose slots first restarted 36 s after the wipe |
+| 7234 | A job of priority 70 had just asked for 25 tasks with the victim's CPU | 34 wiped workers, whose slots first restarted after 79 s |
+
+**A wrong guess:** that 7160 was caused by the preemptor's shrinking before it started. The rule already allowed that.
+
+`Reservations` now infers the interval. Task ids increase in the order of placement, so a task was placed before any with a higher
+id started. Tasks that a worker lost together stay reserved until the first of their slots restarts. That is an upper bound, and
+so an assumption; it is tight because a released slot fits the room that it has just freed. The review found that the first
+version counted an in-place successor beside its predecessor. Not built: asking the servers for the reason of a stop, which would
+accept a needless preemption.
+
+Two gaps remain, and both can only report a false violation: a task that was placed and never started is invisible, and a
+disconnected worker with room for fewer tasks than are waiting counts as room for all.
+
+The losses were recorded so late because a server that restarts or reloads measures the 21.4 s of an expiry anew, and a majority
+must have measured them.
+
+### A repair that waited for a quorum
+
+In 7178 a derived record was damaged on a server that had diverged, and that waited 32 s for a quorum to reload from. The
+scrubber did not run during a reload. It now rebuilds counts and usage meanwhile (`1925ef3`). The first version also rebuilt the
+workers' slot lists, which could have turned damaged primary records into assignments; reading the publisher showed that before it
+ran. The harness had a second defect: it waited until a server had no damage at all, so one fault's time included an earlier
+one's. Each now has its own check, with the same 30 s.
 
 ## Power loss of all five servers
 
-Three in each run, 40 s apart, under the full wave. No run lost an acknowledged write. Every run lost leases.
+Three in each run, 40 s apart, under the full wave. No run lost an acknowledged write.
 
 | Commit | Seconds until a majority served | Tasks stopped |
 |---|---|---|
 | `94bda73` | 16, 23, 30 | 691,859 |
 | `74de418`, with the trained cache | 10, 18, 22 | 510,142 |
 | `b150ea2`, with its flags too | 9, 16, 23 | 425,044 |
+| `e625056`, with the two changes below, and 5 fleet hosts in place of 44 | 7, 10, 12 | 0 |
 
 In the first outage at `74de418`, the JVM and recovery took 2 s, the snapshot 2 s, and replay 6 s. Apply runs only about three
-times as fast as the wave writes, and fetching a peer's state cannot help while every peer replays. The outages grow because
-`CompactionScheduler` counts its minimum interval of 35 s from the start of the process: at the second power loss servers were
-replaying from below index 10,000 to 31,326. Counting from the age of the snapshot would bound the replay; it is not built,
-because it also puts a snapshot into every restart's catch-up, which was not measured.
+times as fast as the wave writes, and fetching a peer's state cannot help while every peer replays. Two causes were cheap to remove.
+
+- `CompactionScheduler` counted its minimum interval of 35 s from the start of the process, so at the second power loss servers
+  replayed from below index 10,000 to 31,326. It now counts from the snapshot file's modification time, and waits until the
+  replay has ended, because a snapshot from the middle of it would be old at once. Replay in the three outages fell from 3, 9 and
+  16 s to 2, 2.4 and 3.1 s.
+- The first election came 1.7 to 2 s after the candidate was ready, in all three. A later server's recovery advances the term, and
+  the others took that for an election in progress. A server that has seen no leader yet now ignores that term. The election then
+  came after 0.4 s in two outages. In the other it took 2 s, probably because the candidate learned the term from a refused
+  pre-vote.
+
+Left as it is: a server answers no recovery query while it loads its snapshot, so the slowest two to start can wait for the
+others, which cost 3 s once. And a power loss just before a snapshot still has up to 45 s of log to replay. A snapshot every 15 s
+would cost about 4% more CPU all the time ([catch-up.md](catch-up.md)).
+
+## Soak
+
+At scale 0.2 on one machine of 8 vCPUs, at `65e6fae`: 756,000 changes, 2.9 million placements and 31 faults, with 0 violations.
+Live heap changed by -7%, disk by +15% and the typical p99 by +19%, against limits of 20%; one run cannot tell the last two from
+noise. The check took about 30 s, with 1.15 GB of live heap in the replayer. At full size that is above ZGC's soft limit of 2 GB, at
+which it collects continuously, so the replayer now raises the limit for a long trace.
 
 ## Latency
 
