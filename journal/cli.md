@@ -60,7 +60,7 @@ adds to the one above. The load makes the medians noisy, and the minimum and the
 | Rewrite picocli's class files with stack maps, at build time | 323, 502 | 1,351 | The cache now takes its 170 classes. |
 | `-XX:-AOTReplayTraining` | 376, 551 | 1,393 | No gain by itself. It is kept because the training now runs many commands; that was not measured. |
 | One compiler thread | 320, 523 | 1,045 | Four threads spent much of their time waking each other. |
-| No picocli closures and converters, no leak detection | 359, 459 | 1,015 | Each failed class lookup opens all 85 jars. |
+| No picocli closures and converters, no leak detection | 359, 459 | 1,015 | Within the noise. |
 | `-XX:ArchiveRelocationMode=0` | 350, 393 | 882 | Patching the cache's pointers copied its pages. The cache's address is no longer random. |
 
 No gain: a larger young generation with huge pages, G1, higher compile thresholds, and no bytecode verification. `-Xint` took 1,024 ms.

@@ -10,11 +10,16 @@ use_cli_cache() {
   local cache=$aot_directory
   if [[ -r $cache/cli.aot ]]; then
     jvm_flags+=("-XX:AOTCache=$cache/cli.aot" "-Xlog:aot*=off:stderr")
-  elif mkdir "$cache" 2>/dev/null; then
-    {
-      nice "$JAVA_HOME/bin/java" "${jvm_flags[@]}" "-XX:AOTCacheOutput=$cache/partial.aot" \
-        -cp "$library_directory/*" dev.tiller.cli.StartupTraining &&
-        chmod a+r "$cache/partial.aot" && mv "$cache/partial.aot" "$cache/cli.aot"
-    } </dev/null >"$cache/training.log" 2>&1 &
+  elif [[ ! -e $cache/failed ]] && mkdir -p "$cache" 2>/dev/null && [[ -w $cache ]]; then
+    create_cli_cache "$cache" </dev/null &>/dev/null 9<"$cache" &
   fi
+}
+
+# A run that is killed is repeated by a later command. One that fails is not.
+create_cli_cache() {
+  trap '' HUP
+  flock --nonblock 9 && [[ ! -e $1/cli.aot ]] || return 0
+  nice "$JAVA_HOME/bin/java" "${jvm_flags[@]}" "-XX:AOTCacheOutput=$1/partial.aot" \
+    -cp "$library_directory/*" dev.tiller.cli.StartupTraining &>"$1/training.log" &&
+    chmod a+r "$1/partial.aot" && mv "$1/partial.aot" "$1/cli.aot" || touch "$1/failed"
 }

@@ -14,6 +14,7 @@ import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import java.net.URLDecoder;
@@ -117,7 +118,7 @@ public final class Router implements Handler<HttpServerRequest> {
 
     void selectRoute() {
       String path = request.path() == null ? "" : request.path();
-      String method = request.method().name().equals("HEAD") ? "GET" : request.method().name();
+      String method = isHead() ? "GET" : request.method().name();
       List<String> segments = decodePath(path);
       List<String> allowedMethods = new ArrayList<>();
       for (Route route : routes) {
@@ -250,7 +251,15 @@ public final class Router implements Handler<HttpServerRequest> {
           : result.thenApply(Router::encodeResult);
     }
 
+    private boolean isHead() {
+      return HttpMethod.HEAD.equals(request.method());
+    }
+
     private void sendStream(StreamedContent content) {
+      if (isHead()) {
+        sendContent(200, new Content(content.mediaType(), new byte[0]));
+        return;
+      }
       HttpServerResponse response = request.response();
       CompletableFuture<?> written =
           CompletableFuture.runAsync(
@@ -300,7 +309,12 @@ public final class Router implements Handler<HttpServerRequest> {
       HttpServerResponse response = request.response();
       if (!response.closed()) {
         content.headers().forEach(setHeaders(status, content.mediaType())::putHeader);
-        response.end(Buffer.buffer(content.body()));
+        if (isHead()) {
+          // Over HTTP/2, Vert.x would send the body.
+          response.end();
+        } else {
+          response.end(Buffer.buffer(content.body()));
+        }
       }
     }
 
