@@ -67,7 +67,7 @@ public final class BenchMain {
 
   @Command(name = "generate", description = "Print a scenario's trace.")
   void generateTrace(@Mixin ScenarioOptions scenario) throws IOException {
-    scenario.generateTrace().write(output);
+    scenario.generateTrace().writeTrace(output);
   }
 
   @Command(name = "replay", description = "Start a cluster, replay a trace and check the history.")
@@ -76,7 +76,7 @@ public final class BenchMain {
       @Mixin OutputOptions outputOptions,
       @Mixin ReplayOptions replayOptions)
       throws IOException, InterruptedException {
-    return replayTrace(Trace.read(traceFile), null, outputOptions, replayOptions);
+    return replayTrace(Trace.readTrace(traceFile), null, outputOptions, replayOptions);
   }
 
   @Command(name = "run", description = "Generate a scenario's trace and replay it.")

@@ -22,6 +22,7 @@ class ArchitectureTest {
     "dev.tiller.core..",
     "dev.tiller.server.replica..",
     "dev.tiller.server.gateway..",
+    "dev.tiller.server.concurrent..",
     "dev.tiller.worker.agent.."
   };
 

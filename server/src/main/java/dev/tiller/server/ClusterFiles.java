@@ -2,7 +2,6 @@ package dev.tiller.server;
 
 import dev.tiller.protocol.tls.CertificateAuthority;
 import dev.tiller.protocol.tls.Credentials;
-import dev.tiller.protocol.tls.JoinToken;
 import dev.tiller.server.consensus.RaftAdmin;
 import dev.tiller.server.consensus.RaftLogOptions;
 import java.io.IOException;
@@ -42,7 +41,7 @@ public record ClusterFiles(Path directory) {
     try (var serverDirectories = Files.newDirectoryStream(directory, "server-*")) {
       for (Path serverDirectory : serverDirectories) {
         RaftAdmin.deleteMark(
-            ServerConfig.load(serverDirectory).getRaftDirectory(),
+            ServerConfig.loadConfig(serverDirectory).getRaftDirectory(),
             RaftLogOptions.DEFAULT_MARK_DIRECTORY);
       }
     }
@@ -50,10 +49,6 @@ public record ClusterFiles(Path directory) {
 
   public String readAdminToken() throws IOException {
     return Files.readString(getAdminTokenFile()).strip();
-  }
-
-  public JoinToken readJoinToken() throws IOException {
-    return JoinToken.parse(Files.readString(getJoinTokenFile()));
   }
 
   public CertificateAuthority readCertificateAuthority() throws IOException {

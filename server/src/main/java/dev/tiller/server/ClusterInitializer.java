@@ -87,7 +87,7 @@ public final class ClusterInitializer {
     ServerConfig.validateMembers(members);
     requireEmptyDirectory(directory);
     var files = new ClusterFiles(directory);
-    CertificateAuthority authority = CertificateAuthority.generate();
+    CertificateAuthority authority = CertificateAuthority.generateAuthority();
     authority.writeTo(directory);
     String adminSecret = TokenSecrets.generateSecret();
     JoinToken joinToken =
@@ -106,7 +106,7 @@ public final class ClusterInitializer {
       PrivateFiles.writeString(
           config.getBootstrapTokenFile(), TokenSecrets.generateSecret() + "\n");
     }
-    PrivateFiles.writeString(files.getJoinTokenFile(), joinToken.format() + "\n");
+    PrivateFiles.writeString(files.getJoinTokenFile(), joinToken.formatToken() + "\n");
     PrivateFiles.writeString(files.getAdminTokenFile(), adminSecret + "\n");
     return files;
   }
@@ -158,7 +158,7 @@ public final class ClusterInitializer {
       throws IOException {
     Path configFile = directory.resolve(ServerConfig.FILE_NAME);
     ServerConfigFile.writeConfig(configFile, server.getId(), members);
-    ServerConfig config = ServerConfig.load(configFile);
+    ServerConfig config = ServerConfig.loadConfig(configFile);
     authority.writeTo(config.tlsDirectory());
     authority
         .issueCredentials(new Identity.Server(server.getId()), ServerCredentials.listHosts(server))

@@ -33,7 +33,7 @@ public record ServerConfig(
   }
 
   /** Reads a configuration file, or the file {@value #FILE_NAME} if {@code path} is a directory. */
-  public static ServerConfig load(Path path) throws IOException {
+  public static ServerConfig loadConfig(Path path) throws IOException {
     return ServerConfigFile.readConfig(path);
   }
 

@@ -104,10 +104,10 @@ public final class TillerServer implements AutoCloseable {
     return start(config, ServerHooks.NONE);
   }
 
-  /** Like {@link ServerConfig#load}, but meanwhile initializes what {@link #start} needs. */
+  /** Like {@link ServerConfig#loadConfig}, but meanwhile initializes what {@link #start} needs. */
   public static ServerConfig loadConfig(Path configPath) throws IOException {
     CompletableFuture<Void> libraries = LibraryPreloader.preloadLibraries();
-    ServerConfig config = ServerConfig.load(configPath);
+    ServerConfig config = ServerConfig.loadConfig(configPath);
     libraries.join();
     return config;
   }
@@ -176,7 +176,7 @@ public final class TillerServer implements AutoCloseable {
     raftLog.start(hooks.wrapListener(new MembershipForwarder(node, network)));
     node.start(log);
     network.openListeners(bindAddress, credentials.getAuthority());
-    schedulePeriodically(node::tick, Duration.ofMillis(ServerNode.TICK_MILLIS));
+    schedulePeriodically(node::handleTimers, Duration.ofMillis(ServerNode.TICK_MILLIS));
     schedulePeriodically(new WarmUp(node), Duration.ofSeconds(1));
     schedulePeriodically(metrics::sampleState, ServerMetrics.SAMPLE_INTERVAL);
     Member self = config.getSelf();

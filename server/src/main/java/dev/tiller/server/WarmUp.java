@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.model.JobDefinition;
-import dev.tiller.core.controller.Rehearsal;
+import dev.tiller.core.controller.WarmUpRun;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
@@ -51,12 +51,12 @@ final class WarmUp implements Runnable {
           .name("warm-up")
           .daemon()
           .uncaughtExceptionHandler((_, error) -> logger.warn("the warm-up failed", error))
-          .start(() -> rehearseRequests(state));
+          .start(() -> simulateRequests(state));
     }
   }
 
   /** Returns the private state in which the jobs were placed. */
-  static ClusterState rehearseRequests(ClusterState state) {
+  static ClusterState simulateRequests(ClusterState state) {
     ObjectReader reader = ApiJson.createStrictReader(JobDefinition.class);
     List<JobSpec> specs = new ArrayList<>();
     for (int index = 0; index < JOB_COUNT; index++) {
@@ -70,7 +70,7 @@ final class WarmUp implements Runnable {
     }
     long wallMillis = System.currentTimeMillis();
     ClusterState result =
-        Rehearsal.rehearseChanges(state, specs, new SplittableRandom(), wallMillis);
+        WarmUpRun.simulateChanges(state, specs, new SplittableRandom(), wallMillis);
     for (JobSpec spec : specs) {
       JobState job = result.findVisibleJob(spec.getName());
       if (job != null) {

@@ -53,10 +53,10 @@ class DataDirectoryFixtureTest {
     List<Member> members = TestCluster.createMembers(1);
     ClusterFiles files =
         ClusterInitializer.initializeCluster(directory.resolve("cluster"), members);
-    ServerConfig config = ServerConfig.load(files.getConfigFile(1));
+    ServerConfig config = ServerConfig.loadConfig(files.getConfigFile(1));
     Path dataDirectory = config.dataDirectory();
     MoreFiles.deleteRecursively(dataDirectory);
-    Files.move(ServerConfig.load(fixtureDirectory).dataDirectory(), dataDirectory);
+    Files.move(ServerConfig.loadConfig(fixtureDirectory).dataDirectory(), dataDirectory);
     Files.move(
         fixtureDirectory.resolve("admin-token"),
         files.getAdminTokenFile(),

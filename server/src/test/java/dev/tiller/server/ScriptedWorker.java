@@ -34,7 +34,7 @@ final class ScriptedWorker implements ConnectionHandler {
   ScriptedWorker(Transport transport, Member server, TlsContext tls) {
     connection =
         transport
-            .connect(server.getHost(), server.getWorkerPort(), tls, Limits.WORKER, _ -> this)
+            .openConnection(server.getHost(), server.getWorkerPort(), tls, Limits.WORKER, _ -> this)
             .join();
   }
 
@@ -61,14 +61,14 @@ final class ScriptedWorker implements ConnectionHandler {
             .setCpuMillis(4_000)
             .setMemoryMib(4_096)
             .build();
-    connection.send(
+    connection.sendMessage(
         WorkerMessage.newBuilder()
             .setRegistration(Registration.newBuilder().setInfo(info).setIncarnation(1))
             .build());
   }
 
   void sendRenewal() {
-    connection.send(
+    connection.sendMessage(
         WorkerMessage.newBuilder()
             .setRenew(Renew.newBuilder().setRequestId(++lastRequestId))
             .build());

@@ -82,6 +82,6 @@ class ServerConfigTest {
 
   private ServerConfig loadConfig(String content) throws IOException {
     Files.writeString(directory.resolve(ServerConfig.FILE_NAME), content);
-    return ServerConfig.load(directory);
+    return ServerConfig.loadConfig(directory);
   }
 }

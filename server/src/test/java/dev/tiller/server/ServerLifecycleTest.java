@@ -251,7 +251,7 @@ class ServerLifecycleTest {
   void serverWithAnExpiredCertificateRenewsItAndRejoins() throws Exception {
     List<Member> members = TestCluster.createMembers(2);
     ClusterFiles files = ClusterInitializer.initializeCluster(directory, members);
-    Path tlsDirectory = ServerConfig.load(files.getConfigFile(1)).tlsDirectory();
+    Path tlsDirectory = ServerConfig.loadConfig(files.getConfigFile(1)).tlsDirectory();
     Credentials credentials = Credentials.readFrom(tlsDirectory);
     credentials
         .withCertificate(
@@ -304,7 +304,7 @@ class ServerLifecycleTest {
       TestCluster cluster, Transport transport, Path tlsDirectory) throws Exception {
     var client = new CertificateClient(transport, cluster.getWorkerAddresses());
     try (var credentials =
-        WorkerCredentials.open(tlsDirectory, "w", client, cluster.getFiles().readJoinToken())) {
+        WorkerCredentials.open(tlsDirectory, "w", client, cluster.readJoinToken())) {
       return new ScriptedWorker(transport, cluster.getMember(1), credentials.getTlsContext());
     }
   }

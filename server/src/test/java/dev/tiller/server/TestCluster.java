@@ -6,6 +6,7 @@ import dev.tiller.client.ApiRequest;
 import dev.tiller.client.ClientConfig;
 import dev.tiller.client.TillerClient;
 import dev.tiller.core.model.Member;
+import dev.tiller.protocol.tls.JoinToken;
 import dev.tiller.protocol.transport.ServerAddresses;
 import java.io.IOException;
 import java.net.BindException;
@@ -78,6 +79,10 @@ public final class TestCluster implements AutoCloseable {
         .build();
   }
 
+  JoinToken readJoinToken() throws IOException {
+    return JoinToken.parse(Files.readString(files.getJoinTokenFile()));
+  }
+
   public ClusterFiles getFiles() {
     return files;
   }
@@ -95,7 +100,7 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public ServerConfig loadConfig(int serverId) throws IOException {
-    return ServerConfig.load(files.getConfigFile(serverId));
+    return ServerConfig.loadConfig(files.getConfigFile(serverId));
   }
 
   public List<InetSocketAddress> getWorkerAddresses() {

@@ -30,7 +30,7 @@ class WarmUpTest {
     ClusterState state =
         TransactionApplier.applyTransaction(ClusterState.EMPTY, transaction.build(), 0);
 
-    ClusterState result = WarmUp.rehearseRequests(state);
+    ClusterState result = WarmUp.simulateRequests(state);
 
     assertThat(result.getLastTaskId()).isGreaterThan(30_000);
     assertThat(result.getIncidents()).isEmpty();

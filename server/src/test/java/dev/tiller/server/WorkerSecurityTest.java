@@ -63,7 +63,7 @@ class WorkerSecurityTest {
     transport = new Transport("test", 1);
     authority = cluster.getFiles().readCertificateAuthority();
     certificates = new CertificateClient(transport, cluster.getWorkerAddresses());
-    joinToken = cluster.getFiles().readJoinToken();
+    joinToken = cluster.readJoinToken();
   }
 
   @AfterAll
@@ -107,7 +107,7 @@ class WorkerSecurityTest {
     certificates.enrolWorker("before-revocation", Keys.generateKeyPair(), revoked);
     cluster.execute(Api.revokeToken("revoked"));
     String adminSecret = cluster.getFiles().readAdminToken();
-    var foreignCa = CertificateAuthority.generate().getCertificate();
+    var foreignCa = CertificateAuthority.generateAuthority().getCertificate();
 
     assertEnrolmentRefused("w", revoked, "unknown or revoked");
     assertEnrolmentRefused("w", new JoinToken(joinToken.caKeyHash(), "x"), "unknown or revoked");
@@ -238,7 +238,7 @@ class WorkerSecurityTest {
 
     for (int port : List.of(server.getPeerPort(), server.getRaftPort())) {
       var connection =
-          transport.connect(server.getHost(), port, tls, Limits.SERVER, _ -> _ -> {}).join();
+          transport.openConnection(server.getHost(), port, tls, Limits.SERVER, _ -> _ -> {}).join();
       await().until(() -> !connection.isOpen());
     }
   }
@@ -260,7 +260,9 @@ class WorkerSecurityTest {
     var oversized = new ScriptedWorker(transport, cluster.getMember(1), tls);
     Enrolment.Builder enrolment =
         createEnrolment("oversized").setJoinSecret("x".repeat(Limits.ANONYMOUS.maxFrameBytes()));
-    oversized.getConnection().send(CertificateRequest.newBuilder().setEnrolment(enrolment).build());
+    oversized
+        .getConnection()
+        .sendMessage(CertificateRequest.newBuilder().setEnrolment(enrolment).build());
 
     registering.awaitClose();
     assertThat(oversized.awaitClose()).isEmpty();
@@ -285,14 +287,14 @@ class WorkerSecurityTest {
       }
       var response = new CompletableFuture<CertificateResponse>();
       transport
-          .connect(
+          .openConnection(
               server.getHost(),
               server.getWorkerPort(),
               tls,
               Limits.ANONYMOUS,
               _ -> frame -> response.complete(CertificateResponse.parseFrom(frame)))
           .join()
-          .send(request.build());
+          .sendMessage(request.build());
 
       // A key whose point is damaged still parses. Its certificate is useless, and harmless.
       assertThat(response.get(30, SECONDS))
@@ -313,7 +315,7 @@ class WorkerSecurityTest {
       for (int index = 0; index < 50; index++) {
         var frame = new byte[random.nextInt(16)];
         random.nextBytes(frame);
-        worker.getConnection().send(frame);
+        worker.getConnection().sendMessage(frame);
       }
       worker.awaitClose();
     }
@@ -328,7 +330,7 @@ class WorkerSecurityTest {
       throws InterruptedException {
     worker
         .getConnection()
-        .send(
+        .sendMessage(
             WorkerMessage.newBuilder()
                 .setReports(TaskReports.newBuilder().addReports(report))
                 .build());
@@ -341,7 +343,7 @@ class WorkerSecurityTest {
         LogChunk.newBuilder()
             .setRequestId(request.getRequestId())
             .setData(ByteString.copyFromUtf8(text));
-    worker.getConnection().send(WorkerMessage.newBuilder().setLogChunk(chunk).build());
+    worker.getConnection().sendMessage(WorkerMessage.newBuilder().setLogChunk(chunk).build());
   }
 
   private static void assertEnrolmentRefused(String name, JoinToken token, String expectedReason) {
@@ -397,7 +399,7 @@ class WorkerSecurityTest {
   /** Trusts this cluster, so that only the server has a reason to refuse. */
   private static Credentials issueForeignCredentials(String workerName) {
     Credentials foreign =
-        CertificateAuthority.generate()
+        CertificateAuthority.generateAuthority()
             .issueCredentials(new Identity.Worker(workerName), List.of());
     return new Credentials(authority.getCertificate(), foreign.certificate(), foreign.privateKey());
   }

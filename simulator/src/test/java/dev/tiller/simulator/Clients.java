@@ -90,7 +90,7 @@ final class Clients {
       var _ =
           process
               .node
-              .submit(write.command)
+              .submitCommand(write.command)
               .thenAccept(result -> events.scheduleAction(0, () -> checkAnswer(write, result)));
     });
   }
@@ -124,7 +124,7 @@ final class Clients {
       var _ =
           process
               .node
-              .read()
+              .readState()
               .whenComplete((state, failure) ->
                   events.scheduleAction(
                       0,

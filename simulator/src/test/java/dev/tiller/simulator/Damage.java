@@ -233,6 +233,6 @@ final class Damage {
   }
 
   private static void proposeBytes(Server leader, byte[] bytes) {
-    leader.getLog().propose(leader.getLog().getStatus().term(), bytes);
+    leader.getLog().proposeEntry(leader.getLog().getStatus().term(), bytes);
   }
 }

@@ -115,12 +115,12 @@ final class ModelLog implements ReplicatedLog {
   }
 
   @Override
-  public void propose(long term, byte[] entry) {
+  public void proposeEntry(long term, byte[] entry) {
     if (entry.length > RaftLog.MAX_ENTRY_BYTES) {
       throw new Violation("the log refuses an entry of %d bytes", entry.length);
     }
     if (stallCount > 0) {
-      stalledWrites.add(() -> propose(term, entry));
+      stalledWrites.add(() -> proposeEntry(term, entry));
     } else if (server.diskBytesPerSecond == 0) {
       appendProposal(term, entry);
     } else {

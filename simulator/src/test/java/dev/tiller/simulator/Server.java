@@ -141,7 +141,7 @@ final class Server {
     }
 
     private void handleTick() {
-      node.tick();
+      node.handleTimers();
       scheduleTick();
       if (!node.getStatus().unavailableReason().equals(unavailableReason)) {
         unavailableReason = node.getStatus().unavailableReason();

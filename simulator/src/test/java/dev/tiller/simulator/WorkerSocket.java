@@ -93,7 +93,7 @@ final class WorkerSocket implements GatewayConnector.Connection {
     }
 
     @Override
-    public void send(GatewayMessage message) {
+    public void sendToWorker(GatewayMessage message) {
       if (!machine.dropsMessage.test(message)) {
         sendToAgent(() -> listener.onMessage(message));
       }

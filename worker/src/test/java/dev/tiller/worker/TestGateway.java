@@ -37,7 +37,7 @@ import java.util.function.Predicate;
 public final class TestGateway implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(45);
 
-  private final CertificateAuthority authority = CertificateAuthority.generate();
+  private final CertificateAuthority authority = CertificateAuthority.generateAuthority();
   private final Map<Long, TaskReport> reports = new ConcurrentHashMap<>();
   private final BlockingQueue<LogChunk> logChunks = new LinkedBlockingQueue<>();
   private final Assignment.Builder assignment = Assignment.newBuilder().setVersion(1);
@@ -51,7 +51,7 @@ public final class TestGateway implements AutoCloseable {
   public TestGateway() throws IOException {
     port =
         transport
-            .listen(
+            .openListener(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 new TlsContext(authority.issueCredentials(new Identity.Server(1), List.of())),
                 Limits.WORKER,
@@ -107,7 +107,7 @@ public final class TestGateway implements AutoCloseable {
   }
 
   public LogChunk readLog(long taskId, boolean stderr) throws InterruptedException {
-    connection.send(
+    connection.sendMessage(
         GatewayMessage.newBuilder()
             .setLogRequest(LogRequest.newBuilder().setTaskId(taskId).setStderr(stderr))
             .build());
@@ -127,7 +127,7 @@ public final class TestGateway implements AutoCloseable {
   private void publishAssignment() {
     assignment.setVersion(assignment.getVersion() + 1);
     if (connection != null) {
-      connection.send(GatewayMessage.newBuilder().setAssignment(assignment).build());
+      connection.sendMessage(GatewayMessage.newBuilder().setAssignment(assignment).build());
     }
   }
 
@@ -139,7 +139,7 @@ public final class TestGateway implements AutoCloseable {
           assignment.clearLaunches().clearStoppingTaskIds();
         }
         registration = message.getRegistration();
-        sender.send(
+        sender.sendMessage(
             GatewayMessage.newBuilder()
                 .setStatus(GatewayStatus.newBuilder().setServerId(1).setServing(true))
                 .build());
@@ -148,7 +148,7 @@ public final class TestGateway implements AutoCloseable {
         connection = sender;
         lastRenewalNanos = System.nanoTime();
         publishAssignment();
-        sender.send(
+        sender.sendMessage(
             GatewayMessage.newBuilder()
                 .setGrant(
                     Grant.newBuilder()

@@ -62,7 +62,7 @@ final class FreeCapacity {
   }
 
   private boolean canHost(WorkerRecord worker, TraceJob job) {
-    return peakUsages.get(worker.index()).add(job, 1).fits(worker)
+    return peakUsages.get(worker.index()).addTasks(job, 1).fitsWorker(worker)
         && !unavailableWorkers.get(worker.index())
         && worker.isEligibleFor(job)
         && !(job.requiresDistinctHosts()
@@ -84,7 +84,7 @@ final class FreeCapacity {
     Usage usage = Usage.NONE;
     for (Run run : runs) {
       if (isReserved(run, timeUs, timeUs)) {
-        usage = usage.add(run.cause().job, 1);
+        usage = usage.addTasks(run.cause().job, 1);
       }
     }
     return usage;

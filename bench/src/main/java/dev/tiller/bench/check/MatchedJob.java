@@ -25,10 +25,10 @@ public record MatchedJob(
 
   /** Matches every job, and sorts each job's tasks by start time. */
   public static List<MatchedJob> matchAll(History history) {
-    return history.jobs.values().parallelStream().map(job -> match(history, job)).toList();
+    return history.jobs.values().parallelStream().map(job -> matchJob(history, job)).toList();
   }
 
-  private static MatchedJob match(History history, JobHistory job) {
+  private static MatchedJob matchJob(History history, JobHistory job) {
     List<Expectation> expectations = listExpectations(history, job);
     Map<Integer, List<Expectation>> bySlot = new HashMap<>();
     for (Expectation expectation : expectations) {

@@ -15,7 +15,7 @@ public final class Outages {
 
   /** Returns when half or more of the voters were certainly dead, paused or cut off. */
   public static RangeSet<Long> findCertain(History history) {
-    return find(
+    return findOutages(
         history,
         history.faults.stream().filter(fault -> fault.event.kind().disablesNode()).toList(),
         fault -> fault.effectiveUs,
@@ -24,7 +24,7 @@ public final class Outages {
 
   /** Returns when half or more of the voters had a fault or had not yet recovered from one. */
   public static RangeSet<Long> findPossible(History history) {
-    return find(
+    return findOutages(
         history,
         history.faults.stream().filter(fault -> fault.event.kind().impairsServer()).toList(),
         fault -> fault.startUs,
@@ -38,7 +38,7 @@ public final class Outages {
         .sum();
   }
 
-  private static RangeSet<Long> find(
+  private static RangeSet<Long> findOutages(
       History history,
       List<FaultRecord> faults,
       ToLongFunction<FaultRecord> getStart,

@@ -53,23 +53,24 @@ final class RequestCheck {
       List<State> states = job.listStates();
       checkWrites(job, states);
       checkReads(job, states);
-      if (finalJobs != null && !explains(states, states.size() - 1, finalJobs.get(job.id))) {
+      if (finalJobs != null
+          && !explainsObservation(states, states.size() - 1, finalJobs.get(job.id))) {
         violations.accept(
             new Violation(
                 WRONG_FINAL_JOB,
                 "job=%s observed=%s expected=%s"
                     .formatted(
-                        job.id, finalJobs.get(job.id), describe(states, states.size() - 1))));
+                        job.id, finalJobs.get(job.id), describeState(states, states.size() - 1))));
       }
     }
   }
 
   private void checkAcknowledgement(RequestRecord request, RangeSet<Long> outages) {
     if (!request.isAcknowledged()) {
-      report(UNACKNOWLEDGED_REQUEST, request, "no final response");
+      reportViolation(UNACKNOWLEDGED_REQUEST, request, "no final response");
     } else if ((request.isSuccessful() || request.status == HTTP_NOT_FOUND)
         && outages.encloses(Range.closed(request.sendUs, request.ackUs))) {
-      report(ACK_WITHOUT_QUORUM, request, "status=" + request.status);
+      reportViolation(ACK_WITHOUT_QUORUM, request, "status=" + request.status);
     }
   }
 
@@ -84,7 +85,7 @@ final class RequestCheck {
       }
       if (!change.isSuccessful()) {
         if (mustExist && change.status == HTTP_NOT_FOUND) {
-          report(WRITE_NOT_LINEARIZABLE, change, "an acknowledged job was not found");
+          reportViolation(WRITE_NOT_LINEARIZABLE, change, "an acknowledged job was not found");
         }
         continue;
       }
@@ -92,10 +93,11 @@ final class RequestCheck {
       if (before != null && mustExist && !(change.event instanceof TraceEvent.Stop)) {
         long previousVersion = states.get(index - 1).change().version;
         TraceJob after = states.get(index).job();
-        boolean changed = after == null || !after.keepsTasksOf(before) || differs(after, before);
+        boolean changed =
+            after == null || !after.keepsTasksOf(before) || isJobChanged(after, before);
         long expectedVersion = previousVersion + (changed ? 1 : 0);
         if (change.version != expectedVersion) {
-          report(
+          reportViolation(
               WRITE_NOT_LINEARIZABLE,
               change,
               "version=%d expectedVersion=%d".formatted(change.version, expectedVersion));
@@ -104,7 +106,7 @@ final class RequestCheck {
     }
   }
 
-  private static boolean differs(TraceJob after, TraceJob before) {
+  private static boolean isJobChanged(TraceJob after, TraceJob before) {
     return !after.equals(after.type() == JobType.SYSTEM ? before.withCount(after.count()) : before);
   }
 
@@ -126,24 +128,26 @@ final class RequestCheck {
         minIndex++;
       }
       int index = minIndex;
-      while (!explains(states, index, read.observed)
+      while (!explainsObservation(states, index, read.observed)
           && index + 1 < states.size()
           && states.get(index + 1).change().sendUs <= read.ackUs) {
         index++;
       }
-      if (explains(states, index, read.observed)) {
+      if (explainsObservation(states, index, read.observed)) {
         unfinishedReads.add(new PlacedRead(read.ackUs, index));
       } else {
-        report(
+        reportViolation(
             READ_NOT_LINEARIZABLE,
             read,
-            "observed=%s earliestAllowed=%s".formatted(read.observed, describe(states, minIndex)));
+            "observed=%s earliestAllowed=%s"
+                .formatted(read.observed, describeState(states, minIndex)));
       }
     }
   }
 
   /** Index -1 is the state before the first change. Servers collect stopped and finished jobs. */
-  private static boolean explains(List<State> states, int index, @Nullable ObservedJob observed) {
+  private static boolean explainsObservation(
+      List<State> states, int index, @Nullable ObservedJob observed) {
     TraceJob job = index < 0 ? null : states.get(index).job();
     if (job == null) {
       return observed == null;
@@ -158,7 +162,7 @@ final class RequestCheck {
         && (state.change().version == 0 || observed.version() == state.change().version);
   }
 
-  private static String describe(List<State> states, int index) {
+  private static String describeState(List<State> states, int index) {
     if (index < 0) {
       return "absent";
     }
@@ -167,7 +171,7 @@ final class RequestCheck {
         .formatted(state.change().line, state.change().version, state.stopped(), state.job());
   }
 
-  private void report(Violation.Kind kind, RequestRecord request, String detail) {
+  private void reportViolation(Violation.Kind kind, RequestRecord request, String detail) {
     violations.accept(
         new Violation(
             kind, "line=%d job=%s %s".formatted(request.line, request.event.jobId(), detail)));

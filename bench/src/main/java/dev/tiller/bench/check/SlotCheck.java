@@ -34,7 +34,7 @@ final class SlotCheck {
   }
 
   void checkJob(MatchedJob job) {
-    job.unexpectedTasks().forEach(task -> report(UNEXPECTED_TASK, task.toString()));
+    job.unexpectedTasks().forEach(task -> reportViolation(UNEXPECTED_TASK, task.toString()));
     checkExclusive(job.job().tasks, task -> task.slot, SLOT_OVERLAP);
     checkExclusive(
         job.expectations().stream()
@@ -55,7 +55,7 @@ final class SlotCheck {
     for (TaskRecord task : tasksByStart) {
       TaskRecord previous = lastToStop.get(getKey.apply(task));
       if (previous != null && previous.stopUs > task.startUs + getToleranceUs(previous, task)) {
-        report(kind, "concurrent tasks: (%s) and (%s)".formatted(previous, task));
+        reportViolation(kind, "concurrent tasks: (%s) and (%s)".formatted(previous, task));
       }
       if (previous == null || task.stopUs > previous.stopUs) {
         lastToStop.put(getKey.apply(task), task);
@@ -68,29 +68,29 @@ final class SlotCheck {
     for (TaskRecord task : tasksByStart) {
       TaskRecord previous = lastBySlot.put(task.slot, task);
       if (!taskIds.add(task.id)) {
-        report(TASK_STARTED_TWICE, task.toString());
+        reportViolation(TASK_STARTED_TWICE, task.toString());
       } else if (previous != null
           && previous.id > task.id
           && task.startUs - previous.startUs > getToleranceUs(previous, task)) {
-        report(FENCING_TOKEN_DECREASED, "(%s) after (%s)".formatted(task, previous));
+        reportViolation(FENCING_TOKEN_DECREASED, "(%s) after (%s)".formatted(task, previous));
       }
     }
   }
 
   private void checkExpectation(Expectation expectation) {
     if (expectation.hasObsoleteTask()) {
-      report(TASK_NOT_STOPPED, expectation.tasks.getLast().toString());
+      reportViolation(TASK_NOT_STOPPED, expectation.tasks.getLast().toString());
     }
     TaskRecord previous = null;
     for (TaskRecord task : expectation.tasks) {
       if (!task.worker.isEligibleFor(expectation.job)) {
-        report(CONSTRAINT_VIOLATED, "ineligible worker: " + task);
+        reportViolation(CONSTRAINT_VIOLATED, "ineligible worker: " + task);
       }
       if (previous != null
           && expectation.isBatch()
           && previous.reason == StopReason.COMPLETED
           && !stopCauses.explainsLostResult(previous)) {
-        report(COMPLETED_SLOT_RESTARTED, "(%s) after (%s)".formatted(task, previous));
+        reportViolation(COMPLETED_SLOT_RESTARTED, "(%s) after (%s)".formatted(task, previous));
       }
       previous = task;
     }
@@ -100,7 +100,7 @@ final class SlotCheck {
     return first.worker.index() == second.worker.index() ? 0 : 2 * history.clockErrorUs;
   }
 
-  private void report(Violation.Kind kind, String detail) {
+  private void reportViolation(Violation.Kind kind, String detail) {
     violations.accept(new Violation(kind, detail));
   }
 }

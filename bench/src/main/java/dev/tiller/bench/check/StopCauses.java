@@ -44,7 +44,7 @@ final class StopCauses {
             .anyMatch(fault ->
                 (fault.event.kind() == FaultKind.DRAIN || fault.event.kind().endsProcess())
                     && fault.workers.get(task.worker.index())
-                    && fault.covers(task.stopUs + history.clockErrorUs, deliveryUs));
+                    && fault.coversTime(task.stopUs + history.clockErrorUs, deliveryUs));
   }
 
   /**
@@ -71,7 +71,7 @@ final class StopCauses {
             .anyMatch(fault ->
                 fault.event.kind().endsProcess()
                     && fault.workers.get(task.worker.index())
-                    && fault.covers(task.stopUs + LEASE_US, LEASE_US));
+                    && fault.coversTime(task.stopUs + LEASE_US, LEASE_US));
   }
 
   /** Whether the worker was without a quorum for most of the lease that ends at {@code timeUs}. */

@@ -7,7 +7,7 @@ import dev.tiller.bench.trace.TraceJob;
 record Usage(long cpu, long memoryMb) {
   static final Usage NONE = new Usage(0, 0);
 
-  Usage add(TraceJob job, int taskCount) {
+  Usage addTasks(TraceJob job, int taskCount) {
     return new Usage(
         cpu + (long) taskCount * job.cpu(), memoryMb + (long) taskCount * job.memoryMb());
   }
@@ -16,7 +16,7 @@ record Usage(long cpu, long memoryMb) {
     return new Usage(Math.max(cpu, other.cpu), Math.max(memoryMb, other.memoryMb));
   }
 
-  boolean fits(WorkerRecord worker) {
+  boolean fitsWorker(WorkerRecord worker) {
     return cpu <= worker.group().cpu() && memoryMb <= worker.group().memoryMb();
   }
 }

@@ -83,11 +83,11 @@ final class WorkerCheck {
     Usage usage = Usage.NONE;
     for (Run run : runs) {
       while (!running.isEmpty() && running.element().task().stopUs <= run.task().startUs) {
-        usage = usage.add(running.remove().cause().job, -1);
+        usage = usage.addTasks(running.remove().cause().job, -1);
       }
       running.add(run);
-      usage = usage.add(run.cause().job, 1);
-      if (!usage.fits(worker)) {
+      usage = usage.addTasks(run.cause().job, 1);
+      if (!usage.fitsWorker(worker)) {
         violations.accept(
             new Violation(
                 CAPACITY_EXCEEDED, "%s after the start of %s".formatted(usage, run.task())));
@@ -143,7 +143,7 @@ final class WorkerCheck {
   /** Counts only the tasks that it cannot preempt and that ran for a second around the stop. */
   private boolean fitsAfterPreemption(Expectation blocked, TaskRecord victim) {
     TraceJob job = blocked.job;
-    Usage usage = Usage.NONE.add(job, 1);
+    Usage usage = Usage.NONE.addTasks(job, 1);
     for (Run run : runsByWorker.get(victim.worker.index())) {
       if (run.cause().job.priority() >= job.priority()
           && run.task().startUs < victim.stopUs - SECOND_US
@@ -151,10 +151,10 @@ final class WorkerCheck {
         if (job.requiresDistinctHosts() && run.task().jobId.equals(job.id())) {
           return false;
         }
-        usage = usage.add(run.cause().job, 1);
+        usage = usage.addTasks(run.cause().job, 1);
       }
     }
-    return usage.fits(victim.worker)
+    return usage.fitsWorker(victim.worker)
         && victim.worker.isEligibleFor(job)
         && (job.type() != JobType.SYSTEM || blocked.slot == victim.worker.index());
   }

@@ -49,7 +49,7 @@ public final class ControlClient implements AutoCloseable {
       Connection connection = connections.compute(address, this::reuseOrConnect).join();
       var result = new CompletableFuture<Exchange>();
       pendingRequests.put(id, new PendingRequest(connection, System.nanoTime(), result));
-      if (!connection.send(request.setId(id).build())) {
+      if (!connection.sendMessage(request.setId(id).build())) {
         result.completeExceptionally(new IOException("the connection is closed"));
       }
       Exchange exchange = result.orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS).join();
@@ -77,7 +77,7 @@ public final class ControlClient implements AutoCloseable {
             || (!current.isCompletedExceptionally() && current.resultNow().isOpen()))) {
       return current;
     }
-    return transport.connect(
+    return transport.openConnection(
         address.getHost(), address.getPort(), tls, Limits.SERVER, this::acceptConnection);
   }
 

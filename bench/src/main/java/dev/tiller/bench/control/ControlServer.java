@@ -38,7 +38,7 @@ public final class ControlServer implements AutoCloseable {
       throws IOException {
     this.handler = handler;
     var tls = new TlsContext(authority.issueCredentials(ENDPOINT_IDENTITY, List.of()));
-    port = transport.listen(address, tls, Limits.SERVER, this::acceptConnection).getPort();
+    port = transport.openListener(address, tls, Limits.SERVER, this::acceptConnection).getPort();
   }
 
   public int getPort() {
@@ -79,13 +79,13 @@ public final class ControlServer implements AutoCloseable {
       ControlRequest request = ControlRequest.parseFrom(frame);
       if (request.hasReadClock()) {
         // A change of threads would widen the bound on the clock error.
-        connection.send(
+        connection.sendMessage(
             ControlResponse.newBuilder()
                 .setId(request.getId())
                 .setClockNanos(System.nanoTime())
                 .build());
       } else {
-        Thread.startVirtualThread(() -> connection.send(answerRequest(request)));
+        Thread.startVirtualThread(() -> connection.sendMessage(answerRequest(request)));
       }
     };
   }

@@ -97,9 +97,9 @@ public final class FleetService implements ControlServer.Handler {
     boolean enabled = fault.getEnabled();
     Consumer<SimulatedWorker> action =
         switch (FaultKind.valueOf(fault.getKind())) {
-          case KILL, WIPE -> enabled ? SimulatedWorker::kill : SimulatedWorker::restart;
-          case PAUSE -> enabled ? SimulatedWorker::pause : SimulatedWorker::resume;
-          case ISOLATE -> enabled ? SimulatedWorker::cutOff : SimulatedWorker::reconnect;
+          case KILL, WIPE -> enabled ? SimulatedWorker::killWorker : SimulatedWorker::restartWorker;
+          case PAUSE -> enabled ? SimulatedWorker::pauseWorker : SimulatedWorker::resumeWorker;
+          case ISOLATE -> enabled ? SimulatedWorker::cutOff : SimulatedWorker::reconnectAgent;
           case DISCONNECT -> enabled ? SimulatedWorker::restartAgent : _ -> {};
           default -> throw new IllegalArgumentException("not a worker fault: " + fault.getKind());
         };

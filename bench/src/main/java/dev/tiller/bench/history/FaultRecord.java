@@ -45,7 +45,7 @@ public final class FaultRecord {
   }
 
   /** Whether {@code timeUs} is in the fault, or at most {@code marginUs} after its end. */
-  public boolean covers(long timeUs, long marginUs) {
+  public boolean coversTime(long timeUs, long marginUs) {
     return timeUs >= startUs && timeUs - marginUs <= endUs;
   }
 }

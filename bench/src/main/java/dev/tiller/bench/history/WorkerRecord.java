@@ -12,10 +12,10 @@ public record WorkerRecord(int index, String name, AddWorkers group, long addedU
   /** Evaluates datacenters and constraints, independently of the scheduler's code. */
   public boolean isEligibleFor(TraceJob job) {
     return (job.datacenters().isEmpty() || job.datacenters().contains(group.datacenter()))
-        && job.constraints().stream().allMatch(this::satisfies);
+        && job.constraints().stream().allMatch(this::satisfiesConstraint);
   }
 
-  private boolean satisfies(TraceConstraint constraint) {
+  private boolean satisfiesConstraint(TraceConstraint constraint) {
     String actual = findAttribute(constraint.parseAttribute());
     List<String> values = constraint.parseValues();
     return switch (constraint.parseOperator()) {

@@ -67,7 +67,7 @@ public final class BenchmarkRun implements AutoCloseable {
       while (!clock.waitUntil(replay::isDone, Duration.ofMillis(100), Duration.ofSeconds(1))) {
         processes.requireNoCrash();
       }
-      return new Outcome(testbed.history(), Concurrently.await(replay));
+      return new Outcome(testbed.history(), Concurrently.awaitResult(replay));
     } finally {
       if (!options.serverJvmFlags.isEmpty() || !options.fleetJvmFlags.isEmpty()) {
         processes.terminateAll();

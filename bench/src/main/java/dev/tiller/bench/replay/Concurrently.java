@@ -22,22 +22,23 @@ final class Concurrently {
   /** Waits for every action, and then throws the first failure. */
   static <T> void forEach(List<T> elements, Action<T> action)
       throws IOException, InterruptedException {
-    List<Callable<T>> calls = elements.stream().map(element -> bind(element, action)).toList();
+    List<Callable<T>> calls =
+        elements.stream().map(element -> bindElement(element, action)).toList();
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       for (Future<T> result : executor.invokeAll(calls)) {
-        await(result);
+        awaitResult(result);
       }
     }
   }
 
   static <T> FutureTask<T> start(T element, Action<T> action) {
-    var task = new FutureTask<>(bind(element, action));
+    var task = new FutureTask<>(bindElement(element, action));
     Thread.startVirtualThread(task);
     return task;
   }
 
   /** Waits for {@code result}, and rethrows its failure. */
-  static <T> T await(Future<T> result) throws IOException, InterruptedException {
+  static <T> T awaitResult(Future<T> result) throws IOException, InterruptedException {
     try {
       return result.get();
     } catch (ExecutionException e) {
@@ -47,7 +48,7 @@ final class Concurrently {
     }
   }
 
-  private static <T> Callable<T> bind(T element, Action<T> action) {
+  private static <T> Callable<T> bindElement(T element, Action<T> action) {
     return () -> {
       action.run(element);
       return element;

@@ -90,7 +90,7 @@ final class FaultScheduler implements AutoCloseable {
   /** Waits until every fault has been reverted and recovered from, or has no duration. */
   void awaitFaults() throws IOException, InterruptedException {
     for (Future<?> step; (step = steps.poll()) != null; ) {
-      Concurrently.await(step);
+      Concurrently.awaitResult(step);
     }
   }
 

@@ -80,7 +80,7 @@ final class LocalServers {
   }
 
   Path getDataDirectory(int serverId) throws IOException {
-    return ServerConfig.load(files.getConfigFile(serverId)).dataDirectory();
+    return ServerConfig.loadConfig(files.getConfigFile(serverId)).dataDirectory();
   }
 
   void enableHook(int serverId, FaultRecord fault, List<String> workerNames)

@@ -26,7 +26,7 @@ final class ProcessMonitor {
     latestSamples.replaceAll((watched, latest) -> readSample(watched.process(), latest));
     SortedMap<String, ProcessSample> totals = new TreeMap<>();
     latestSamples.forEach(
-        (watched, sample) -> totals.merge(watched.name(), sample, ProcessSample::add));
+        (watched, sample) -> totals.merge(watched.name(), sample, ProcessSample::plus));
     return totals;
   }
 

@@ -93,8 +93,8 @@ final class Replayer implements AutoCloseable {
         new RunSampler(testbed, monitor, measurements, faults::listUnfaultedServerIds)) {
       ClientCounts setupCounts = sender.readCounts();
       runMeasure(sampler);
-      measurements.clientCounts = sender.readCounts().subtract(setupCounts);
-      sampler.finish();
+      measurements.clientCounts = sender.readCounts().minus(setupCounts);
+      sampler.finishSampling();
     }
     progressPrinter.interrupt();
     recordFinalState();
@@ -157,7 +157,7 @@ final class Replayer implements AutoCloseable {
     }
     loadFinished = true;
     for (FutureTask<?> addition : additions) {
-      Concurrently.await(addition);
+      Concurrently.awaitResult(addition);
     }
     sender.awaitResponses();
     faults.awaitFaults();

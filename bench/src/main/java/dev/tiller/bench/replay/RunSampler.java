@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /** Samples processes and servers during the measure phase. */
 final class RunSampler implements AutoCloseable {
   private interface Probe {
-    long read(LocalServers servers, int serverId) throws IOException, InterruptedException;
+    long readCount(LocalServers servers, int serverId) throws IOException, InterruptedException;
   }
 
   private static final Logger logger = LoggerFactory.getLogger(RunSampler.class);
@@ -64,7 +64,7 @@ final class RunSampler implements AutoCloseable {
     }
   }
 
-  void finish() throws IOException, InterruptedException {
+  void finishSampling() throws IOException, InterruptedException {
     executor.close();
     sampleProcesses();
     samplePlans();
@@ -128,7 +128,7 @@ final class RunSampler implements AutoCloseable {
           unfaultedServerIds.get(),
           serverId -> {
             try {
-              values.put(serverId, probe.read(servers, serverId));
+              values.put(serverId, probe.readCount(servers, serverId));
             } catch (IOException | UncheckedIOException e) {
               logger.debug("no sample of server {}", serverId, e);
             }

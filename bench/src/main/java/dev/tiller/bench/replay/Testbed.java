@@ -69,7 +69,7 @@ record Testbed(
                 directory.resolve("cluster"),
                 listLocalMembers(
                     VOTER_COUNT + trace.getConfiguration().nonVoters(), options.basePort));
-    List<Member> members = ServerConfig.load(files.getConfigFile(1)).members();
+    List<Member> members = ServerConfig.loadConfig(files.getConfigFile(1)).members();
     var control = new ControlClient(files.readCertificateAuthority());
     closer.register(control::close);
     LocalServers servers =

@@ -13,7 +13,7 @@ public record ClientCounts(
     long hedgeCount,
     long overloadedCount,
     long unavailableCount) {
-  public ClientCounts subtract(ClientCounts earlier) {
+  public ClientCounts minus(ClientCounts earlier) {
     return new ClientCounts(
         failedCount - earlier.failedCount,
         retryCount - earlier.retryCount,

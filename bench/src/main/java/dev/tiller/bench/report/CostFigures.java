@@ -19,7 +19,7 @@ final class CostFigures {
         computeUsage(measurements, 0, measurements.processSamples.size() - 1);
     ProcessSample servers =
         Maps.filterKeys(usage, name -> name.startsWith("server-")).values().stream()
-            .reduce(ProcessSample.ZERO, ProcessSample::add);
+            .reduce(ProcessSample.ZERO, ProcessSample::plus);
     double known = servers.peakRssBytes() == 0 ? Double.NaN : 1;
     double seconds = measurements.elapsedUs / 1e6;
     putNumber(
@@ -44,7 +44,7 @@ final class CostFigures {
   static Map<String, ProcessSample> computeUsage(Measurements measurements, int from, int to) {
     Map<String, ProcessSample> first = measurements.processSamples.get(from);
     Map<String, ProcessSample> usage = new TreeMap<>(measurements.processSamples.get(to));
-    usage.replaceAll((name, last) -> last.subtract(first.getOrDefault(name, ProcessSample.ZERO)));
+    usage.replaceAll((name, last) -> last.minus(first.getOrDefault(name, ProcessSample.ZERO)));
     return usage;
   }
 
@@ -71,7 +71,7 @@ final class CostFigures {
   private static double findTypicalP99(Latencies latencies, int third) {
     int secondCount = latencies.getSecondCount() / 3;
     return IntStream.range(third * secondCount, (third + 1) * secondCount)
-        .mapToDouble(second -> latencies.summarize(second, second + 1).p99())
+        .mapToDouble(second -> latencies.createSummary(second, second + 1).p99())
         .sorted()
         .skip(secondCount / 2)
         .findFirst()

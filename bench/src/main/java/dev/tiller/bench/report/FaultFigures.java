@@ -38,7 +38,7 @@ final class FaultFigures {
         "repair_ms",
         history.faults.stream()
             .filter(fault -> fault.event.kind().damagesState())
-            .mapToLong(fault -> subtract(fault.recoveredUs, fault.startUs)));
+            .mapToLong(fault -> computeDuration(fault.recoveredUs, fault.startUs)));
     putMax(
         result,
         "worker_loss_recovery_ms",
@@ -57,7 +57,7 @@ final class FaultFigures {
         result,
         "longest_outage_ms",
         Outages.findPossible(history).asRanges().stream()
-            .mapToLong(outage -> subtract(outage.upperEndpoint(), outage.lowerEndpoint())));
+            .mapToLong(outage -> computeDuration(outage.upperEndpoint(), outage.lowerEndpoint())));
     history.faults.stream()
         .filter(fault -> fault.event.minEntriesBehind() > 0)
         .forEach(fault -> result.put("entries_behind", fault.entriesBehind));
@@ -67,7 +67,7 @@ final class FaultFigures {
     return history.faults.stream()
         .filter(fault -> fault.serverId != 0 && fault.endUs != History.NEVER)
         .filter(fault -> filter.test(fault.event.kind()))
-        .mapToLong(fault -> subtract(fault.recoveredUs, fault.endUs));
+        .mapToLong(fault -> computeDuration(fault.recoveredUs, fault.endUs));
   }
 
   /** From the fault until each task that it stopped ran again. */
@@ -79,8 +79,8 @@ final class FaultFigures {
                 task ->
                     fault.workers.get(task.worker.index())
                         && task.startUs <= fault.startUs
-                        && fault.covers(task.stopUs, 0)))
-        .map(startUs -> subtract(startUs, fault.startUs));
+                        && fault.coversTime(task.stopUs, 0)))
+        .map(startUs -> computeDuration(startUs, fault.startUs));
   }
 
   /** From the restart of the servers until each task that was stopped ran again. */
@@ -88,7 +88,7 @@ final class FaultFigures {
     return listExpectations()
         .flatMapToLong(
             expectation -> listRestarts(expectation, task -> outage.contains(task.stopUs)))
-        .map(startUs -> subtract(startUs, outage.upperEndpoint()));
+        .map(startUs -> computeDuration(startUs, outage.upperEndpoint()));
   }
 
   /** From the restart of the servers until each task that was requested meanwhile started. */
@@ -96,7 +96,8 @@ final class FaultFigures {
     return listExpectations()
         .filter(
             expectation -> outage.contains(expectation.scheduledUs) && !expectation.isSuperseded())
-        .mapToLong(expectation -> subtract(expectation.getFirstStartUs(), outage.upperEndpoint()));
+        .mapToLong(
+            expectation -> computeDuration(expectation.getFirstStartUs(), outage.upperEndpoint()));
   }
 
   /** Returns when the successor of each selected task started, unless none was needed. */
@@ -119,7 +120,7 @@ final class FaultFigures {
     return jobs.stream().flatMap(job -> job.expectations().stream());
   }
 
-  private static long subtract(long endUs, long startUs) {
+  private static long computeDuration(long endUs, long startUs) {
     return endUs == History.NEVER ? endUs : endUs - startUs;
   }
 

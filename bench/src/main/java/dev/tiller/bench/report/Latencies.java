@@ -36,30 +36,31 @@ final class Latencies {
     return second < getSecondCount() ? samplesBySecond.get(second).size() : 0;
   }
 
-  Summary summarize() {
-    return summarize(0, getSecondCount());
+  Summary createSummary() {
+    return createSummary(0, getSecondCount());
   }
 
-  Summary summarize(int fromSecond, int toSecond) {
+  Summary createSummary(int fromSecond, int toSecond) {
     var selected = new LongArrayList();
     for (int second = fromSecond; second < Math.min(toSecond, getSecondCount()); second++) {
       selected.addAll(samplesBySecond.get(second));
     }
     long[] sorted = selected.toLongArray();
     Arrays.sort(sorted);
-    return new Summary(select(sorted, 50), select(sorted, 99), select(sorted, 100));
+    return new Summary(
+        selectPercentile(sorted, 50), selectPercentile(sorted, 99), selectPercentile(sorted, 100));
   }
 
   /** Returns the highest p99 of any 5 s window, sliding in steps of 1 s. */
   double findWorstWindowP99() {
     double worst = 0;
     for (int first = 0; first <= Math.max(0, getSecondCount() - WINDOW_SECONDS); first++) {
-      worst = Math.max(worst, summarize(first, first + WINDOW_SECONDS).p99());
+      worst = Math.max(worst, createSummary(first, first + WINDOW_SECONDS).p99());
     }
     return worst;
   }
 
-  private static double select(long[] sorted, long percent) {
+  private static double selectPercentile(long[] sorted, long percent) {
     return sorted.length == 0
         ? 0
         : convertToMillis(sorted[(int) Math.ceilDiv(sorted.length * percent, 100) - 1]);

@@ -4,14 +4,14 @@ package dev.tiller.bench.report;
 public record ProcessSample(long cpuMillis, long writtenBytes, long peakRssBytes) {
   public static final ProcessSample ZERO = new ProcessSample(0, 0, 0);
 
-  public ProcessSample add(ProcessSample other) {
+  public ProcessSample plus(ProcessSample other) {
     return new ProcessSample(
         cpuMillis + other.cpuMillis,
         writtenBytes + other.writtenBytes,
         Math.max(peakRssBytes, other.peakRssBytes));
   }
 
-  public ProcessSample subtract(ProcessSample earlier) {
+  public ProcessSample minus(ProcessSample earlier) {
     return new ProcessSample(
         cpuMillis - earlier.cpuMillis, writtenBytes - earlier.writtenBytes, peakRssBytes);
   }

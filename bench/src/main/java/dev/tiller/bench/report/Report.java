@@ -53,7 +53,7 @@ public final class Report {
     ObjectNode result = TraceJson.MAPPER.createObjectNode().put("scenario", scenarioName);
     putNumber(result, "changes_per_s", computeRate(changeCount, lastAckUs));
     putNumber(result, "placements_per_s", computeRate(starts.placementCount, starts.lastStartUs));
-    putSummary(result, "start_ms", starts.latencies.summarize());
+    putSummary(result, "start_ms", starts.latencies.createSummary());
     putNumber(result, "worst_window_p99_ms", starts.latencies.findWorstWindowP99());
     result.put("violations", checks.counts().size());
     result.put("never_started", starts.neverStartedCount);
@@ -93,7 +93,7 @@ public final class Report {
         "send_p99",
         String.join(" ", measurements.processSamples.getLast().keySet()));
     for (int second = 0; second + 1 < measurements.processSamples.size(); second++) {
-      Latencies.Summary summary = starts.latencies.summarize(second, second + 1);
+      Latencies.Summary summary = starts.latencies.createSummary(second, second + 1);
       output.printf(
           Locale.ROOT,
           "%6d %7d %9.1f %9.1f %9.1f %9.1f %9.1f %9.1f %s%n",
@@ -102,9 +102,9 @@ public final class Report {
           summary.p50(),
           summary.p99(),
           summary.max(),
-          changeLatencies.summarize(second, second + 1).p99(),
-          readLatencies.summarize(second, second + 1).p99(),
-          sendDelays.summarize(second, second + 1).p99(),
+          changeLatencies.createSummary(second, second + 1).p99(),
+          readLatencies.createSummary(second, second + 1).p99(),
+          sendDelays.createSummary(second, second + 1).p99(),
           CostFigures.computeUsage(measurements, second, second + 1).entrySet().stream()
               .map(entry ->
                   String.format(
@@ -170,9 +170,9 @@ public final class Report {
   }
 
   private void addRequestFigures(ObjectNode result) {
-    putSummary(result, "ack_ms", changeLatencies.summarize());
-    putSummary(result, "read_ms", readLatencies.summarize());
-    putSummary(result, "send_delay_ms", sendDelays.summarize());
+    putSummary(result, "ack_ms", changeLatencies.createSummary());
+    putSummary(result, "read_ms", readLatencies.createSummary());
+    putSummary(result, "send_delay_ms", sendDelays.createSummary());
     ClientCounts counts = measurements.clientCounts;
     result.put("failed_requests", counts.failedCount());
     result.put("refused_requests", refusedCount);

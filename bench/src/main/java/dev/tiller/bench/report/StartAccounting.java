@@ -33,11 +33,11 @@ final class StartAccounting {
     lastStartUs = history.measureStartUs;
     for (MatchedJob job : jobs) {
       Set<Expectation> heldBack = findHeldBack(job);
-      job.expectations().forEach(expectation -> account(expectation, heldBack));
+      job.expectations().forEach(expectation -> accountExpectation(expectation, heldBack));
     }
   }
 
-  private void account(Expectation expectation, Set<Expectation> heldBack) {
+  private void accountExpectation(Expectation expectation, Set<Expectation> heldBack) {
     boolean measured =
         expectation.change.event.phase() == Phase.MEASURE
             || expectation.scheduledUs >= history.measureStartUs;

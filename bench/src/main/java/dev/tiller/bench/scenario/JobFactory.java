@@ -106,11 +106,11 @@ final class JobFactory {
     } else if (percentile < 50 && count <= MAX_WAVE_JOB_SIZE) {
       datacenters = DATACENTER_SUBSETS.get(random.nextInt(DATACENTER_SUBSETS.size()));
     }
-    int memoryMib = cpu * choose(MEMORY_MIB_PER_CORE) / 1_000;
+    int memoryMib = cpu * chooseValue(MEMORY_MIB_PER_CORE) / 1_000;
     return new TraceJob(
         id,
         JobType.SERVICE,
-        choose(PRIORITIES),
+        chooseValue(PRIORITIES),
         datacenters,
         count,
         cpu,
@@ -178,7 +178,7 @@ final class JobFactory {
     return CPU_MILLIS[index];
   }
 
-  private int choose(int[] values) {
+  private int chooseValue(int[] values) {
     return values[random.nextInt(values.length)];
   }
 }

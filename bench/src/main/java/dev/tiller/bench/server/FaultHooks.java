@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class FaultHooks implements ServerHooks {
   /** A piece of the clock's piecewise linear course. */
   private record ClockSegment(long realNanos, long reportedNanos, int rate) {
-    long convert(long nowNanos) {
+    long convertNanos(long nowNanos) {
       return reportedNanos + rate * (nowNanos - realNanos);
     }
   }
@@ -114,7 +114,7 @@ final class FaultHooks implements ServerHooks {
 
   @Override
   public long readNanos() {
-    return clockSegment.convert(System.nanoTime());
+    return clockSegment.convertNanos(System.nanoTime());
   }
 
   @Override
@@ -160,7 +160,8 @@ final class FaultHooks implements ServerHooks {
    */
   private void changeClockRate(int rate) {
     long nowNanos = System.nanoTime();
-    clockSegment = new ClockSegment(nowNanos, clockSegment.convert(nowNanos + 1_000_000), rate);
+    clockSegment =
+        new ClockSegment(nowNanos, clockSegment.convertNanos(nowNanos + 1_000_000), rate);
   }
 
   private final class ObservingListener implements ReplicatedLog.Listener {

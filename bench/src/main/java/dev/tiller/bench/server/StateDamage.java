@@ -99,8 +99,8 @@ final class StateDamage {
         var delete = JobWrite.newBuilder().setName(jobName).setDeleteJob(true);
         proposeUnchecked(tip, Transaction.newBuilder().addJobWrites(delete).build());
       }
-      log.propose(term, "not an entry".getBytes(StandardCharsets.UTF_8));
-      log.propose(term, hooks.getLastEntry());
+      log.proposeEntry(term, "not an entry".getBytes(StandardCharsets.UTF_8));
+      log.proposeEntry(term, hooks.getLastEntry());
       return Transaction.getDefaultInstance();
     });
     return () ->
@@ -116,7 +116,7 @@ final class StateDamage {
               .setWorkerId(worker.id())
               .setIncarnation(worker.worker().getIncarnation()));
     }
-    var _ = node.submit(Command.newBuilder().setWorkerBatch(batch).build());
+    var _ = node.submitCommand(Command.newBuilder().setWorkerBatch(batch).build());
     node.commitTransaction(tip -> {
       var eviction =
           Transaction.newBuilder().addAttestations(hooks.attestExpiry(tip.getSequence()));
@@ -146,7 +146,7 @@ final class StateDamage {
             .addTransactions(transaction)
             .setDigest(result.getDigest())
             .build();
-    log.propose(term, entry.toByteArray());
+    log.proposeEntry(term, entry.toByteArray());
   }
 
   private BooleanSupplier createJobCheck(String jobName, Predicate<JobState> isRepaired) {

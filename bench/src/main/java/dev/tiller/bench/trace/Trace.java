@@ -31,7 +31,7 @@ public record Trace(List<Line> lines) {
   }
 
   /** Reads a trace; throws IllegalArgumentException, naming the line, if an event is invalid. */
-  public static Trace read(Path file) throws IOException {
+  public static Trace readTrace(Path file) throws IOException {
     ObjectReader eventReader = TraceJson.MAPPER.readerFor(TraceEvent.class);
     List<Line> lines = new ArrayList<>();
     try (BufferedReader reader = Files.newBufferedReader(file)) {
@@ -48,7 +48,7 @@ public record Trace(List<Line> lines) {
     return new Trace(lines);
   }
 
-  public void write(Writer output) throws IOException {
+  public void writeTrace(Writer output) throws IOException {
     ObjectWriter eventWriter = TraceJson.MAPPER.writerFor(TraceEvent.class);
     for (Line line : lines) {
       output.write(eventWriter.writeValueAsString(line.event()));

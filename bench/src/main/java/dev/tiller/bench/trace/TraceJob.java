@@ -46,11 +46,11 @@ public record TraceJob(
   }
 
   public TraceJob withCount(int newCount) {
-    return copy(newCount, revision);
+    return createCopy(newCount, revision);
   }
 
   public TraceJob withRevision(long newRevision) {
-    return copy(count, newRevision);
+    return createCopy(count, newRevision);
   }
 
   /** Whether a change from {@code other} to this job keeps the running tasks. */
@@ -70,7 +70,7 @@ public record TraceJob(
     return constraints.stream().anyMatch(TraceConstraint::requiresDistinctHosts);
   }
 
-  private TraceJob copy(int newCount, long newRevision) {
+  private TraceJob createCopy(int newCount, long newRevision) {
     return new TraceJob(
         id,
         type,

@@ -26,7 +26,7 @@ class ControlServerTest {
 
   @Test
   void onlyTheReplayerOfTheSameClusterIsAnswered() throws IOException {
-    var authority = CertificateAuthority.generate();
+    var authority = CertificateAuthority.generateAuthority();
     var requestCount = new AtomicInteger();
     var request = ControlRequest.newBuilder().setReadStatus(ReadStatus.getDefaultInstance());
     try (var server =
@@ -35,7 +35,7 @@ class ControlServerTest {
                 authority,
                 (_, _) -> requestCount.incrementAndGet());
         var replayer = new ControlClient(authority);
-        var foreignReplayer = new ControlClient(CertificateAuthority.generate());
+        var foreignReplayer = new ControlClient(CertificateAuthority.generateAuthority());
         var workerTransport = new Transport("worker", 1)) {
       var address = HostAndPort.fromParts("127.0.0.1", server.getPort());
       var workerTls =
@@ -43,9 +43,9 @@ class ControlServerTest {
 
       Connection worker =
           workerTransport
-              .connect("127.0.0.1", server.getPort(), workerTls, Limits.WORKER, _ -> _ -> {})
+              .openConnection("127.0.0.1", server.getPort(), workerTls, Limits.WORKER, _ -> _ -> {})
               .join();
-      worker.send(request.build());
+      worker.sendMessage(request.build());
       Awaitility.await().until(() -> !worker.isOpen());
       assertThatIOException()
           .isThrownBy(() -> foreignReplayer.sendRequest(address, request, TIMEOUT));

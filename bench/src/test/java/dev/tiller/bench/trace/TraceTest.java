@@ -22,7 +22,7 @@ class TraceTest {
   void writtenTraceIsReadBackUnchanged() throws IOException {
     Trace trace = Scenario.CHAOS.generateTrace(0.01, 1);
     var text = new StringWriter();
-    trace.write(text);
+    trace.writeTrace(text);
 
     assertThat(readTrace(text.toString())).isEqualTo(trace);
   }
@@ -59,6 +59,7 @@ class TraceTest {
   }
 
   private Trace readTrace(String text) throws IOException {
-    return Trace.read(Files.writeString(directory.resolve("trace.jsonl"), text.replace('\'', '"')));
+    return Trace.readTrace(
+        Files.writeString(directory.resolve("trace.jsonl"), text.replace('\'', '"')));
   }
 }

@@ -162,7 +162,7 @@ public final class ClusterCommands {
           Set<Integer> survivorIds,
       @Mixin Output output)
       throws IOException {
-    ServerConfig config = ServerConfig.load(configPath);
+    ServerConfig config = ServerConfig.loadConfig(configPath);
     ClusterRecovery.recoverServer(config, survivorIds);
     output.printMessage(
         new Recovery(config.serverId(), survivorIds),

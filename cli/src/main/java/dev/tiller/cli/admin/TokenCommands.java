@@ -94,7 +94,7 @@ public final class TokenCommands {
     var caCertificate = Pem.readCertificate(caFile);
     CreatedToken token =
         client.execute(Api.createToken(name, TokenRole.JOIN, Instant.now().plus(ttl)));
-    String joinToken = JoinToken.create(caCertificate, token.secret()).format();
+    String joinToken = JoinToken.create(caCertificate, token.secret()).formatToken();
     return new CreatedToken(name, token.role(), token.expiresAt(), joinToken);
   }
 }

@@ -49,7 +49,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private LocalCluster(Path directory, ServerLauncher launcher) throws IOException {
     this.files = getFiles(directory);
-    this.members = ServerConfig.load(files.getConfigFile(1)).members();
+    this.members = ServerConfig.loadConfig(files.getConfigFile(1)).members();
     this.launcher = launcher;
     this.processes = new ProcessGroup(directory);
     this.clientConfig =

@@ -39,7 +39,7 @@ final class LocalWorkers {
           tokenFile,
           JoinToken.create(
                   cluster.getFiles().readCertificateAuthority().getCertificate(), token.secret())
-              .format());
+              .formatToken());
       for (int number = 1; number <= realCount; number++) {
         startRealWorker(number, tokenFile);
       }

@@ -38,10 +38,10 @@ final class BlockedJobs {
           exclusive ? jobName : "");
     }
 
-    boolean fits(WorkerState worker) {
+    boolean fitsWorker(WorkerState worker) {
       return Fit.hasCapacity(worker, resources, null)
           && Fit.isPlaceable(worker)
-          && Fit.matches(worker.info(), placement)
+          && Fit.matchesPlacement(worker.info(), placement)
           && (exclusiveJobName.isEmpty() || !JobEdit.hasOtherSlot(worker, exclusiveJobName, -1));
     }
   }
@@ -146,7 +146,7 @@ final class BlockedJobs {
 
   private static boolean fitsAny(Request request, List<WorkerState> workers) {
     for (WorkerState worker : workers) {
-      if (request.fits(worker)) {
+      if (request.fitsWorker(worker)) {
         return true;
       }
     }

@@ -77,7 +77,7 @@ public final class Controller {
     }
     CommandResult result = decideGuarded(command, originId);
     // A refusal is recorded too: a delayed copy of the command must not succeed later.
-    tip.commit(
+    tip.commitTransaction(
         Transaction.newBuilder()
             .addIdempotencyRecords(
                 IdempotencyRecord.newBuilder()
@@ -180,7 +180,7 @@ public final class Controller {
     if (keyCount >= MAX_IDEMPOTENCY_GENERATION_SIZE
         || tip.getNowNanos() - generationStartNanos >= IDEMPOTENCY_GENERATION_NANOS) {
       generationStartNanos = tip.getNowNanos();
-      tip.commit(Transaction.newBuilder().setRotateIdempotencyRecords(true).build());
+      tip.commitTransaction(Transaction.newBuilder().setRotateIdempotencyRecords(true).build());
     }
     if (tip.getNowNanos() - watcherRefreshNanos >= WATCHER_REFRESH_NANOS) {
       watcherRefreshNanos = tip.getNowNanos();
@@ -195,7 +195,7 @@ public final class Controller {
     if (info.getMembersList().equals(members) && info.getFeatureLevel() == featureLevel) {
       return;
     }
-    tip.commit(
+    tip.commitTransaction(
         Transaction.newBuilder()
             .setClusterInfo(
                 info.toBuilder()

@@ -22,13 +22,14 @@ final class Drains {
    * @return the slots whose tasks were stopped
    */
   static List<Slot> stopTasks(
-      Tip tip, JobQueue queue, JobState job, SlotCensus census, JobEdit edit) {
+      Tip tip, JobQueue queue, JobState job, SlotClassification classification, JobEdit edit) {
     JobSpec spec = job.getSpec();
     List<Slot> stoppedSlots = new ArrayList<>();
-    int budget = spec.getMaxUnavailable() - (census.desiredCount - census.availableCount);
+    int budget =
+        spec.getMaxUnavailable() - (classification.desiredCount - classification.availableCount);
     // A task that is still starting is also unavailable, but moving it is a disruption too.
     int unhealthyBudget = spec.getMaxUnavailable() - countLeavingSlots(job);
-    for (Slot slot : census.drainingSlots) {
+    for (Slot slot : classification.drainingSlots) {
       WorkerState worker =
           Objects.requireNonNull(tip.getState().findWorker(slot.getTask().getWorkerId()));
       long remainingMillis = worker.worker().getDrainDeadlineAtMs() - tip.getWallMillis();

@@ -62,7 +62,7 @@ final class FinishedJobs {
       if (queue.isWatched(job.name()) || isLastChild(job.name())) {
         addJob(job.name(), tip.getWallMillis());
       } else {
-        tip.commit(JobWrite.newBuilder().setName(job.name()).setDeleteJob(true));
+        tip.commitTransaction(JobWrite.newBuilder().setName(job.name()).setDeleteJob(true));
       }
     }
   }

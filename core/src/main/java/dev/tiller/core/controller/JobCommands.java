@@ -187,7 +187,7 @@ final class JobCommands {
     if (old != null && !old.job().getQuarantineReason().isEmpty()) {
       JobRepair.dropUnreachableTasks(tip, old);
     }
-    tip.commit(write);
+    tip.commitTransaction(write);
     queue.getPacer().recordUserChange(write.getName());
     queue.markDirty(write.getName());
     queue.notifyWatchers(write.getName());

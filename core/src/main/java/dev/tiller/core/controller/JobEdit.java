@@ -118,9 +118,9 @@ final class JobEdit {
   }
 
   /** Adds the write to the tip, if it changes anything. */
-  void commit() {
+  void commitWrite() {
     if (write.hasJob() || getSlotWriteCount() > 0) {
-      tip.commit(write);
+      tip.commitTransaction(write);
     }
   }
 
@@ -137,7 +137,7 @@ final class JobEdit {
     WorkerState worker = findWorker(workerId, needsCapacity);
     if (worker == null
         || !Fit.isPlaceable(worker)
-        || !Fit.matches(worker.info(), spec.getPlacement())
+        || !Fit.matchesPlacement(worker.info(), spec.getPlacement())
         || (needsCapacity && !Fit.hasCapacity(worker, resources, replaced))
         || (needsCapacity && preemptions.isHeldAgainst(workerId, spec.getPriority()))
         || (Fit.requiresDistinctHosts(spec.getPlacement())

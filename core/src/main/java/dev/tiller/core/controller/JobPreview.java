@@ -118,7 +118,7 @@ public record JobPreview(
       }
       write.addPutSlots(slot);
     }
-    tip.commit(write);
+    tip.commitTransaction(write);
     tip.sealEntry();
     return ends;
   }

@@ -86,6 +86,6 @@ final class JobRepair {
   }
 
   private static void commitRepair(Tip tip, JobWrite.Builder write) {
-    tip.commit(Transaction.newBuilder().setRepair(true).addJobWrites(write).build());
+    tip.commitTransaction(Transaction.newBuilder().setRepair(true).addJobWrites(write).build());
   }
 }

@@ -76,7 +76,7 @@ final class JobScheduler {
   /** Queues every job. The derived summary decides only which go first. */
   void recoverQueue() {
     for (JobState job : tip.getState().getJobs()) {
-      if (seemsSettled(job)) {
+      if (isSummaryConverged(job)) {
         recoveredNames.add(job.name());
       } else {
         queue.markDirty(job.name());
@@ -89,7 +89,7 @@ final class JobScheduler {
     preemptions.recordPriority(0);
   }
 
-  private static boolean seemsSettled(JobState job) {
+  private static boolean isSummaryConverged(JobState job) {
     JobSummary summary = job.storedSummary();
     return job.isVisible()
         && (job.job().getFinishedAtMs() != 0
@@ -234,7 +234,7 @@ final class JobScheduler {
   }
 
   private Evaluation prepareEvaluation(Demand demand) {
-    planner.synchronize(tip.getState());
+    planner.synchronizeState(tip.getState());
     counters.plansOnTip.increment();
     return demand.evaluation().addAllAvoidedWorkerIds(preemptions.getHeldWorkerIds()).build();
   }
@@ -326,7 +326,7 @@ final class JobScheduler {
         new JobEdit(tip, Objects.requireNonNull(tip.getState().findJob(jobName)), preemptions);
     edit.setBlockedReason(
         preemptions.hasExitingVictims(jobName) ? "waiting for preempted tasks to exit" : reason);
-    edit.commit();
+    edit.commitWrite();
   }
 
   /** A job whose records make the scheduler throw is repaired or set aside; others go on. */

@@ -142,7 +142,7 @@ final class LeaseMonitor {
         && isExpired(tip.getState().getRenewalSequence(worker.id()), Leases.MIN_LEASE_MILLIS)) {
       transaction.addPutWorkers(worker.worker().toBuilder().setStatus(Worker.Status.DISCONNECTED));
     }
-    tip.commit(transaction.addAllAttestations(attestations).build());
+    tip.commitTransaction(transaction.addAllAttestations(attestations).build());
   }
 
   private void expireTasks(
@@ -166,7 +166,7 @@ final class LeaseMonitor {
   private void releaseRestoreHold() {
     ClusterInfo info = tip.getState().getClusterInfo();
     if (info.getHoldMs() > 0 && isExpired(info.getHoldSequence(), info.getHoldMs())) {
-      tip.commit(
+      tip.commitTransaction(
           Transaction.newBuilder()
               .setClusterInfo(info.toBuilder().clearHoldMs().clearHoldSequence())
               .build());

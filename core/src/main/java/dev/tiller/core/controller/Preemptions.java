@@ -80,7 +80,7 @@ final class Preemptions {
             demand.mayUseWorker().and(workerId -> !holdsByWorker.containsKey(workerId)))) {
       for (AssignedSlot victim : choice.victims()) {
         if (!Slots.isStopping(victim.slot().getTask())) {
-          tip.commit(
+          tip.commitTransaction(
               JobWrite.newBuilder()
                   .setName(victim.jobName())
                   .addPutSlots(JobEdit.orderStop(victim.slot(), StopReason.PREEMPTED)));

@@ -1,6 +1,6 @@
 package dev.tiller.core.controller;
 
-import dev.tiller.core.controller.SlotCensus.Vacancy;
+import dev.tiller.core.controller.SlotClassification.Vacancy;
 import dev.tiller.core.model.Evaluation;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
@@ -98,11 +98,12 @@ final class Reconciler {
       return null;
     }
     preemptions.recordPriority(job.getSpec().getPriority());
-    SlotCensus census = new SlotCensus(tip, job, workerWatcher.isAnyWorkerDraining());
-    if (rollouts.advanceRollout(job, census)) {
+    SlotClassification classification =
+        new SlotClassification(tip, job, workerWatcher.isAnyWorkerDraining());
+    if (rollouts.advanceRollout(job, classification)) {
       return reconcileJob(name, plannedWorkerIds);
     }
-    return reconcileSlots(job, census, plannedWorkerIds);
+    return reconcileSlots(job, classification, plannedWorkerIds);
   }
 
   private JobState getJob(String name) {
@@ -114,7 +115,7 @@ final class Reconciler {
       return;
     }
     if (job.job().getPurged()) {
-      tip.commit(JobWrite.newBuilder().setName(job.name()).setDeleteJob(true));
+      tip.commitTransaction(JobWrite.newBuilder().setName(job.name()).setDeleteJob(true));
       finishedJobs.removeJob(job.name());
       queue.notifyWatchers(job.name());
     } else if (job.job().getFinishedAtMs() == 0) {
@@ -139,7 +140,7 @@ final class Reconciler {
   }
 
   private void finishJob(JobState job, boolean failed, String reason) {
-    tip.commit(
+    tip.commitTransaction(
         JobWrite.newBuilder()
             .setName(job.name())
             .setJob(
@@ -166,36 +167,37 @@ final class Reconciler {
       edit.setRecord(edit.getRecord().toBuilder().setDependenciesMet(true));
       queue.markDirty(job.name());
     }
-    edit.commit();
+    edit.commitWrite();
   }
 
   private @Nullable Demand reconcileSlots(
-      JobState job, SlotCensus census, List<Integer> plannedWorkerIds) {
+      JobState job, SlotClassification classification, List<Integer> plannedWorkerIds) {
     JobSpec spec = job.getSpec();
     if (spec.getType() == JobType.BATCH
         && spec.getCount() > 0
-        && census.liveCount == 0
-        && census.completedCount + census.abandonedCount == census.desiredCount) {
-      finishJob(job, census.abandonedCount > 0, "");
+        && classification.liveCount == 0
+        && classification.completedCount + classification.abandonedCount
+            == classification.desiredCount) {
+      finishJob(job, classification.abandonedCount > 0, "");
       return null;
     }
-    if (census.backoffMillis != Long.MAX_VALUE) {
-      queue.markDirtyAfter(job.name(), census.backoffMillis);
+    if (classification.backoffMillis != Long.MAX_VALUE) {
+      queue.markDirtyAfter(job.name(), classification.backoffMillis);
     }
     JobEdit edit = new JobEdit(tip, job, preemptions);
-    removeSurplusSlots(spec, census, edit);
+    removeSurplusSlots(spec, classification, edit);
     Set<Integer> drainedIndexes = new HashSet<>();
-    if (!census.drainingSlots.isEmpty()) {
-      Drains.stopTasks(tip, queue, job, census, edit)
+    if (!classification.drainingSlots.isEmpty()) {
+      Drains.stopTasks(tip, queue, job, classification, edit)
           .forEach(slot -> drainedIndexes.add(slot.getIndex()));
     }
-    updateSlots(job, census, edit, drainedIndexes);
+    updateSlots(job, classification, edit, drainedIndexes);
 
     List<Vacancy> unfilled = new ArrayList<>();
     Iterator<Integer> planned = plannedWorkerIds.iterator();
     int placedCount = 0;
     int filledCount = 0;
-    for (Vacancy vacancy : census.vacancies) {
+    for (Vacancy vacancy : classification.vacancies) {
       int previousWorkerId = findPreviousWorker(spec, vacancy);
       if (edit.isFull()) {
         unfilled.add(vacancy);
@@ -209,7 +211,7 @@ final class Reconciler {
         unfilled.add(vacancy);
       }
     }
-    if (filledCount == census.vacancyCount) {
+    if (filledCount == classification.vacancyCount) {
       edit.setBlockedReason("");
     }
     commitEdit(job, edit);
@@ -218,10 +220,11 @@ final class Reconciler {
         : createDemand(getJob(job.name()), unfilled, placedCount);
   }
 
-  private static void removeSurplusSlots(JobSpec spec, SlotCensus census, JobEdit edit) {
+  private static void removeSurplusSlots(
+      JobSpec spec, SlotClassification classification, JobEdit edit) {
     StopReason reason =
         spec.getType() == JobType.SYSTEM ? StopReason.WORKER_INELIGIBLE : StopReason.SCALED_DOWN;
-    for (Slot slot : census.surplusSlots) {
+    for (Slot slot : classification.surplusSlots) {
       if (edit.isFull()) {
         return;
       }
@@ -234,18 +237,18 @@ final class Reconciler {
   }
 
   private static void updateSlots(
-      JobState job, SlotCensus census, JobEdit edit, Set<Integer> drainedIndexes) {
+      JobState job, SlotClassification classification, JobEdit edit, Set<Integer> drainedIndexes) {
     JobVersion target = job.getCurrentVersion();
-    for (Slot slot : census.replaceableSlots) {
+    for (Slot slot : classification.replaceableSlots) {
       if (!edit.isFull()) {
         edit.replaceTask(slot, target);
       }
     }
-    int budget = Rollouts.getUpdateBudget(job.job(), target.getSpec(), census);
-    if (budget > 0 && budget < census.outdatedSlots.size()) {
-      census.outdatedSlots.sort(Comparator.comparing(slot -> slot.getTask().getHealthy()));
+    int budget = Rollouts.getUpdateBudget(job.job(), target.getSpec(), classification);
+    if (budget > 0 && budget < classification.outdatedSlots.size()) {
+      classification.outdatedSlots.sort(Comparator.comparing(slot -> slot.getTask().getHealthy()));
     }
-    for (Slot slot : census.outdatedSlots) {
+    for (Slot slot : classification.outdatedSlots) {
       if (edit.isFull()) {
         return;
       }
@@ -303,7 +306,7 @@ final class Reconciler {
   }
 
   private void commitEdit(JobState job, JobEdit edit) {
-    edit.commit();
+    edit.commitWrite();
     queue.getPacer().recordPass(job, edit.getSlotWriteCount());
     if (edit.isFull()) {
       queue.markDirty(job.name());

@@ -27,7 +27,7 @@ final class Rollouts {
   }
 
   /** Returns how many more outdated tasks may be replaced now. */
-  static int getUpdateBudget(Job job, JobSpec spec, SlotCensus census) {
+  static int getUpdateBudget(Job job, JobSpec spec, SlotClassification classification) {
     if (!job.hasRollout()) {
       return Integer.MAX_VALUE;
     }
@@ -38,34 +38,36 @@ final class Rollouts {
     int budget =
         policy.getMaxParallel() == 0
             ? Integer.MAX_VALUE
-            : policy.getMaxParallel() - census.updatingCount;
+            : policy.getMaxParallel() - classification.updatingCount;
     return job.getRollout().getPromoted()
         ? budget
-        : Math.min(budget, policy.getCanary() - census.updatedCount - census.updatingCount);
+        : Math.min(
+            budget,
+            policy.getCanary() - classification.updatedCount - classification.updatingCount);
   }
 
   /**
    * Moves the job's rollout to its next status, if one is due.
    *
-   * @return whether the job changed, so that {@code census} is out of date
+   * @return whether the job changed, so that {@code classification} is out of date
    */
-  boolean advanceRollout(JobState job, SlotCensus census) {
+  boolean advanceRollout(JobState job, SlotClassification classification) {
     Rollout rollout = job.job().getRollout();
     if (!job.job().hasRollout() || rollout.getStatus() == Status.SUCCEEDED) {
       return false;
     }
     UpdatePolicy policy = job.getSpec().getUpdate();
-    if (census.updatedCount == census.desiredCount) {
+    if (classification.updatedCount == classification.desiredCount) {
       Job.Builder stable = job.job().toBuilder().setStableVersion(job.job().getVersion());
       commitRollout(job, stable, rollout.toBuilder().setStatus(Status.SUCCEEDED).setPromoted(true));
-      // The census stays valid: every desired slot runs the target revision.
-      return census.surplusSlots.size() + census.drainingSlots.size() > 0
+      // The classification stays valid: every desired slot runs the target revision.
+      return classification.surplusSlots.size() + classification.drainingSlots.size() > 0
           || !job.job().getBlockedReason().isEmpty();
     }
     if (rollout.getStatus() == Status.FAILED) {
       return false;
     }
-    TaskEnd failure = census.repeatedFailure;
+    TaskEnd failure = classification.repeatedFailure;
     if (failure != null) {
       failRollout(
           job,
@@ -76,8 +78,10 @@ final class Rollouts {
     if (rollout.getStatus() == Status.AWAITING_PROMOTION) {
       return false;
     }
-    boolean nothingToProtect = census.outdatedSlots.isEmpty() && job.job().getStableVersion() == 0;
-    if (!rollout.getPromoted() && (census.updatedCount >= policy.getCanary() || nothingToProtect)) {
+    boolean nothingToProtect =
+        classification.outdatedSlots.isEmpty() && job.job().getStableVersion() == 0;
+    if (!rollout.getPromoted()
+        && (classification.updatedCount >= policy.getCanary() || nothingToProtect)) {
       commitRollout(
           job,
           job.job().toBuilder(),
@@ -86,20 +90,21 @@ final class Rollouts {
               : rollout.toBuilder().setStatus(Status.AWAITING_PROMOTION));
       return true;
     }
-    return checkDeadline(job, census, policy);
+    return checkDeadline(job, classification, policy);
   }
 
   void forgetJob(String jobName) {
     progressByJob.remove(jobName);
   }
 
-  private boolean checkDeadline(JobState job, SlotCensus census, UpdatePolicy policy) {
+  private boolean checkDeadline(
+      JobState job, SlotClassification classification, UpdatePolicy policy) {
     long version = job.job().getRollout().getVersion();
     Progress progress = progressByJob.get(job.name());
     if (progress == null
         || progress.version() != version
-        || progress.updatedCount() < census.updatedCount) {
-      progress = new Progress(version, census.updatedCount, tip.getNowNanos());
+        || progress.updatedCount() < classification.updatedCount) {
+      progress = new Progress(version, classification.updatedCount, tip.getNowNanos());
       progressByJob.put(job.name(), progress);
     }
     long remainingMillis =
@@ -111,7 +116,10 @@ final class Rollouts {
     failRollout(
         job,
         "no task became healthy within progress_deadline=%dms; %d of %d are healthy"
-            .formatted(policy.getProgressDeadlineMs(), census.updatedCount, census.desiredCount));
+            .formatted(
+                policy.getProgressDeadlineMs(),
+                classification.updatedCount,
+                classification.desiredCount));
     return true;
   }
 
@@ -133,7 +141,7 @@ final class Rollouts {
         .getRolloutBuilder()
         .setDetail(detail)
         .setFailedVersion(job.job().getRollout().getVersion());
-    tip.commit(write);
+    tip.commitTransaction(write);
   }
 
   /** Undoes the failed change, but not a scaling that followed it. */
@@ -148,6 +156,7 @@ final class Rollouts {
   private void commitRollout(JobState job, Job.Builder record, Rollout.Builder rollout) {
     forgetJob(job.name());
     queue.cancelTimer(job.name());
-    tip.commit(JobWrite.newBuilder().setName(job.name()).setJob(record.setRollout(rollout)));
+    tip.commitTransaction(
+        JobWrite.newBuilder().setName(job.name()).setJob(record.setRollout(rollout)));
   }
 }

@@ -77,7 +77,7 @@ final class TaskReports {
       }
     }
     if (transaction.getJobWritesCount() > 0) {
-      tip.commit(transaction.build());
+      tip.commitTransaction(transaction.build());
     }
   }
 

@@ -50,7 +50,7 @@ final class Templates {
     } else if (!launched && lastChild != null && schedule.getOverlap() == Schedule.Overlap.WAIT) {
       queue.watchJob(lastChild.name(), template.name());
     } else {
-      tip.commit(JobWrite.newBuilder().setName(template.name()).setJob(job));
+      tip.commitTransaction(JobWrite.newBuilder().setName(template.name()).setJob(job));
       queue.notifyWatchers(template.name());
     }
   }
@@ -99,7 +99,7 @@ final class Templates {
     spec.getTaskBuilder().clearEnv().addAllEnv(environment.values());
     JobWrite.Builder child = JobVersions.writeSpec(tip, tip.getState().findJob(name), spec.build());
     child.getJobBuilder().setScheduledAtMs(scheduledAtMillis);
-    tip.commit(
+    tip.commitTransaction(
         Transaction.newBuilder()
             .addJobWrites(child)
             .addJobWrites(

@@ -77,15 +77,15 @@ public final class Tip {
   }
 
   /** Applies {@code transaction} and adds it to the open entry. If that throws, nothing changes. */
-  public void commit(Transaction transaction) {
+  public void commitTransaction(Transaction transaction) {
     baseDigest = getBaseDigest();
     state = TransactionApplier.applyTransaction(state, transaction, sequence);
     transactions.add(transaction);
     entryBytes += transaction.getSerializedSize();
   }
 
-  void commit(JobWrite.Builder write) {
-    commit(Transaction.newBuilder().addJobWrites(write).build());
+  void commitTransaction(JobWrite.Builder write) {
+    commitTransaction(Transaction.newBuilder().addJobWrites(write).build());
   }
 
   void recordIncident(Incident.Kind kind, String subject, String detail) {
@@ -99,7 +99,7 @@ public final class Tip {
   }
 
   void recordIncident(Incident incident) {
-    commit(
+    commitTransaction(
         Transaction.newBuilder()
             .addIncidents(incident.toBuilder().setRecordedAtMs(wallMillis))
             .build());

@@ -31,7 +31,7 @@ final class TokenCommands {
       return Results.createError(Code.CONFLICT, "the limit of %d tokens is reached", tokenCount);
     }
     transaction.addPutTokens(token.toBuilder().setCreatedAtMs(tip.getWallMillis()));
-    tip.commit(transaction.build());
+    tip.commitTransaction(transaction.build());
     return Results.APPLIED;
   }
 
@@ -46,7 +46,8 @@ final class TokenCommands {
         return Results.createError(
             Code.CONFLICT, "token=%s is the last admin token without an expiry", token.getName());
       }
-      tip.commit(Transaction.newBuilder().addDeletedTokenHashes(token.getHash()).build());
+      tip.commitTransaction(
+          Transaction.newBuilder().addDeletedTokenHashes(token.getHash()).build());
       return Results.APPLIED;
     }
     return Results.createError(Code.NOT_FOUND, "token=%s does not exist", command.getName());

@@ -53,7 +53,7 @@ final class WorkerCommands {
       }
     }
     if (renewals.getRenewedWorkerIdsCount() > 0) {
-      tip.commit(renewals.build());
+      tip.commitTransaction(renewals.build());
     }
     taskReports.recordReports(batch.getReportsList());
     for (WorkerSession session : batch.getDisconnectionsList()) {
@@ -95,7 +95,7 @@ final class WorkerCommands {
     if (old == null || !worker.build().equals(old.worker())) {
       transaction.addPutWorkers(worker);
     }
-    tip.commit(transaction.build());
+    tip.commitTransaction(transaction.build());
     gatewayIdsByWorker.put(worker.getId(), gatewayId);
   }
 
@@ -168,7 +168,7 @@ final class WorkerCommands {
           worker.status(),
           worker.slots().size());
     }
-    tip.commit(Transaction.newBuilder().addDeletedWorkerIds(worker.id()).build());
+    tip.commitTransaction(Transaction.newBuilder().addDeletedWorkerIds(worker.id()).build());
     return Results.APPLIED;
   }
 
@@ -195,6 +195,6 @@ final class WorkerCommands {
   }
 
   private void putWorker(Worker.Builder worker) {
-    tip.commit(Transaction.newBuilder().addPutWorkers(worker).build());
+    tip.commitTransaction(Transaction.newBuilder().addPutWorkers(worker).build());
   }
 }

@@ -50,7 +50,10 @@ final class BlockedReason {
     }
     var text = new StringJoiner("; ", "no fit among " + workerIds.size() + " workers: ", "");
     for (int i = 0; i < filters.length; i++) {
-      addCount(text, filterFailureCounts[i], "excluded by " + format(filters[i].getConstraint()));
+      addCount(
+          text,
+          filterFailureCounts[i],
+          "excluded by " + formatConstraint(filters[i].getConstraint()));
     }
     addCount(text, unplaceableCount, "down, disconnected or draining");
     addCount(text, occupiedCount, "excluded by distinct_hosts");
@@ -66,7 +69,7 @@ final class BlockedReason {
     }
   }
 
-  private static String format(Constraint constraint) {
+  private static String formatConstraint(Constraint constraint) {
     String values =
         Ascii.truncate(String.join(", ", constraint.getValuesList()), MAX_VALUES_LENGTH, "...");
     return constraint.getAttribute()

@@ -51,7 +51,7 @@ public final class CronSchedule {
    * @throws IllegalArgumentException if the expression or the time zone is invalid, or if the
    *     expression matches no date
    */
-  public static void validate(Schedule schedule) {
+  public static void validateSchedule(Schedule schedule) {
     if (findNextLaunchMillis(schedule, 0) == Long.MAX_VALUE) {
       throw new IllegalArgumentException(
           "cron expression \"%s\" matches no date".formatted(schedule.getCron()));

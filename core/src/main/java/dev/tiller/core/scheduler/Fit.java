@@ -37,7 +37,7 @@ public final class Fit {
    * Tests the datacenters and the attribute constraints. A worker that lacks a constraint's
    * attribute satisfies only NOT_EQUAL.
    */
-  public static boolean matches(WorkerInfo worker, Placement placement) {
+  public static boolean matchesPlacement(WorkerInfo worker, Placement placement) {
     if (placement.getDatacentersCount() > 0
         && !placement.getDatacentersList().contains(worker.getDatacenter())) {
       return false;
@@ -55,7 +55,7 @@ public final class Fit {
   /** Tests CPU, memory and port count, as if {@code replaced} held nothing on the worker. */
   public static boolean hasCapacity(
       WorkerState worker, Resources resources, @Nullable Slot replaced) {
-    return covers(
+    return coversDemand(
         getFreeResources(worker).plus(WorkerUsage.ofSlot(replaced)), getDemand(resources));
   }
 
@@ -78,7 +78,7 @@ public final class Fit {
     return worker.capacity().minus(worker.usage());
   }
 
-  static boolean covers(WorkerUsage free, WorkerUsage demand) {
+  static boolean coversDemand(WorkerUsage free, WorkerUsage demand) {
     return free.cpuMillis() >= demand.cpuMillis()
         && free.memoryMib() >= demand.memoryMib()
         && free.portCount() >= demand.portCount();

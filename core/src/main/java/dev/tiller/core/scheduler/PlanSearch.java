@@ -70,7 +70,7 @@ final class PlanSearch {
       return plan.build();
     } finally {
       for (int i = 0; i < chosenWorkerIds.size(); i++) {
-        capacities.release(chosenWorkerIds.getInt(i), demand);
+        capacities.releaseCapacity(chosenWorkerIds.getInt(i), demand);
       }
       for (int i = 0; i < excludedWorkerIds.size(); i++) {
         capacities.setExcluded(excludedWorkerIds.getInt(i), false);
@@ -180,7 +180,7 @@ final class PlanSearch {
     if (workerId == CandidatePool.NO_WORKER) {
       return false;
     }
-    capacities.allocate(workerId, demand);
+    capacities.allocateCapacity(workerId, demand);
     chosenWorkerIds.add(workerId);
     if (distinctHosts) {
       capacities.setExcluded(workerId, true);
@@ -190,7 +190,7 @@ final class PlanSearch {
   }
 
   private boolean isEligible(int workerId) {
-    if (!capacities.accepts(workerId, demand)) {
+    if (!capacities.acceptsDemand(workerId, demand)) {
       return false;
     }
     for (ConstraintFilter filter : filters) {

@@ -35,7 +35,7 @@ public final class Planner {
 
   /** Moves to {@code state}, which may be older, in time proportional to the changed workers. */
   @SuppressWarnings("ReferenceEquality")
-  public void synchronize(ClusterState state) {
+  public void synchronizeState(ClusterState state) {
     IntTrie<WorkerState> previousWorkers = workers;
     workers = state.getWorkers();
     if (workers == previousWorkers) {
@@ -84,7 +84,7 @@ public final class Planner {
     Plan plan = createPlan(evaluation);
     WorkerUsage demand = Fit.getDemand(evaluation.getResources());
     for (int i = 0; i < plan.getWorkerIdsCount(); i++) {
-      capacities.allocate(plan.getWorkerIds(i), demand);
+      capacities.allocateCapacity(plan.getWorkerIds(i), demand);
     }
     reservations.add(new Reservation(plan, demand, nowNanos));
     return plan;
@@ -106,7 +106,7 @@ public final class Planner {
   private void releaseOldestReservation() {
     Reservation reservation = reservations.remove();
     for (int i = 0; i < reservation.plan().getWorkerIdsCount(); i++) {
-      capacities.release(reservation.plan().getWorkerIds(i), reservation.demand());
+      capacities.releaseCapacity(reservation.plan().getWorkerIds(i), reservation.demand());
     }
   }
 }

@@ -112,11 +112,11 @@ public final class Preemption {
       if (worker.status() == Worker.Status.DISCONNECTED
           && !worker.isDraining()
           && isWorkerAvailable.test(worker.id())
-          && Fit.matches(worker.info(), spec.getPlacement())
+          && Fit.matchesPlacement(worker.info(), spec.getPlacement())
           && !(isOnePerWorker && hasTaskOf(worker, spec.getName()))) {
         int limit = isOnePerWorker ? Math.min(fitCount + 1, taskCount) : taskCount;
         WorkerUsage free = Fit.getFreeResources(worker);
-        while (fitCount < limit && Fit.covers(free, demand)) {
+        while (fitCount < limit && Fit.coversDemand(free, demand)) {
           free = free.minus(demand);
           fitCount++;
         }
@@ -134,8 +134,8 @@ public final class Preemption {
 
   private static boolean canHostWhenIdle(WorkerState worker, JobSpec spec) {
     return Fit.isPlaceable(worker)
-        && Fit.covers(worker.capacity(), Fit.getDemand(spec.getTask().getResources()))
-        && Fit.matches(worker.info(), spec.getPlacement());
+        && Fit.coversDemand(worker.capacity(), Fit.getDemand(spec.getTask().getResources()))
+        && Fit.matchesPlacement(worker.info(), spec.getPlacement());
   }
 
   private static boolean hasTaskOf(WorkerState worker, String jobName) {

@@ -49,13 +49,13 @@ final class VictimSelector {
     int eligibleCount = 0;
     WorkerUsage attainable = free;
     while (eligibleCount < candidates.size()
-        && (!Fit.covers(attainable, demand)
+        && (!Fit.coversDemand(attainable, demand)
             || candidates.get(eligibleCount).priority() == highestPriority)) {
       Candidate candidate = candidates.get(eligibleCount++);
       highestPriority = candidate.priority();
       attainable = attainable.plus(candidate.usage());
     }
-    if (!Fit.covers(attainable, demand)) {
+    if (!Fit.coversDemand(attainable, demand)) {
       return null;
     }
     List<Candidate> victims = coverDemand(new ArrayList<>(candidates.subList(0, eligibleCount)));
@@ -75,7 +75,7 @@ final class VictimSelector {
   private List<Candidate> coverDemand(List<Candidate> remaining) {
     List<Candidate> victims = new ArrayList<>();
     WorkerUsage available = free;
-    while (!Fit.covers(available, demand)) {
+    while (!Fit.coversDemand(available, demand)) {
       WorkerUsage shortfall = demand.minus(available);
       int bestIndex = 0;
       double bestCoverage = 0;
@@ -91,7 +91,7 @@ final class VictimSelector {
       available = available.plus(victims.getLast().usage());
     }
     for (int i = victims.size() - 1; i >= 0; i--) {
-      if (Fit.covers(available.minus(victims.get(i).usage()), demand)) {
+      if (Fit.coversDemand(available.minus(victims.get(i).usage()), demand)) {
         available = available.minus(victims.remove(i).usage());
       }
     }

@@ -26,7 +26,7 @@ final class WorkerCapacities {
   private long freeCpuMillis;
   private long freeMemoryMib;
 
-  /** Applies the difference, so that amounts which {@link #allocate} holds stay held. */
+  /** Applies the difference, so that amounts which {@link #allocateCapacity} holds stay held. */
   void updateWorker(int workerId, @Nullable WorkerState previous, @Nullable WorkerState current) {
     if (workerId * STRIDE >= cells.length) {
       cells = Arrays.copyOf(cells, (2 * workerId + 1) * STRIDE);
@@ -52,12 +52,12 @@ final class WorkerCapacities {
     }
   }
 
-  void allocate(int workerId, WorkerUsage demand) {
+  void allocateCapacity(int workerId, WorkerUsage demand) {
     addToWorker(workerId, demand, -1);
     addToFreeTotals(demand, -1);
   }
 
-  void release(int workerId, WorkerUsage demand) {
+  void releaseCapacity(int workerId, WorkerUsage demand) {
     addToWorker(workerId, demand, 1);
     addToFreeTotals(demand, 1);
   }
@@ -108,9 +108,9 @@ final class WorkerCapacities {
             >= fraction * cells[offset + MEMORY_CAPACITY];
   }
 
-  boolean accepts(int workerId, WorkerUsage demand) {
+  boolean acceptsDemand(int workerId, WorkerUsage demand) {
     return cells[workerId * STRIDE + FLAGS] == PLACEABLE
-        && Fit.covers(getFreeResources(workerId), demand);
+        && Fit.coversDemand(getFreeResources(workerId), demand);
   }
 
   /**

@@ -108,8 +108,8 @@ final class Invariants {
 
   static void checkWorkerWrite(
       ClusterState state, Transaction transaction, @Nullable WorkerState old, Worker worker) {
-    WorkerState namesake = state.findWorker(worker.getInfo().getName());
-    if ((namesake == null ? -1 : namesake.id()) != (old == null ? -1 : old.id())) {
+    WorkerState nameHolder = state.findWorker(worker.getInfo().getName());
+    if ((nameHolder == null ? -1 : nameHolder.id()) != (old == null ? -1 : old.id())) {
       throw new InvariantViolationException(
           "workerId=%d does not belong to name=%s", worker.getId(), worker.getInfo().getName());
     }

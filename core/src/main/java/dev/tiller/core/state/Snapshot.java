@@ -81,7 +81,7 @@ public record Snapshot(ClusterState state, long appliedIndex) {
     }
     checkDigest(digest, state.digest);
     output.writeMessage(Transaction.getDefaultInstance());
-    output.finish();
+    output.finishStream();
   }
 
   /** Reads a snapshot, and throws if it is truncated, damaged or of a newer format. */
@@ -161,7 +161,7 @@ public record Snapshot(ClusterState state, long appliedIndex) {
       output.writeFixed32NoTag(computeChecksum(bytes));
     }
 
-    void finish() throws IOException {
+    void finishStream() throws IOException {
       output.flush();
     }
   }

@@ -100,7 +100,7 @@ class BatchTest {
     fixture.putJob(createBatchSpec("job"));
 
     fixture.reportTask(first, StopReason.COMPLETED);
-    fixture.obeyAssignments();
+    fixture.reportAssignedChanges();
 
     assertThat(fixture.getTasks("job")).isEmpty();
   }
@@ -149,14 +149,14 @@ class BatchTest {
                     .setName("job")
                     .addParameters(Variable.newBuilder().setName("DEPOT").setValue("north")));
 
-    CommandResult result = fixture.decide(command);
+    CommandResult result = fixture.decideCommand(command);
 
-    assertThat(fixture.decide(command)).isEqualTo(result);
+    assertThat(fixture.decideCommand(command)).isEqualTo(result);
     assertThat(fixture.getState().getJobCount()).isEqualTo(2);
     assertThat(fixture.getJob(result.getJobName()).getSpec().getTask().getEnv(0).getValue())
         .isEqualTo("north");
     command.getDispatchJobBuilder().clearParameters();
-    assertThat(fixture.decide(command).getMessage()).contains("Idempotency-Key");
-    assertThat(fixture.decide(command.clearIdempotencyKey()).getMessage()).contains("DEPOT");
+    assertThat(fixture.decideCommand(command).getMessage()).contains("Idempotency-Key");
+    assertThat(fixture.decideCommand(command.clearIdempotencyKey()).getMessage()).contains("DEPOT");
   }
 }

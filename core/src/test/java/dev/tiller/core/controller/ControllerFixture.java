@@ -94,7 +94,7 @@ public final class ControllerFixture {
         };
     controller = new Controller(tip, pool, new Random(term), new ControllerCounters(_ -> {}));
     controller.recordClusterInfo(MEMBERS, 1);
-    settle();
+    runUntilSettled();
   }
 
   public ClusterState getState() {
@@ -110,18 +110,18 @@ public final class ControllerFixture {
     return getJob(name).slots().toList().stream().filter(Slot::hasTask).map(Slot::getTask).toList();
   }
 
-  public CommandResult decide(Command.Builder command) {
+  public CommandResult decideCommand(Command.Builder command) {
     CommandResult result = controller.decideCommand(command.build(), 1, applied.getSequence());
-    settle();
+    runUntilSettled();
     return result;
   }
 
   public CommandResult putJob(JobSpec.Builder spec) {
-    return decide(Command.newBuilder().setPutJob(PutJob.newBuilder().setSpec(spec)));
+    return decideCommand(Command.newBuilder().setPutJob(PutJob.newBuilder().setSpec(spec)));
   }
 
   CommandResult stopJob(String name, boolean purge) {
-    return decide(
+    return decideCommand(
         Command.newBuilder().setStopJob(StopJob.newBuilder().setName(name).setPurge(purge)));
   }
 
@@ -143,7 +143,7 @@ public final class ControllerFixture {
   }
 
   void decideBatch(WorkerBatch.Builder batch) {
-    decide(Command.newBuilder().setWorkerBatch(batch));
+    decideCommand(Command.newBuilder().setWorkerBatch(batch));
   }
 
   void reportTask(Task task, StopReason reason) {
@@ -164,7 +164,7 @@ public final class ControllerFixture {
   }
 
   /** Reports, once, the end of every stopping task and the healthy start of every pending one. */
-  public void obeyAssignments() {
+  public void reportAssignedChanges() {
     for (Task task : findTasks(task -> Slots.isStopping(task) || !Slots.isStarted(task))) {
       reportTask(task, Slots.isStopping(task) ? StopReason.JOB_STOPPED : StopReason.NONE);
     }
@@ -182,10 +182,10 @@ public final class ControllerFixture {
     nowMillis += millis;
     tip.setTime(nowMillis * 1_000_000, nowMillis);
     controller.handleTimers(() -> attestations);
-    settle();
+    runUntilSettled();
   }
 
-  void settle() {
+  void runUntilSettled() {
     boolean moreWork = true;
     while (moreWork) {
       moreWork = controller.scheduleJobs() || tip.hasTransactions();

@@ -116,7 +116,7 @@ class EntrySizeTest {
   }
 
   private void requestRepair() {
-    fixture.decide(Command.newBuilder().setRepairJob(RepairJob.newBuilder().setName("job")));
+    fixture.decideCommand(Command.newBuilder().setRepairJob(RepairJob.newBuilder().setName("job")));
   }
 
   private void assertJobIsIntact() {

@@ -25,11 +25,11 @@ class LeaseExpiryTest {
   void runTask() {
     fixture.registerWorker("a", 1000, 1);
     fixture.putJob(createSpec("job", 1, 100));
-    fixture.obeyAssignments();
+    fixture.reportAssignedChanges();
     task = fixture.getTasks("job").getFirst();
   }
 
-  private void attest(int serverCount, long sequence, long elapsedMillis) {
+  private void attestElapsedTime(int serverCount, long sequence, long elapsedMillis) {
     fixture.attestations =
         IntStream.rangeClosed(1, serverCount)
             .mapToObj(id ->
@@ -45,12 +45,12 @@ class LeaseExpiryTest {
   @Test
   void taskIsLostOnlyWithAMajorityForTheWholeLeaseSinceTheLastRenewal() {
     long renewalSequence = fixture.getState().getRenewalSequence(task);
-    attest(1, renewalSequence, EXPIRY_MILLIS);
-    attest(3, renewalSequence, EXPIRY_MILLIS - 1);
-    attest(3, renewalSequence - 1, EXPIRY_MILLIS);
+    attestElapsedTime(1, renewalSequence, EXPIRY_MILLIS);
+    attestElapsedTime(3, renewalSequence, EXPIRY_MILLIS - 1);
+    attestElapsedTime(3, renewalSequence - 1, EXPIRY_MILLIS);
     assertThat(fixture.getTasks("job")).containsExactly(task);
 
-    attest(2, renewalSequence, EXPIRY_MILLIS);
+    attestElapsedTime(2, renewalSequence, EXPIRY_MILLIS);
 
     assertThat(fixture.getJob("job").slots().get(0).getLastEnd().getReason())
         .isEqualTo(StopReason.LOST);
@@ -65,7 +65,7 @@ class LeaseExpiryTest {
     assertThat(fixture.findTasks(_ -> true)).hasSize(24_001);
 
     for (int scanCount = 0; scanCount < 30; scanCount++) {
-      attest(3, fixture.getState().getSequence(), EXPIRY_MILLIS);
+      attestElapsedTime(3, fixture.getState().getSequence(), EXPIRY_MILLIS);
     }
 
     assertThat(fixture.findTasks(_ -> true)).isEmpty();
@@ -82,7 +82,7 @@ class LeaseExpiryTest {
         .extracting(Incident::getKind)
         .containsExactly(Incident.Kind.DUPLICATE_WORKER);
 
-    attest(2, renewalSequence, EXPIRY_MILLIS);
+    attestElapsedTime(2, renewalSequence, EXPIRY_MILLIS);
 
     assertThat(fixture.getTasks("job")).extracting(Task::getIncarnation).containsExactly(2L);
   }
@@ -90,12 +90,12 @@ class LeaseExpiryTest {
   @Test
   void restartOfAWorkerThatWasScannedBeforeIsNoticed() {
     long renewalSequence = fixture.getState().getRenewalSequence(task);
-    attest(0, renewalSequence, EXPIRY_MILLIS);
+    attestElapsedTime(0, renewalSequence, EXPIRY_MILLIS);
     fixture.registerWorker("a", 1000, 2);
-    attest(0, renewalSequence, EXPIRY_MILLIS);
+    attestElapsedTime(0, renewalSequence, EXPIRY_MILLIS);
     assertThat(fixture.getTasks("job")).containsExactly(task);
 
-    attest(2, renewalSequence, EXPIRY_MILLIS);
+    attestElapsedTime(2, renewalSequence, EXPIRY_MILLIS);
     assertThat(fixture.getTasks("job")).extracting(Task::getIncarnation).containsExactly(2L);
   }
 
@@ -110,10 +110,10 @@ class LeaseExpiryTest {
             1_000);
     fixture = new ControllerFixture(restored.state());
     fixture.registerWorker("a", 1000, 1);
-    attest(3, restored.state().getSequence(), EXPIRY_MILLIS);
+    attestElapsedTime(3, restored.state().getSequence(), EXPIRY_MILLIS);
     assertThat(fixture.getTasks("job")).isEmpty();
 
-    attest(2, restored.state().getSequence(), Leases.getExpiryMillis(60_000));
+    attestElapsedTime(2, restored.state().getSequence(), Leases.getExpiryMillis(60_000));
 
     assertThat(fixture.getTasks("job").getFirst().getId()).isGreaterThan(1L << 32);
   }

@@ -29,13 +29,13 @@ class PlacementTest {
       fixture.putJob(createSpec(name, 1, 1000));
     }
     fixture.putJob(createSpec("waiting", 6, 500));
-    fixture.obeyAssignments();
+    fixture.reportAssignedChanges();
 
     int expectedCount = 0;
     for (String name : List.of("x", "y", "z")) {
       assertThat(fixture.getJob("waiting").job().getBlockedReason()).contains("free cpu");
       fixture.stopJob(name, false);
-      fixture.obeyAssignments();
+      fixture.reportAssignedChanges();
       expectedCount += 2;
       assertThat(fixture.getTasks("waiting")).hasSize(expectedCount);
     }
@@ -53,7 +53,7 @@ class PlacementTest {
         Plan.newBuilder().setEvaluationId(evaluationId).addWorkerIds(0).addWorkerIds(0).build();
     fixture.controller.addPlan(plan);
     fixture.controller.addPlan(plan);
-    fixture.settle();
+    fixture.runUntilSettled();
 
     assertThat(fixture.getTasks("job")).extracting(Task::getWorkerId).containsExactly(0, 1);
   }
@@ -81,7 +81,7 @@ class PlacementTest {
     assertThat(fixture.getJob("high").job().getBlockedReason()).containsIgnoringCase("cpu");
 
     fixture.stopJob("running", false);
-    fixture.obeyAssignments();
+    fixture.reportAssignedChanges();
 
     assertThat(fixture.getTasks("high")).hasSize(2);
     assertThat(fixture.getJob("high").job().getBlockedReason()).isEmpty();
@@ -140,7 +140,7 @@ class PlacementTest {
   @Test
   void systemJobFollowsNewWorkersAlsoUnderANewLeader() {
     fixture.putJob(createSpec("agent", 0, 10).setType(JobType.SYSTEM));
-    fixture.obeyAssignments();
+    fixture.reportAssignedChanges();
     fixture.changeLeader();
     fixture.registerWorker("c", 1000, 3);
     assertThat(fixture.getTasks("agent")).extracting(Task::getWorkerId).containsExactly(0, 1, 2);
@@ -149,7 +149,7 @@ class PlacementTest {
   @Test
   void previewCountsPreemptedTasks() {
     fixture.putJob(createSpec("low", 4, 500).setPriority(10));
-    fixture.obeyAssignments();
+    fixture.reportAssignedChanges();
 
     JobPreview preview =
         JobPreview.previewJob(
@@ -163,7 +163,7 @@ class PlacementTest {
   @Test
   void previewCountsChangesWithoutMakingThem() {
     fixture.putJob(createSpec("job", 2, 400));
-    fixture.obeyAssignments();
+    fixture.reportAssignedChanges();
     JobSpec.Builder spec = createSpec("job", 5, 400);
     spec.getTaskBuilder().setCommand(0, "v2");
 

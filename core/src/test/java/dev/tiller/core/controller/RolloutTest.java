@@ -27,7 +27,7 @@ class RolloutTest {
     fixture.registerWorker("b", 1000, 2);
     spec.getUpdateBuilder().setMaxParallel(1).setAutoRevert(true);
     fixture.putJob(spec);
-    fixture.obeyAssignments();
+    fixture.reportAssignedChanges();
     spec.getTaskBuilder().setCommand(0, "v2");
   }
 
@@ -46,7 +46,7 @@ class RolloutTest {
       assertThat(findTasksOfVersion(2)).hasSize(expectedCount);
       assertThat(getRollout().getStatus()).isEqualTo(Rollout.Status.RUNNING);
       fixture.changeLeader();
-      fixture.obeyAssignments();
+      fixture.reportAssignedChanges();
     }
     assertThat(getRollout().getStatus()).isEqualTo(Rollout.Status.SUCCEEDED);
   }
@@ -59,7 +59,7 @@ class RolloutTest {
       assertThat(findTasksOfVersion(1)).hasSize(2);
       fixture.reportTask(findTasksOfVersion(2).getFirst(), StopReason.FAILED);
     }
-    fixture.obeyAssignments();
+    fixture.reportAssignedChanges();
 
     assertThat(fixture.getJob("job").getSpec().getTask().getCommand(0)).isEqualTo("v1");
     assertThat(getRollout().getFailedVersion()).isEqualTo(2);
@@ -73,17 +73,17 @@ class RolloutTest {
     spec.setCount(count).getUpdateBuilder().setProgressDeadlineMs(10_000);
     fixture.putJob(spec);
     for (int slot = 0; slot < count; slot++) {
-      fixture.obeyAssignments();
+      fixture.reportAssignedChanges();
     }
     assertThat(getRollout().getStatus()).isEqualTo(Rollout.Status.SUCCEEDED);
 
     spec.getTaskBuilder().getResourcesBuilder().setCpuMillis(2000);
     fixture.putJob(spec);
-    fixture.obeyAssignments();
+    fixture.reportAssignedChanges();
     assertThat(fixture.getTasks("job")).hasSize(count - 1);
 
     fixture.advanceBy(10_000);
-    fixture.obeyAssignments();
+    fixture.reportAssignedChanges();
     assertThat(getRollout().getFailedVersion()).isEqualTo(3);
     assertThat(fixture.getTasks("job")).hasSize(count).allMatch(Task::getHealthy);
   }
@@ -103,12 +103,13 @@ class RolloutTest {
   void slotsOutsideTheCanaryKeepTheStableVersionUntilPromotion() {
     spec.getUpdateBuilder().setCanary(1).setMaxParallel(0);
     fixture.putJob(spec);
-    fixture.obeyAssignments();
+    fixture.reportAssignedChanges();
     fixture.reportTask(findTasksOfVersion(1).getFirst(), StopReason.FAILED);
     assertThat(getRollout().getStatus()).isEqualTo(Rollout.Status.AWAITING_PROMOTION);
     assertThat(findTasksOfVersion(1)).hasSize(2);
 
-    fixture.decide(Command.newBuilder().setPromoteJob(PromoteJob.newBuilder().setName("job")));
+    fixture.decideCommand(
+        Command.newBuilder().setPromoteJob(PromoteJob.newBuilder().setName("job")));
 
     assertThat(findTasksOfVersion(2)).hasSize(3);
   }
@@ -116,15 +117,15 @@ class RolloutTest {
   @Test
   void drainMovesOneTaskAtATimeUntilItsDeadline() {
     fixture.stopJob("job", true);
-    fixture.obeyAssignments();
+    fixture.reportAssignedChanges();
     drainWorker("b", true);
     fixture.putJob(spec);
-    fixture.obeyAssignments();
+    fixture.reportAssignedChanges();
     drainWorker("b", false);
 
     drainWorker("a", true);
     assertThat(fixture.findTasks(Slots::isStopping)).hasSize(1);
-    fixture.obeyAssignments();
+    fixture.reportAssignedChanges();
     assertThat(fixture.findTasks(Slots::isStopping)).isEmpty();
 
     fixture.advanceBy(30_000);
@@ -132,7 +133,7 @@ class RolloutTest {
   }
 
   private void drainWorker(String name, boolean enable) {
-    fixture.decide(
+    fixture.decideCommand(
         Command.newBuilder()
             .setDrainWorker(
                 DrainWorker.newBuilder().setName(name).setEnable(enable).setDeadlineMs(30_000)));

@@ -96,7 +96,7 @@ class CronScheduleTest {
   })
   void invalidScheduleNamesTheCause(String cron, String timeZone, String expectedMessage) {
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> CronSchedule.validate(createSchedule(cron, timeZone)))
+        .isThrownBy(() -> CronSchedule.validateSchedule(createSchedule(cron, timeZone)))
         .withMessageContaining(expectedMessage);
   }
 

@@ -45,16 +45,17 @@ class FitTest {
       String attribute, Constraint.Operator operator, String values, boolean expected) {
     Constraint constraint = createConstraint(attribute, operator, values.split(" ", -1));
 
-    assertThat(Fit.matches(INFO, Placement.newBuilder().addConstraints(constraint).build()))
+    assertThat(
+            Fit.matchesPlacement(INFO, Placement.newBuilder().addConstraints(constraint).build()))
         .isEqualTo(expected);
   }
 
   @Test
   void workerMustBeInOneOfTheDatacenters() {
     Placement.Builder placement = Placement.newBuilder();
-    assertThat(Fit.matches(INFO, placement.build())).isTrue();
-    assertThat(Fit.matches(INFO, placement.addDatacenters("dc2").build())).isFalse();
-    assertThat(Fit.matches(INFO, placement.addDatacenters("dc1").build())).isTrue();
+    assertThat(Fit.matchesPlacement(INFO, placement.build())).isTrue();
+    assertThat(Fit.matchesPlacement(INFO, placement.addDatacenters("dc2").build())).isFalse();
+    assertThat(Fit.matchesPlacement(INFO, placement.addDatacenters("dc1").build())).isTrue();
   }
 
   @Test

@@ -47,7 +47,7 @@ class PlannerTest {
       for (int i = random.nextInt(-10, 20); i > 0; i--) {
         state = putWorker(state, createRandomWorker(random.nextInt(200), random));
       }
-      planner.synchronize(state);
+      planner.synchronizeState(state);
       Evaluation evaluation = createRandomEvaluation(random);
 
       boolean reserves = seed % 2 == 0;
@@ -130,7 +130,7 @@ class PlannerTest {
     for (WorkerState worker : state.getWorkers().toList()) {
       if (Fit.isPlaceable(worker)
           && Fit.hasCapacity(worker, evaluation.getResources(), null)
-          && Fit.matches(worker.info(), evaluation.getPlacement())
+          && Fit.matchesPlacement(worker.info(), evaluation.getPlacement())
           && !(Fit.requiresDistinctHosts(evaluation.getPlacement())
               && occupied.contains(worker.id()))) {
         workerIds.add(worker.id());
@@ -149,7 +149,7 @@ class PlannerTest {
     state = putWorker(state, createWorker(4, 1000, 4096, "dc1", "r1"));
     state = putWorker(state, createWorker(5, 4000, 1024, "dc1", "r1"));
     state = putWorker(state, createWorker(6, 4000, 4096, "dc1", "r1"));
-    planner.synchronize(addSlot(state, "other", createSlot(6, createResources(1, 1, 4))));
+    planner.synchronizeState(addSlot(state, "other", createSlot(6, createResources(1, 1, 4))));
 
     Plan plan =
         planner.createPlan(
@@ -175,7 +175,7 @@ class PlannerTest {
 
   @Test
   void reservationsKeepConsecutivePlansApartButNeverBlock() {
-    planner.synchronize(createUniformCluster(50, 1));
+    planner.synchronizeState(createUniformCluster(50, 1));
     Evaluation wholeWorker = createEvaluation(1, 4000).build();
     List<Integer> workerIds = new ArrayList<>();
 
@@ -190,7 +190,7 @@ class PlannerTest {
   @Test
   void reservationExpires() {
     ClusterState state = createUniformCluster(2, 1);
-    planner.synchronize(addSlot(state, "other", createSlot(1, createResources(2000, 1, 0))));
+    planner.synchronizeState(addSlot(state, "other", createSlot(1, createResources(2000, 1, 0))));
     Evaluation evaluation = createEvaluation(1, 1000).build();
 
     assertThat(planner.createPlanAndReserve(evaluation, 0).getWorkerIds(0)).isEqualTo(1);
@@ -201,12 +201,12 @@ class PlannerTest {
   @Test
   void packingLeavesIdleWorkersAndHeadroomOnTheOthers() {
     ClusterState state = createUniformCluster(1000, 1);
-    planner.synchronize(state);
+    planner.synchronizeState(state);
     Evaluation evaluation = createEvaluation(68_000, 50).build();
     for (int workerId : planner.createPlan(evaluation).getWorkerIdsList()) {
       state = addSlot(state, "job", createSlot(workerId, evaluation.getResources()));
     }
-    planner.synchronize(state);
+    planner.synchronizeState(state);
 
     Plan wholeWorkers = planner.createPlan(createEvaluation(1000, 4000).build());
     Plan oneOnEachWorker =
@@ -225,7 +225,7 @@ class PlannerTest {
     ClusterState state = createUniformCluster(3, 1);
     for (int i = 0; i < 3000; i++) {
       state = putWorker(state, createWorker(i % 3, 4000, 4096, "dc0", "rack-" + i));
-      planner.synchronize(state);
+      planner.synchronizeState(state);
       Constraint constraint = createConstraint("meta.rack", Constraint.Operator.EQUAL, "rack-" + i);
 
       Plan plan =

@@ -111,7 +111,7 @@ class PreemptionTest {
         && state.getWorkers().toList().stream()
             .anyMatch(worker ->
                 worker.status() == Worker.Status.DISCONNECTED
-                    && Fit.matches(worker.info(), spec.getPlacement())
+                    && Fit.matchesPlacement(worker.info(), spec.getPlacement())
                     && Fit.hasCapacity(worker, spec.getTask().getResources(), null));
   }
 
@@ -130,7 +130,7 @@ class PreemptionTest {
     }
     return worker.id() != 0
         && Fit.isPlaceable(worker)
-        && Fit.matches(worker.info(), spec.getPlacement())
+        && Fit.matchesPlacement(worker.info(), spec.getPlacement())
         && Fit.hasCapacity(remaining, spec.getTask().getResources(), null);
   }
 

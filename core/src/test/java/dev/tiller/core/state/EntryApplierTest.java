@@ -36,11 +36,11 @@ class EntryApplierTest {
     ControllerFixture fixture = new ControllerFixture();
     fixture.registerWorker("a", 1000, 1);
     fixture.registerWorker("b", 1000, 1);
-    fixture.decide(
+    fixture.decideCommand(
         Command.newBuilder()
             .setIdempotencyKey(IdempotencyKey.newBuilder().setLow(1))
             .setPutJob(PutJob.newBuilder().setSpec(createSpec("job", 3, 100))));
-    fixture.obeyAssignments();
+    fixture.reportAssignedChanges();
     state = fixture.getState();
     slot = state.findJob("job").slots().get(0);
   }
@@ -48,7 +48,7 @@ class EntryApplierTest {
   private Entry createEntry(Transaction.Builder transaction) {
     Tip tip = new Tip(state, 1, 9);
     // The repair flag yields the digest without the checks, which the entry must then pass.
-    tip.commit(transaction.setRepair(true).build());
+    tip.commitTransaction(transaction.setRepair(true).build());
     return tip.sealEntry().toBuilder().setTransactions(0, transaction.setRepair(false)).build();
   }
 

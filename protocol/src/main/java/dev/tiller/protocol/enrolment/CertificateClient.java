@@ -107,7 +107,7 @@ public final class CertificateClient {
     var handler = new ResponseHandler();
     Connection connection =
         transport
-            .connect(
+            .openConnection(
                 server.getHostString(),
                 server.getPort(),
                 tls,
@@ -116,7 +116,7 @@ public final class CertificateClient {
                 candidate -> candidate.getPeer() instanceof Identity.Server ? handler : null)
             .get();
     try {
-      connection.send(request);
+      connection.sendMessage(request);
       return handler.response.get(RESPONSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     } finally {
       connection.close();

@@ -30,7 +30,7 @@ public final class CertificateAuthority {
     this.privateKey = privateKey;
   }
 
-  public static CertificateAuthority generate() {
+  public static CertificateAuthority generateAuthority() {
     KeyPair keys = Keys.generateKeyPair();
     return new CertificateAuthority(CertificateSigner.createCaCertificate(keys), keys.getPrivate());
   }

@@ -18,7 +18,7 @@ public record JoinToken(String caKeyHash, String secret) {
     return new JoinToken(hashCaKey(caCertificate), secret);
   }
 
-  /** Parses the result of {@link #format}, ignoring a byte-order mark and outer whitespace. */
+  /** Parses the result of {@link #formatToken}, ignoring a byte-order mark and outer whitespace. */
   public static JoinToken parse(String text) {
     Matcher matcher = FORMAT.matcher(text);
     if (!matcher.matches()) {
@@ -32,7 +32,7 @@ public record JoinToken(String caKeyHash, String secret) {
     return caKeyHash.equals(hashCaKey(caCertificate));
   }
 
-  public String format() {
+  public String formatToken() {
     return PREFIX + caKeyHash + "." + secret;
   }
 

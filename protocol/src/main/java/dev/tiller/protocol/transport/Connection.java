@@ -70,12 +70,14 @@ public final class Connection {
    *
    * @return false if the connection is closed; true does not imply delivery
    */
-  public boolean send(MessageLite message) {
+  public boolean sendMessage(MessageLite message) {
     return enqueueMessage(message);
   }
 
-  /** Like {@link #send(MessageLite)}. The caller must not modify {@code frame} afterwards. */
-  public boolean send(byte[] frame) {
+  /**
+   * Like {@link #sendMessage(MessageLite)}. The caller must not modify {@code frame} afterwards.
+   */
+  public boolean sendMessage(byte[] frame) {
     return enqueueMessage(frame);
   }
 

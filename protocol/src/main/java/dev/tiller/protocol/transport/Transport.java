@@ -68,7 +68,7 @@ public final class Transport implements AutoCloseable {
   }
 
   /** Binds {@code address}, and blocks until that has succeeded or failed. */
-  public Listener listen(
+  public Listener openListener(
       InetSocketAddress address, TlsContext tls, Limits limits, ConnectionHandler.Factory factory)
       throws IOException {
     ChannelFuture binding =
@@ -106,7 +106,7 @@ public final class Transport implements AutoCloseable {
    * client finishes first, so a server that refuses this client's certificate closes a connection
    * that has already completed.
    */
-  public CompletableFuture<Connection> connect(
+  public CompletableFuture<Connection> openConnection(
       String host, int port, TlsContext tls, Limits limits, ConnectionHandler.Factory factory) {
     var adapter = new ChannelAdapter(dataLoops, limits, factory);
     ChannelFuture connecting =

@@ -33,7 +33,7 @@ class TransportTest {
   private static final Limits LIMITS = new Limits(1 << 20, 4 << 20);
   private static final Identity SERVER = new Identity.Server(1);
   private static final Identity WORKER = new Identity.Worker("worker-1");
-  private static final CertificateAuthority CA = CertificateAuthority.generate();
+  private static final CertificateAuthority CA = CertificateAuthority.generateAuthority();
 
   private final BlockingQueue<Endpoint> accepted = new LinkedBlockingQueue<>();
   private volatile LinkFilter clientFilter = LinkFilter.NONE;
@@ -68,7 +68,7 @@ class TransportTest {
   @BeforeEach
   void startListener() throws IOException {
     listener =
-        serverTransport.listen(
+        serverTransport.openListener(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             new TlsContext(CA.issueCredentials(SERVER, List.of())),
             LIMITS,
@@ -102,7 +102,7 @@ class TransportTest {
         .parallel()
         .forEach(sender -> {
           for (int i = 0; i < messageCount; i++) {
-            client.connection.send(
+            client.connection.sendMessage(
                 Renew.newBuilder().setAssignmentVersion(sender).setRequestId(i).build());
           }
         });
@@ -121,18 +121,18 @@ class TransportTest {
     var attempts = new ArrayList<CompletableFuture<Connection>>();
     for (int i = 0; i < 200; i++) {
       attempts.add(
-          clientTransport.connect(
+          clientTransport.openConnection(
               "127.0.0.1",
               listener.getPort(),
               tls,
               LIMITS,
               connection -> {
-                connection.send(new byte[] {7});
+                connection.sendMessage(new byte[] {7});
                 return new Endpoint();
               }));
     }
     for (var attempt : attempts) {
-      attempt.get(20, SECONDS).send(new byte[] {8});
+      attempt.get(20, SECONDS).sendMessage(new byte[] {8});
       attempt.get().close();
     }
 
@@ -146,8 +146,8 @@ class TransportTest {
   @Test
   void frameAtTheLimitArrivesAndALargerOneClosesTheConnection() throws Exception {
     Endpoint client = connectClient(CA.issueCredentials(WORKER, List.of()), Limits.SERVER);
-    client.connection.send(new byte[LIMITS.maxFrameBytes()]);
-    client.connection.send(new byte[LIMITS.maxFrameBytes() + 1]);
+    client.connection.sendMessage(new byte[LIMITS.maxFrameBytes()]);
+    client.connection.sendMessage(new byte[LIMITS.maxFrameBytes() + 1]);
 
     Endpoint server = accepted.poll(10, SECONDS);
     assertThat(server.closed.get(10, SECONDS).orElseThrow()).hasMessageContaining("frame length");
@@ -159,11 +159,11 @@ class TransportTest {
     Endpoint client = connectWorker();
     clientFilter = (sender, _) -> sender.equals(WORKER);
     for (int i = 0; i < 5; i++) {
-      client.connection.send(new byte[1 << 20]);
+      client.connection.sendMessage(new byte[1 << 20]);
     }
 
     assertThat(client.closed.get(10, SECONDS).orElseThrow()).hasMessageContaining("maxQueuedBytes");
-    assertThat(client.connection.send(new byte[1])).isFalse();
+    assertThat(client.connection.sendMessage(new byte[1])).isFalse();
   }
 
   @Test
@@ -172,8 +172,8 @@ class TransportTest {
     Endpoint server = accepted.poll(10, SECONDS);
     clientFilter = (sender, _) -> sender.equals(SERVER);
 
-    server.connection.send(new byte[] {1});
-    client.connection.send(new byte[] {2});
+    server.connection.sendMessage(new byte[] {1});
+    client.connection.sendMessage(new byte[] {2});
     assertThat(server.frames.poll(10, SECONDS)).containsExactly(2);
     server.connection.close();
     assertThat(client.frames.poll(200, MILLISECONDS)).isNull();
@@ -186,7 +186,8 @@ class TransportTest {
 
   @Test
   void clientRefusesAServerOfAnotherCluster() {
-    Credentials foreign = CertificateAuthority.generate().issueCredentials(WORKER, List.of());
+    Credentials foreign =
+        CertificateAuthority.generateAuthority().issueCredentials(WORKER, List.of());
 
     assertThatThrownBy(() -> connectClient(foreign, LIMITS)).hasCauseInstanceOf(SSLException.class);
   }
@@ -202,7 +203,8 @@ class TransportTest {
 
   @Test
   void serverRefusesACertificateOfAnotherCluster() throws Exception {
-    Credentials foreign = CertificateAuthority.generate().issueCredentials(WORKER, List.of());
+    Credentials foreign =
+        CertificateAuthority.generateAuthority().issueCredentials(WORKER, List.of());
 
     assertServerRefuses(
         new Credentials(CA.getCertificate(), foreign.certificate(), foreign.privateKey()));
@@ -233,7 +235,7 @@ class TransportTest {
 
   private CompletableFuture<Connection> startConnecting(
       Credentials credentials, Limits limits, Endpoint endpoint) {
-    return clientTransport.connect(
+    return clientTransport.openConnection(
         "127.0.0.1", listener.getPort(), new TlsContext(credentials), limits, endpoint::attachTo);
   }
 }

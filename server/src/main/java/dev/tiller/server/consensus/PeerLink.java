@@ -94,7 +94,7 @@ final class PeerLink {
 
   boolean sendFrame(RaftFrame frame) {
     Connection current = connection;
-    return current != null && current.send(frame);
+    return current != null && current.sendMessage(frame);
   }
 
   void markUsed() {
@@ -136,7 +136,8 @@ final class PeerLink {
     nextConnectSweep = sweepCount + RECONNECT_SWEEPS;
     var _ =
         transport
-            .connect(peer.getHost(), peer.getRaftPort(), tls, Limits.SERVER, this::acceptConnection)
+            .openConnection(
+                peer.getHost(), peer.getRaftPort(), tls, Limits.SERVER, this::acceptConnection)
             .whenComplete((_, _) -> isConnecting = false);
   }
 

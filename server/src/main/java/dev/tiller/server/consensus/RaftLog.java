@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link ReplicatedLog} of a server, on SOFAJRaft. docs/storage.md describes its behaviour. */
 public final class RaftLog implements ReplicatedLog, AutoCloseable {
-  /** The largest entry that {@link #propose} accepts. */
+  /** The largest entry that {@link #proposeEntry} accepts. */
   public static final int MAX_ENTRY_BYTES = 4 << 20;
 
   private static final int CLOSE_TRANSFER_TIMEOUT_MILLIS = 1_000;
@@ -60,7 +60,7 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
 
   /** The caller must not modify {@code entry} afterwards. */
   @Override
-  public void propose(long term, byte[] entry) {
+  public void proposeEntry(long term, byte[] entry) {
     if (entry.length > MAX_ENTRY_BYTES || term < 1) {
       throw new IllegalArgumentException(
           "an entry needs a positive term and at most %d bytes: term=%d bytes=%d"

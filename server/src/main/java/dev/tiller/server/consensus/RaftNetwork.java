@@ -33,7 +33,7 @@ final class RaftNetwork implements AutoCloseable {
   /** One inbound request from the authenticated server {@code senderId}. */
   record Exchange(Connection connection, int senderId, RaftFrame request) {
     void sendResponse(ByteString body, long appliedIndex, long durableIndex) {
-      connection.send(
+      connection.sendMessage(
           startResponse()
               .setBody(body)
               .setAppliedIndex(appliedIndex)
@@ -43,7 +43,7 @@ final class RaftNetwork implements AutoCloseable {
 
     void refuseRequest(String reason) {
       if (request.getType() != RaftFrame.Type.COMMIT_NOTICE) {
-        connection.send(startResponse().setError(reason).build());
+        connection.sendMessage(startResponse().setError(reason).build());
       }
     }
 
@@ -77,7 +77,7 @@ final class RaftNetwork implements AutoCloseable {
 
   void openListener() throws IOException {
     var address = new InetSocketAddress(options.bindHost(), options.self().getRaftPort());
-    var _ = transport.listen(address, options.tls(), Limits.SERVER, this::acceptConnection);
+    var _ = transport.openListener(address, options.tls(), Limits.SERVER, this::acceptConnection);
     var _ =
         eventLoop.scheduleWithFixedDelay(
             this::sweepLinks, 0, PeerLink.SWEEP_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);

@@ -13,7 +13,7 @@ public interface ReplicatedLog {
    * Appends {@code entry} if this server leads {@code term}. Any proposal may be dropped without
    * notice; those that commit do so in call order.
    */
-  void propose(long term, byte[] entry);
+  void proposeEntry(long term, byte[] entry);
 
   /**
    * Hands leadership to {@code serverId}, or to the most up-to-date voter if it is 0. Completes

@@ -64,7 +64,7 @@ final class AssignmentSender {
     Assignment assignment = builder.build();
     sentVersion = assignment.getVersion();
     sentStoppingIds = assignment.getStoppingTaskIdsList();
-    session.send(GatewayMessage.newBuilder().setAssignment(assignment));
+    session.sendMessage(GatewayMessage.newBuilder().setAssignment(assignment));
   }
 
   /**

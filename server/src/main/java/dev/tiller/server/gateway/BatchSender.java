@@ -5,6 +5,7 @@ import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.model.WorkerReports;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.WorkerState;
+import dev.tiller.server.concurrent.CoalescedTask;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -79,7 +80,7 @@ final class BatchSender {
 
   private void scheduleFlush() {
     urgent = true;
-    flushTask.schedule();
+    flushTask.scheduleRun();
   }
 
   void handleTimers(long nowNanos) {

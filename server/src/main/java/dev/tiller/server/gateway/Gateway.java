@@ -13,6 +13,8 @@ import dev.tiller.protocol.wire.Refusal;
 import dev.tiller.protocol.wire.Renew;
 import dev.tiller.protocol.wire.Takeover;
 import dev.tiller.protocol.wire.WorkerMessage;
+import dev.tiller.server.concurrent.CoalescedTask;
+import dev.tiller.server.concurrent.Pacer;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.LinkedHashMap;
@@ -94,7 +96,7 @@ public final class Gateway {
   private void queueEvent(Runnable event) {
     inbox.add(event);
     if (inboxPacer.tryAcquire(host.readNanos())) {
-      drainTask.schedule();
+      drainTask.scheduleRun();
     }
   }
 
@@ -106,7 +108,7 @@ public final class Gateway {
       }
       event.run();
     }
-    drainTask.schedule();
+    drainTask.scheduleRun();
   }
 
   public void setState(ClusterState newState) {
@@ -114,7 +116,7 @@ public final class Gateway {
     latestStateNanos = host.readNanos();
     // A server that is catching up has no workers to push to. The tick covers the first one.
     if (primaryWorkerCount > 0) {
-      pushTask.schedule();
+      pushTask.scheduleRun();
     }
   }
 
@@ -125,8 +127,8 @@ public final class Gateway {
     }
   }
 
-  public void tick() {
-    tickTask.schedule();
+  public void handleTimers() {
+    tickTask.scheduleRun();
   }
 
   public int getPrimaryWorkerCount() {
@@ -177,7 +179,7 @@ public final class Gateway {
       }
       sessions.put(connection, new Session(connection, registration));
     }
-    connection.send(statusMessage);
+    connection.sendToWorker(statusMessage);
   }
 
   private void closeSession(WorkerConnection connection) {
@@ -267,7 +269,7 @@ public final class Gateway {
           indexSession(session, worker);
         }
         session.assignments.sendIfNewer(session, state, worker);
-        session.send(
+        session.sendMessage(
             GatewayMessage.newBuilder()
                 .setGrant(
                     Grant.newBuilder()
@@ -293,7 +295,7 @@ public final class Gateway {
   }
 
   private static void sendRefusal(WorkerConnection connection, String reason) {
-    connection.send(
+    connection.sendToWorker(
         GatewayMessage.newBuilder().setRefusal(Refusal.newBuilder().setReason(reason)).build());
   }
 
@@ -328,7 +330,7 @@ public final class Gateway {
     statusMessage = createStatusMessage(serverId, view);
     for (Session session : sessions.values()) {
       if (statusChanged) {
-        session.connection.send(statusMessage);
+        session.connection.sendToWorker(statusMessage);
       }
       if (statusChanged || !previous.failedServerIds().contains(session.primaryServerId)) {
         offerTakeover(session);
@@ -338,7 +340,7 @@ public final class Gateway {
 
   private void offerTakeover(Session session) {
     if (view.serving() && view.failedServerIds().contains(session.primaryServerId)) {
-      session.send(
+      session.sendMessage(
           GatewayMessage.newBuilder()
               .setTakeover(Takeover.newBuilder().setPrimaryServerId(session.primaryServerId)));
     }

@@ -71,7 +71,7 @@ final class Session {
         .build();
   }
 
-  void send(GatewayMessage.Builder message) {
-    connection.send(message.build());
+  void sendMessage(GatewayMessage.Builder message) {
+    connection.sendToWorker(message.build());
   }
 }

@@ -8,5 +8,5 @@ public interface WorkerConnection {
   String getWorkerName();
 
   /** Never blocks. If the message cannot be delivered, the connection must close. */
-  void send(GatewayMessage message);
+  void sendToWorker(GatewayMessage message);
 }

@@ -62,7 +62,7 @@ final class CertificateIssuer {
 
   private void startRequest(Connection connection, CertificateRequest request) {
     if (!permits.tryAcquire()) {
-      connection.send(
+      connection.sendMessage(
           createUnavailable(
               "more than %d certificate requests are in progress"
                   .formatted(MAX_CONCURRENT_REQUESTS)));
@@ -79,7 +79,7 @@ final class CertificateIssuer {
               .addKeyValue("reason", response.getRefusal().replaceAll("[\\p{Cntrl}\"]", "'"))
               .log("certificate refused");
         }
-        connection.send(response);
+        connection.sendMessage(response);
       } finally {
         connection.close();
         permits.release();
@@ -90,7 +90,7 @@ final class CertificateIssuer {
   private CertificateResponse answerRequest(CertificateRequest request) {
     try {
       // A linearizable read makes a new token valid, and a revoked one invalid, everywhere at once.
-      ClusterState state = node.read().join();
+      ClusterState state = node.readState().join();
       return switch (request.getKindCase()) {
         case ENROLMENT -> enrolWorker(state, request.getEnrolment());
         case CURRENT_CERTIFICATE ->
@@ -120,7 +120,8 @@ final class CertificateIssuer {
     PublicKey key = Keys.parsePublicKey(enrolment.getPublicKey().toByteArray());
     EnrolWorker command =
         EnrolWorker.newBuilder().setName(worker.name()).setKeyHash(Keys.hashKey(key)).build();
-    CommandResult result = node.submit(Command.newBuilder().setEnrolWorker(command).build()).join();
+    CommandResult result =
+        node.submitCommand(Command.newBuilder().setEnrolWorker(command).build()).join();
     return switch (result.getCode()) {
       case APPLIED, UNCHANGED -> createSuccess(authority.issueEnrolledCertificate(worker, key));
       case CONFLICT, INVALID -> createRefusal(result.getMessage());

@@ -84,7 +84,7 @@ final class PeerMesh implements AutoCloseable {
     Link link = links.get(serverId);
     Connection connection = link == null ? null : link.connection;
     if (connection != null) {
-      connection.send(message);
+      connection.sendMessage(message);
     }
   }
 
@@ -147,7 +147,7 @@ final class PeerMesh implements AutoCloseable {
       }
       var _ =
           transport
-              .connect(
+              .openConnection(
                   member.getHost(),
                   member.getPeerPort(),
                   tls,

@@ -60,12 +60,12 @@ public final class ServerNetwork implements AutoCloseable {
   /** Binds the peer port and the worker port. */
   public void openListeners(InetAddress address, CertificateAuthority authority)
       throws IOException {
-    peerTransport.listen(
+    peerTransport.openListener(
         new InetSocketAddress(address, self.getPeerPort()),
         tls,
         Limits.SERVER,
         mesh::acceptConnection);
-    workerTransport.listen(
+    workerTransport.openListener(
         new InetSocketAddress(address, self.getWorkerPort()),
         tls,
         Limits.WORKER,

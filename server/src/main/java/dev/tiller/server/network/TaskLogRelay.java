@@ -82,7 +82,7 @@ final class TaskLogRelay implements TaskLogSource {
     return sendRequest(
         Set.of(connection.getPeer()),
         requestId ->
-            connection.send(
+            connection.sendMessage(
                 GatewayMessage.newBuilder()
                     .setLogRequest(request.toBuilder().setRequestId(requestId))
                     .build()));

@@ -54,8 +54,8 @@ record WorkerListener(
     }
 
     @Override
-    public void send(GatewayMessage message) {
-      connection.send(message);
+    public void sendToWorker(GatewayMessage message) {
+      connection.sendMessage(message);
     }
 
     @Override
@@ -93,7 +93,7 @@ record WorkerListener(
       if (node.getStatus().isServing()) {
         Refusal refusal =
             Refusal.newBuilder().setReason(authorization.describeRevocation()).build();
-        send(GatewayMessage.newBuilder().setRefusal(refusal).build());
+        sendToWorker(GatewayMessage.newBuilder().setRefusal(refusal).build());
       }
       connection.close();
     }

@@ -27,7 +27,7 @@ final class AdmissionLimit {
     return false;
   }
 
-  void release(long latencyNanos) {
+  void releasePermit(long latencyNanos) {
     pendingCount.decrementAndGet();
     int step = latencyNanos < SLOW_NANOS ? 1 : -1;
     limit.updateAndGet(current -> Math.clamp((long) current + step, MIN_LIMIT, maxLimit));

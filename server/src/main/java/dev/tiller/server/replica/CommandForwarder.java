@@ -11,7 +11,7 @@ import dev.tiller.protocol.wire.Decisions;
 import dev.tiller.protocol.wire.ForwardedCommand;
 import dev.tiller.protocol.wire.ForwardedCommands;
 import dev.tiller.protocol.wire.PeerMessage;
-import dev.tiller.server.gateway.CoalescedTask;
+import dev.tiller.server.concurrent.CoalescedTask;
 import dev.tiller.server.replica.ServerEnvironment.Component;
 import dev.tiller.server.replica.ServerEnvironment.Stage;
 import java.util.ArrayDeque;
@@ -37,7 +37,7 @@ final class CommandForwarder {
   /** Gets a result on the replica's executor. */
   interface Completion {
     /** {@code sequence} is that of the entry that the result depends on, or 0. */
-    void complete(CommandResult result, long sequence);
+    void acceptResult(CommandResult result, long sequence);
   }
 
   private static final class Pending {
@@ -226,7 +226,7 @@ final class CommandForwarder {
 
   private void completeCommand(Pending pending, CommandResult result, long sequence) {
     pendingById.remove(pending.message.getRequestId());
-    pending.completion.complete(result, sequence);
+    pending.completion.acceptResult(result, sequence);
   }
 
   private void queueCommand(Pending pending) {
@@ -234,7 +234,7 @@ final class CommandForwarder {
     if (leaderId != 0 && !pending.queued) {
       pending.queued = true;
       unsent.add(pending);
-      flushTask.schedule();
+      flushTask.scheduleRun();
     }
   }
 

@@ -14,8 +14,8 @@ import dev.tiller.protocol.wire.ForwardedCommand;
 import dev.tiller.protocol.wire.ForwardedCommands;
 import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.protocol.wire.Plans;
-import dev.tiller.server.gateway.CoalescedTask;
-import dev.tiller.server.gateway.Pacer;
+import dev.tiller.server.concurrent.CoalescedTask;
+import dev.tiller.server.concurrent.Pacer;
 import dev.tiller.server.replica.ServerEnvironment.Component;
 import dev.tiller.server.replica.ServerEnvironment.Stage;
 import java.util.ArrayDeque;
@@ -94,7 +94,7 @@ final class Leadership {
     this.entryPacer = new Pacer(ENTRY_INTERVAL_NANOS, ENTRY_BURST_COUNT, context.readNanos());
     this.stepTask =
         new CoalescedTask(context.environment().getExecutor(Component.REPLICA), this::runStep);
-    stepTask.schedule();
+    stepTask.scheduleRun();
   }
 
   long getTerm() {
@@ -105,7 +105,7 @@ final class Leadership {
     return controller;
   }
 
-  void end() {
+  void endTerm() {
     ended = true;
   }
 
@@ -123,19 +123,19 @@ final class Leadership {
         queue.addCommand(originId, message, nowNanos);
       }
     }
-    stepTask.schedule();
+    stepTask.scheduleRun();
   }
 
   void acceptPlans(Plans plans) {
     if (plans.getTerm() == getTerm()) {
       plans.getPlansList().forEach(controller::addPlan);
-      stepTask.schedule();
+      stepTask.scheduleRun();
     }
   }
 
   void commitTransaction(Function<ClusterState, Transaction> function) {
-    tip.commit(function.apply(tip.getState()));
-    stepTask.schedule();
+    tip.commitTransaction(function.apply(tip.getState()));
+    stepTask.scheduleRun();
   }
 
   void handleTimers(Supplier<List<Attestation>> attestations) {
@@ -147,7 +147,7 @@ final class Leadership {
     if (!inFlight.isEmpty() && context.readNanos() - proposedNanos > PROPOSAL_TIMEOUT_NANOS) {
       proposeEntry();
     }
-    stepTask.schedule();
+    stepTask.scheduleRun();
   }
 
   private int getCommonFeatureLevel() {
@@ -174,7 +174,7 @@ final class Leadership {
     long nowNanos = context.readNanos();
     context.environment().recordLatency(Stage.COMMIT, nowNanos - next.proposedNanos);
     planners.recordAppliedSequence(next.entry.getSequence(), nowNanos);
-    stepTask.schedule();
+    stepTask.scheduleRun();
     return new EntryApplier.Applied(next.stateAfter, next.entry);
   }
 
@@ -194,14 +194,14 @@ final class Leadership {
     inFlight.clear();
     // Once a later entry applies, each server forwards the commands of the dropped ones again.
     mustPropose = true;
-    stepTask.schedule();
+    stepTask.scheduleRun();
   }
 
   /** Applies a change that is outside the log to the tip and to every predicted state. */
   void transformStates(UnaryOperator<ClusterState> function) {
     tip.transformState(function);
     inFlight.forEach(proposal -> proposal.stateAfter = function.apply(proposal.stateAfter));
-    stepTask.schedule();
+    stepTask.scheduleRun();
   }
 
   private void runStep() {
@@ -224,7 +224,7 @@ final class Leadership {
       proposeEntry();
     }
     if (moreWork && !tip.isEntryFull()) {
-      stepTask.schedule();
+      stepTask.scheduleRun();
     }
   }
 
@@ -252,7 +252,7 @@ final class Leadership {
     Entry entry = tip.sealEntry();
     Proposal proposal = new Proposal(entry, tip.getState(), proposedNanos);
     inFlight.add(proposal);
-    context.getLog().propose(getTerm(), proposal.bytes);
+    context.getLog().proposeEntry(getTerm(), proposal.bytes);
     sendDecisions(entry);
   }
 

@@ -75,7 +75,7 @@ final class MembershipChanges {
     }
     int targetId = command.getTransferLeader().getServerId();
     if (targetId == context.serverId()) {
-      return complete(Results.UNCHANGED);
+      return createCompletedResult(Results.UNCHANGED);
     }
     boolean possible =
         peers.getMembers().stream()
@@ -86,17 +86,17 @@ final class MembershipChanges {
                     && isHealthy(member.getId()));
     return possible
         ? context.getLog().transferLeadership(targetId).thenApply(_ -> null)
-        : complete(
+        : createCompletedResult(
             Results.createError(Code.CONFLICT, "no healthy voter matches serverId=%d", targetId));
   }
 
   private CompletableFuture<@Nullable CommandResult> addServer(Member member) {
     List<Member> members = new ArrayList<>(peers.getMembers());
     if (members.contains(member)) {
-      return complete(Results.UNCHANGED);
+      return createCompletedResult(Results.UNCHANGED);
     }
     if (peers.isMember(member.getId())) {
-      return complete(
+      return createCompletedResult(
           Results.createError(
               Code.CONFLICT,
               "serverId=%d is a member with another address or role; remove it first",
@@ -110,7 +110,7 @@ final class MembershipChanges {
   private CompletableFuture<@Nullable CommandResult> removeServer(int serverId) {
     List<Member> members = new ArrayList<>(peers.getMembers());
     if (!members.removeIf(member -> member.getId() == serverId)) {
-      return complete(Results.UNCHANGED);
+      return createCompletedResult(Results.UNCHANGED);
     }
     if (serverId == context.serverId() && hasHealthyQuorum(members)) {
       return context.getLog().transferLeadership(0).thenApply(_ -> null);
@@ -120,7 +120,7 @@ final class MembershipChanges {
 
   private CompletableFuture<@Nullable CommandResult> changeMembers(List<Member> members) {
     if (!hasHealthyQuorum(members)) {
-      return complete(
+      return createCompletedResult(
           Results.createError(Code.CONFLICT, "the new set of voters would have no healthy quorum"));
     }
     return context.getLog().changeMembers(members).thenApply(_ -> Results.APPLIED);
@@ -136,7 +136,8 @@ final class MembershipChanges {
     return peer == null || (peer.isResponsive(context.readNanos()) && peer.isServing());
   }
 
-  private static CompletableFuture<@Nullable CommandResult> complete(CommandResult result) {
+  private static CompletableFuture<@Nullable CommandResult> createCompletedResult(
+      CommandResult result) {
     return CompletableFuture.completedFuture(result);
   }
 }

@@ -41,7 +41,7 @@ final class PlannerService {
   private Plan createPlan(Evaluation evaluation) {
     long startNanos = context.readNanos();
     try {
-      planner.synchronize(stateSupplier.get());
+      planner.synchronizeState(stateSupplier.get());
       return planner.createPlanAndReserve(evaluation, startNanos);
     } catch (RuntimeException exception) {
       // An empty plan leaves the job to the leader, which sets it aside if it fails there too.

@@ -12,9 +12,9 @@ import dev.tiller.core.state.Snapshot;
 import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.protocol.wire.StateChunk;
 import dev.tiller.protocol.wire.StateRequest;
+import dev.tiller.server.concurrent.CoalescedTask;
+import dev.tiller.server.concurrent.Pacer;
 import dev.tiller.server.consensus.ReplicatedLog.SnapshotWriter;
-import dev.tiller.server.gateway.CoalescedTask;
-import dev.tiller.server.gateway.Pacer;
 import dev.tiller.server.replica.ServerEnvironment.Component;
 import dev.tiller.server.replica.ServerEnvironment.Stage;
 import java.io.IOException;
@@ -123,7 +123,7 @@ final class Replica {
 
   void endLeadership() {
     if (leadership != null) {
-      leadership.end();
+      leadership.endTerm();
       leadership = null;
     }
   }
@@ -174,7 +174,7 @@ final class Replica {
       publisher.confirmHead(applied.getHead());
       if (peers.isFirstServingFollower(leaderId, context.readNanos())
           || acknowledgePacer.tryAcquire(context.readNanos())) {
-        acknowledgeTask.schedule();
+        acknowledgeTask.scheduleRun();
       }
     } else {
       peers.getPeers().forEach(peer -> publisher.confirmHead(peer.head));

@@ -12,8 +12,8 @@ import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.Snapshot;
 import dev.tiller.protocol.wire.PeerMessage;
+import dev.tiller.server.concurrent.CoalescedTask;
 import dev.tiller.server.consensus.ReplicatedLog;
-import dev.tiller.server.gateway.CoalescedTask;
 import dev.tiller.server.gateway.Gateway;
 import dev.tiller.server.gateway.GatewayHost;
 import dev.tiller.server.replica.ServerEnvironment.Component;
@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One server's logic, without I/O or threads. Create it, open the log with it as the listener, call
- * {@link #start}, and then {@link #tick} every {@link #TICK_MILLIS}. All methods are thread-safe.
- * Futures complete on the replica's executor, so their callbacks must be brief.
+ * {@link #start}, and then {@link #handleTimers} every {@link #TICK_MILLIS}. All methods are
+ * thread-safe. Futures complete on the replica's executor, so their callbacks must be brief.
  */
 public final class ServerNode implements ReplicatedLog.Listener {
   public static final int TICK_MILLIS = 10;
@@ -96,10 +96,10 @@ public final class ServerNode implements ReplicatedLog.Listener {
     log = openedLog;
   }
 
-  public void tick() {
+  public void handleTimers() {
     if (log != null) {
-      tickTask.schedule();
-      gateway.tick();
+      tickTask.scheduleRun();
+      gateway.handleTimers();
     }
   }
 
@@ -127,7 +127,7 @@ public final class ServerNode implements ReplicatedLog.Listener {
   }
 
   /** Never completes exceptionally. A command without an idempotency key gets a random one. */
-  public CompletableFuture<CommandResult> submit(Command command) {
+  public CompletableFuture<CommandResult> submitCommand(Command command) {
     CommandResult refusal = admitRequest(commandAdmission);
     long startNanos = context.readNanos();
     if (refusal != null) {
@@ -144,7 +144,7 @@ public final class ServerNode implements ReplicatedLog.Listener {
                     .build(),
             acceptedSequence,
             (result, _) -> {
-              commandAdmission.release(context.readNanos() - startNanos);
+              commandAdmission.releasePermit(context.readNanos() - startNanos);
               future.complete(result);
             }));
     return future;
@@ -154,7 +154,7 @@ public final class ServerNode implements ReplicatedLog.Listener {
    * Returns a state that holds every write that was acknowledged before this call, or fails with
    * {@link RefusedException}.
    */
-  public CompletableFuture<ClusterState> read() {
+  public CompletableFuture<ClusterState> readState() {
     CommandResult refusal = admitRequest(readAdmission);
     long startNanos = context.readNanos();
     if (refusal != null) {
@@ -163,7 +163,7 @@ public final class ServerNode implements ReplicatedLog.Listener {
     CompletableFuture<ClusterState> future = new CompletableFuture<>();
     context.runOnReplica(() ->
         barriers.awaitBarrier(result -> {
-          readAdmission.release(context.readNanos() - startNanos);
+          readAdmission.releasePermit(context.readNanos() - startNanos);
           if (ReadBarriers.isPassed(result)) {
             future.complete(getLocalState());
           } else {

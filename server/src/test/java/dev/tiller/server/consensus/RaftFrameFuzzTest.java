@@ -52,8 +52,8 @@ class RaftFrameFuzzTest {
                 .setTypeValue(1 + random.nextInt(10))
                 .setBody(ByteString.copyFrom(body))
                 .build();
-        connection.send(trial % 10 == 0 ? body : frame.toByteArray());
-        connection.send(RaftFrame.newBuilder().setRequestId(1).build());
+        connection.sendMessage(trial % 10 == 0 ? body : frame.toByteArray());
+        connection.sendMessage(RaftFrame.newBuilder().setRequestId(1).build());
         Optional<RaftFrame> response;
         do {
           response = responses.poll(30, TimeUnit.SECONDS);
@@ -87,9 +87,9 @@ class RaftFrameFuzzTest {
               .setBody(request.toByteString())
               .build();
 
-      openConnection(server, new Identity.Worker("worker")).send(frame);
+      openConnection(server, new Identity.Worker("worker")).sendMessage(frame);
       assertThat(responses.poll(30, TimeUnit.SECONDS)).isEmpty();
-      openConnection(server, new Identity.Server(2)).send(frame);
+      openConnection(server, new Identity.Server(2)).sendMessage(frame);
       assertThat(responses.poll(30, TimeUnit.SECONDS).orElseThrow().getError())
           .contains("server 2 cannot speak for");
       assertThat(server.log.getStatus().term()).isLessThan(99);
@@ -110,7 +110,7 @@ class RaftFrameFuzzTest {
           }
         };
     return transport
-        .connect(
+        .openConnection(
             server.member.getHost(),
             server.member.getRaftPort(),
             TestCluster.createTls(identity),

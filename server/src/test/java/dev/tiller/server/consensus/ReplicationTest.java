@@ -38,8 +38,8 @@ class ReplicationTest {
       Server leader = cluster.awaitLeader();
       long term = leader.listener.leaderTerm;
 
-      leader.log.propose(term + 1, ByteBuffer.allocate(8).putLong(-1).array());
-      assertThatThrownBy(() -> leader.log.propose(term, new byte[RaftLog.MAX_ENTRY_BYTES + 1]))
+      leader.log.proposeEntry(term + 1, ByteBuffer.allocate(8).putLong(-1).array());
+      assertThatThrownBy(() -> leader.log.proposeEntry(term, new byte[RaftLog.MAX_ENTRY_BYTES + 1]))
           .hasMessageContaining("at most 4194304 bytes");
       cluster.commitValues(1, RaftLog.MAX_ENTRY_BYTES);
 

@@ -98,7 +98,8 @@ class TermDurabilityTest {
   }
 
   private static void sendRequest(Connection connection, RaftFrame.Type type, MessageLite body) {
-    connection.send(RaftFrame.newBuilder().setType(type).setBody(body.toByteString()).build());
+    connection.sendMessage(
+        RaftFrame.newBuilder().setType(type).setBody(body.toByteString()).build());
   }
 
   private Connection openConnection(Transport transport, Server sender, Server receiver) {
@@ -116,7 +117,7 @@ class TermDurabilityTest {
           public void onClosed(Throwable cause) {}
         };
     return transport
-        .connect(
+        .openConnection(
             receiver.member.getHost(),
             receiver.member.getRaftPort(),
             sender.tls,

@@ -43,7 +43,7 @@ final class TestCluster implements AutoCloseable {
   static final CompactionPolicy MANUAL_COMPACTION =
       new CompactionPolicy(Long.MAX_VALUE, Duration.ZERO, Long.MAX_VALUE, Duration.ofMillis(10));
 
-  private static final CertificateAuthority AUTHORITY = CertificateAuthority.generate();
+  private static final CertificateAuthority AUTHORITY = CertificateAuthority.generateAuthority();
   private static final String HOST = InetAddress.getLoopbackAddress().getHostAddress();
 
   final class Server {
@@ -264,7 +264,7 @@ final class TestCluster implements AutoCloseable {
     RaftLog log = leader.log;
     long term = leader.listener.leaderTerm;
     if (log != null && term != 0) {
-      log.propose(term, ByteBuffer.allocate(entryBytes).putLong(value).array());
+      log.proposeEntry(term, ByteBuffer.allocate(entryBytes).putLong(value).array());
     }
     return value;
   }

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 class GatewayTest implements GatewayHost {
   private record Connection(String getWorkerName) implements WorkerConnection {
     @Override
-    public void send(GatewayMessage message) {}
+    public void sendToWorker(GatewayMessage message) {}
   }
 
   private final Queue<Runnable> tasks = new ArrayDeque<>();
@@ -106,7 +106,7 @@ class GatewayTest implements GatewayHost {
   }
 
   private void runTasks() {
-    gateway.tick();
+    gateway.handleTimers();
     while (!tasks.isEmpty()) {
       tasks.remove().run();
     }

@@ -109,7 +109,7 @@ class ApiSecurityTest {
             .build();
     api.cluster.execute(Api.revokeToken("stale"));
 
-    assertThat(api.cluster.getServer(1).getNode().submit(admitted).join().getCode())
+    assertThat(api.cluster.getServer(1).getNode().submitCommand(admitted).join().getCode())
         .isEqualTo(CommandResult.Code.UNAUTHORIZED);
   }
 
@@ -160,7 +160,7 @@ class ApiSecurityTest {
     CertificateAuthority authority = api.cluster.getFiles().readCertificateAuthority();
     Path caFile = api.cluster.getFiles().getCaCertificateFile();
     Path foreignCaFile = directory.resolve("foreign.pem");
-    Pem.writeCertificate(foreignCaFile, CertificateAuthority.generate().getCertificate());
+    Pem.writeCertificate(foreignCaFile, CertificateAuthority.generateAuthority().getCertificate());
     int port = TestCluster.createMember(9).getHttpPort();
 
     try (HttpApiServer server =

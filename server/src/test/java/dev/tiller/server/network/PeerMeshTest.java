@@ -25,7 +25,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class PeerMeshTest {
-  private final CertificateAuthority authority = CertificateAuthority.generate();
+  private final CertificateAuthority authority = CertificateAuthority.generateAuthority();
   private final List<Peer> peers = new ArrayList<>();
 
   private final class Peer implements PeerMesh.Receiver {
@@ -40,7 +40,7 @@ class PeerMeshTest {
       mesh = new PeerMesh(id, transport, tls, this);
       var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
       int boundPort =
-          transport.listen(address, tls, Limits.SERVER, mesh::acceptConnection).getPort();
+          transport.openListener(address, tls, Limits.SERVER, mesh::acceptConnection).getPort();
       member = Member.newBuilder().setId(id).setHost("127.0.0.1").setPeerPort(boundPort).build();
       peers.add(this);
     }

@@ -14,7 +14,7 @@ class OverloadControlTest {
       admittedCount++;
     }
     for (int index = 0; index < admittedCount; index++) {
-      admission.release(latencyNanos);
+      admission.releasePermit(latencyNanos);
     }
     return admittedCount;
   }

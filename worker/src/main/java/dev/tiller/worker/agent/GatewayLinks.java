@@ -52,10 +52,10 @@ final class GatewayLinks {
   private static final long MIN_REBALANCE_INTERVAL_NANOS = SECONDS.toNanos(20);
   private static final long MAX_REBALANCE_INTERVAL_NANOS = SECONDS.toNanos(60);
 
-  private static final long OVERDUE_DISTRUST_NANOS = SECONDS.toNanos(60);
+  private static final long OVERDUE_AVOIDANCE_NANOS = SECONDS.toNanos(60);
 
   /** Keeps two gateways from taking a worker over from each other in a loop. */
-  private static final long TAKEOVER_DISTRUST_NANOS = SECONDS.toNanos(2);
+  private static final long TAKEOVER_AVOIDANCE_NANOS = SECONDS.toNanos(2);
 
   private final boolean useStandby;
   private final EventLoop loop;
@@ -192,9 +192,9 @@ final class GatewayLinks {
     overdueGrantCount++;
     // Rebalancing costs handshakes, which a cluster that has just been slow cannot spare.
     postponeRebalance();
-    // A gateway that says it is not serving has not lied.
+    // A gateway that reports that it is not serving owes no grant.
     if (primary != null && primary.serving) {
-      primary.distrustFor(OVERDUE_DISTRUST_NANOS);
+      primary.avoidFor(OVERDUE_AVOIDANCE_NANOS);
     }
     if (isStandbyServing()) {
       promoteStandby();
@@ -466,7 +466,7 @@ final class GatewayLinks {
     private boolean slow;
 
     /** Until then the worker returns to this connection only if its primary fails. */
-    private long distrustedUntilNanos = loop.readNanos();
+    private long avoidedUntilNanos = loop.readNanos();
 
     Link(Gateway gateway) {
       this.gateway = gateway;
@@ -478,12 +478,12 @@ final class GatewayLinks {
       }
     }
 
-    void distrustFor(long durationNanos) {
-      distrustedUntilNanos = loop.readNanos() + durationNanos;
+    void avoidFor(long durationNanos) {
+      avoidedUntilNanos = loop.readNanos() + durationNanos;
     }
 
     boolean isTrusted() {
-      return loop.readNanos() - distrustedUntilNanos >= 0;
+      return loop.readNanos() - avoidedUntilNanos >= 0;
     }
 
     long getAgeNanos() {
@@ -509,9 +509,9 @@ final class GatewayLinks {
       if (connection == null) {
         return;
       }
-      if (message.hasGrant() && distrustedUntilNanos - loop.readNanos() > TAKEOVER_DISTRUST_NANOS) {
+      if (message.hasGrant() && avoidedUntilNanos - loop.readNanos() > TAKEOVER_AVOIDANCE_NANOS) {
         // A late grant shows that the cluster was slow, and that this gateway dropped nothing.
-        distrustFor(TAKEOVER_DISTRUST_NANOS);
+        avoidFor(TAKEOVER_AVOIDANCE_NANOS);
       }
       switch (message.getKindCase()) {
         case STATUS -> recordStatus(message.getStatus());
@@ -563,7 +563,7 @@ final class GatewayLinks {
           && primary != null
           && primary.gateway.serverId == primaryServerId
           && isTrusted()) {
-        primary.distrustFor(TAKEOVER_DISTRUST_NANOS);
+        primary.avoidFor(TAKEOVER_AVOIDANCE_NANOS);
         promoteStandby();
         updateLinks();
       }

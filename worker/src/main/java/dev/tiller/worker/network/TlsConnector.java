@@ -42,7 +42,7 @@ public final class TlsConnector implements GatewayConnector {
     TlsConnection(GatewayAddress address, Listener listener) {
       this.listener = listener;
       attempt =
-          transport.connect(
+          transport.openConnection(
               address.host(), address.port(), tls, Limits.WORKER, this::acceptConnection);
       var _ =
           attempt.whenComplete((_, error) -> {
@@ -66,7 +66,7 @@ public final class TlsConnector implements GatewayConnector {
     public void sendMessage(WorkerMessage message) {
       var connection = established;
       if (connection != null) {
-        connection.send(message);
+        connection.sendMessage(message);
       }
     }
 

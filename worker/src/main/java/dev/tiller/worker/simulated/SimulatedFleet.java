@@ -96,7 +96,7 @@ public final class SimulatedFleet implements AutoCloseable {
   /** Closes every connection. The observer sees no stop of the tasks that still run. */
   @Override
   public void close() {
-    listWorkers().forEach(SimulatedWorker::pause);
+    listWorkers().forEach(SimulatedWorker::pauseWorker);
     cutOffNames.clear();
     transports.forEach(Transport::close);
   }
@@ -113,7 +113,7 @@ public final class SimulatedFleet implements AutoCloseable {
         workersByName.putIfAbsent(info.getName(), worker) == null,
         "duplicate worker name %s",
         info.getName());
-    worker.restart();
+    worker.restartWorker();
     return worker;
   }
 

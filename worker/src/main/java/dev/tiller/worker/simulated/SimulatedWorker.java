@@ -57,26 +57,26 @@ public final class SimulatedWorker {
     cutOffNames.add(info.getName());
   }
 
-  public void reconnect() {
+  public void reconnectAgent() {
     cutOffNames.remove(info.getName());
   }
 
   /** Suspends the agent. As on a real worker, the tasks run on until their leases end. */
-  public void pause() {
+  public void pauseWorker() {
     executor.execute(agentLoop::pauseActions);
   }
 
-  public void resume() {
+  public void resumeWorker() {
     executor.execute(agentLoop::resumeActions);
   }
 
   /** Ends the agent and every task at once, with no report. */
-  public void kill() {
+  public void killWorker() {
     executor.execute(this::destroyMachine);
   }
 
   /** Kills the worker if it runs, and starts a new incarnation. */
-  public void restart() {
+  public void restartWorker() {
     executor.execute(() -> {
       destroyMachine();
       long incarnation = ThreadLocalRandom.current().nextLong() | 1;

@@ -42,13 +42,13 @@ final class SimulatedFleetTest {
   @Test
   void cutOffWorkerStopsItsTaskAndReportsItLater() {
     worker.cutOff();
-    assertLeaseExpiryIsReportedAfter(worker::reconnect);
+    assertLeaseExpiryIsReportedAfter(worker::reconnectAgent);
   }
 
   @Test
   void pausedWorkerStopsItsTaskAndReportsItLater() {
-    worker.pause();
-    assertLeaseExpiryIsReportedAfter(worker::resume);
+    worker.pauseWorker();
+    assertLeaseExpiryIsReportedAfter(worker::resumeWorker);
   }
 
   @Test
@@ -59,8 +59,8 @@ final class SimulatedFleetTest {
     gateway.waitForReport(2, TaskReport::getHealthy);
     assertThat(observer.events).containsExactly("start 1", "start 2");
 
-    worker.kill();
-    worker.restart();
+    worker.killWorker();
+    worker.restartWorker();
     waitUntil("a new incarnation", () -> gateway.getRegistration().getIncarnation() != incarnation);
     assertThat(observer.events)
         .hasSize(4)

@@ -97,7 +97,7 @@ public final class ClusterEndpoints {
 
   /** Operators need this most when no barrier can pass, so it falls back to the local state. */
   private CompletableFuture<ClusterStatus> getCluster(Exchange exchange) {
-    return node.read()
+    return node.readState()
         .copy()
         .orTimeout(STATUS_BARRIER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
         .handleAsync(

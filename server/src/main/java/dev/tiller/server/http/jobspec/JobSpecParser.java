@@ -184,7 +184,7 @@ public final class JobSpecParser {
                     requireNonNullElse(definition.overlap(), JobDefinition.Overlap.SKIP).name()))
             .build();
     try {
-      CronSchedule.validate(schedule);
+      CronSchedule.validateSchedule(schedule);
     } catch (IllegalArgumentException invalid) {
       throw new InvalidFieldException("schedule.cron", String.valueOf(invalid.getMessage()));
     }

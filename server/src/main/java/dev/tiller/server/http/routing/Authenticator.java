@@ -56,7 +56,7 @@ final class Authenticator {
       throw new ProblemException(429, "too many requests have unknown tokens");
     }
     // The token may have been created through another server a moment ago.
-    return node.read().thenApply(current -> checkRole(current, hash, role));
+    return node.readState().thenApply(current -> checkRole(current, hash, role));
   }
 
   static Token requireValidToken(ClusterState state, String hash) {

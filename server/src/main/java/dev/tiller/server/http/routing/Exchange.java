@@ -104,7 +104,7 @@ public final class Exchange {
 
   /** Runs {@code reader}, which must be quick, on a state that reflects every earlier write. */
   public <T> CompletableFuture<T> readState(Function<ClusterState, T> reader) {
-    return node.read().thenApplyAsync(state -> reader.apply(checkToken(state)), eventLoop);
+    return node.readState().thenApplyAsync(state -> reader.apply(checkToken(state)), eventLoop);
   }
 
   /**
@@ -112,7 +112,8 @@ public final class Exchange {
    * records.
    */
   public <T> CompletableFuture<T> scanState(Function<ClusterState, T> reader) {
-    return node.read().thenApplyAsync(state -> reader.apply(checkToken(state)), getScanExecutor());
+    return node.readState()
+        .thenApplyAsync(state -> reader.apply(checkToken(state)), getScanExecutor());
   }
 
   /** Returns the executor of {@link #scanState}, for work that needs no read barrier. */
@@ -141,7 +142,8 @@ public final class Exchange {
   /** Submits one of the request's commands, each of which has its own idempotency key. */
   public CompletableFuture<CommandResult> submitItem(Command.Builder command, int itemIndex) {
     command.setTokenHash(tokenHash).setIdempotencyKey(createIdempotencyKey(itemIndex));
-    return node.submit(command.build()).thenApplyAsync(ProblemException::requireSuccess, eventLoop);
+    return node.submitCommand(command.build())
+        .thenApplyAsync(ProblemException::requireSuccess, eventLoop);
   }
 
   /** Includes the token, so that one caller can neither replay nor block another's request. */

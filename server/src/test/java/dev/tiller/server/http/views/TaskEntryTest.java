@@ -16,7 +16,7 @@ class TaskEntryTest {
   @CsvSource({"7, ''", "8, successor"})
   void taskOfARemovedWorkerDoesNotBelongToTheNextWithItsId(long taskId, String expectedName) {
     var tip = new Tip(ClusterState.EMPTY, 1, 1);
-    tip.commit(
+    tip.commitTransaction(
         Transaction.newBuilder()
             .addPutWorkers(
                 Worker.newBuilder()

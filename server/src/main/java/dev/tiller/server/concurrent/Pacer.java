@@ -1,4 +1,4 @@
-package dev.tiller.server.gateway;
+package dev.tiller.server.concurrent;
 
 /**
  * A token bucket that lets rare actions pass at once and makes frequent ones batch. It has no

@@ -1,4 +1,4 @@
-package dev.tiller.server.gateway;
+package dev.tiller.server.concurrent;
 
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -21,7 +21,7 @@ public final class CoalescedTask {
         };
   }
 
-  public void schedule() {
+  public void scheduleRun() {
     if (!scheduled.getAndSet(true)) {
       executor.execute(wrappedTask);
     }

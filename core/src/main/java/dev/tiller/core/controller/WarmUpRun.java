@@ -28,14 +28,14 @@ import java.util.random.RandomGenerator;
  * Runs a controller on a private copy of the state so that the JVM compiles the leader's code
  * before a failover or a deploy wave needs it. journal/cold-code.md has the figures.
  */
-public final class Rehearsal implements PlannerPool {
+public final class WarmUpRun implements PlannerPool {
   private final Tip tip;
   private final Controller controller;
   private final Planner planner;
   private final RandomGenerator random;
   private ClusterState applied;
 
-  private Rehearsal(ClusterState state, RandomGenerator random, long wallMillis) {
+  private WarmUpRun(ClusterState state, RandomGenerator random, long wallMillis) {
     this.applied = state;
     this.random = random;
     this.tip = new Tip(state, 0, state.getHead().getTerm());
@@ -45,11 +45,11 @@ public final class Rehearsal implements PlannerPool {
   }
 
   /** Submits, updates, scales, stops and resubmits each job. Returns the private state. */
-  public static ClusterState rehearseChanges(
+  public static ClusterState simulateChanges(
       ClusterState state, List<JobSpec> specs, RandomGenerator random, long wallMillis) {
-    Rehearsal rehearsal = new Rehearsal(state, random, wallMillis);
-    specs.forEach(rehearsal::changeJob);
-    return rehearsal.applied;
+    WarmUpRun run = new WarmUpRun(state, random, wallMillis);
+    specs.forEach(run::changeJob);
+    return run.applied;
   }
 
   @Override
@@ -59,14 +59,14 @@ public final class Rehearsal implements PlannerPool {
 
   @Override
   public void sendEvaluations(int serverId, List<Evaluation> evaluations) {
-    planner.synchronize(applied);
+    planner.synchronizeState(applied);
     evaluations.forEach(evaluation -> controller.addPlan(planner.createPlan(evaluation)));
   }
 
   private void changeJob(JobSpec spec) {
     decideChange(Command.newBuilder().setPutJob(PutJob.newBuilder().setSpec(spec)));
     JobSpec.Builder updated = spec.toBuilder();
-    updated.getTaskBuilder().addCommand("rehearsal");
+    updated.getTaskBuilder().addCommand("warm-up");
     decideChange(Command.newBuilder().setPutJob(PutJob.newBuilder().setSpec(updated)));
     ScaleJob.Builder scale =
         ScaleJob.newBuilder().setName(spec.getName()).setCount(1 + random.nextInt(4));

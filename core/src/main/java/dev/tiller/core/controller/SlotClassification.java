@@ -19,7 +19,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Sorts the primary slots of one running job by what each needs. */
-final class SlotCensus {
+final class SlotClassification {
   /** A rollout fails once one slot has failed this often in a row with the new revision. */
   private static final int ROLLOUT_FAILURE_COUNT = 3;
 
@@ -68,7 +68,7 @@ final class SlotCensus {
   private final long wallMillis;
   private final boolean anyWorkerDrains;
 
-  SlotCensus(Tip tip, JobState job, boolean anyWorkerDrains) {
+  SlotClassification(Tip tip, JobState job, boolean anyWorkerDrains) {
     this.state = tip.getState();
     this.job = job;
     this.target = job.getCurrentVersion();
@@ -111,7 +111,7 @@ final class SlotCensus {
   private void addSystemVacancy(WorkerState worker) {
     if (job.slots().get(worker.id()) == null
         && Fit.isPlaceable(worker)
-        && Fit.matches(worker.info(), spec.getPlacement())) {
+        && Fit.matchesPlacement(worker.info(), spec.getPlacement())) {
       desiredCount++;
       addVacancy(new Vacancy(worker.id(), null, fallback));
     }
@@ -147,7 +147,7 @@ final class SlotCensus {
     WorkerState worker = state.findWorker(slot.getIndex());
     return worker != null
         && (slot.hasTask() ? slot.getTask().getWorkerId() == worker.id() : Fit.isPlaceable(worker))
-        && Fit.matches(worker.info(), spec.getPlacement());
+        && Fit.matchesPlacement(worker.info(), spec.getPlacement());
   }
 
   private boolean isCompleted(Slot slot) {
