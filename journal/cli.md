@@ -105,6 +105,10 @@ a cost to every placement. These changes need no index, and were measured only t
 - The search for a worker's id in an encoded entry was a search for its bytes. For an id below 128 that is two bytes, which
   nearly every entry contains, so the whole change log was parsed. It now follows the field numbers.
 
+Beside a full wave, `task list --json` now takes 1.7 s and `task list --all` 5.4 s. The table's time is in the CLI: about 40% decoding
+(half of that timestamps), 25% formatting and 13% collection. Three runs each with 270,000 tasks: doubling the receive buffer gained nothing,
+formatting rows in parallel gave 4.5 to 3.8 s, and huge pages lost 1 s. None was kept.
+
 A review of what reads share with writes found three ways in which a read could delay a job change: a request body over 16 KiB was
 parsed on the threads of the lists; a list that finished before its continuation was attached was encoded on the event loop; and so was
 the OpenAPI document. Each now has other threads.
