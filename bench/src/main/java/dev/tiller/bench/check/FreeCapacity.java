@@ -40,7 +40,9 @@ final class FreeCapacity {
     peakUsages = runsByWorker.parallelStream().map(runs -> findPeakUsage(runs, fromUs)).toList();
     history.faults.stream()
         .filter(fault -> fault.event.kind() != FaultKind.CORRUPT && fault.startUs <= toUs)
-        .filter(fault -> fromUs - StopCauses.getAftermathUs(fault) <= fault.endUs)
+        .filter(fault ->
+            fromUs - StopCauses.getAftermathUs(fault) <= fault.endUs
+                || fromUs - RESERVATION_MARGIN_US <= fault.firstRestartUs)
         .forEach(fault -> unavailableWorkers.or(fault.workers));
   }
 

@@ -1,5 +1,6 @@
 package dev.tiller.bench.check;
 
+import dev.tiller.bench.history.FaultRecord;
 import dev.tiller.bench.history.History;
 import dev.tiller.bench.history.TaskRecord;
 import dev.tiller.core.model.StopReason;
@@ -30,6 +31,26 @@ final class Reservations {
           inferReleases(runs);
           separateSuccessors(runs);
         });
+  }
+
+  /**
+   * Sets {@code firstRestartUs}. Until their loss is recorded, killed workers also hold the tasks
+   * that were placed on them and never started, of which there is no record.
+   */
+  static void inferFirstRestart(FaultRecord fault, List<List<Run>> runsByWorker) {
+    if (fault.event.kind().endsProcess()) {
+      fault.firstRestartUs =
+          fault.workers.stream()
+              .boxed()
+              .flatMap(workerIndex -> runsByWorker.get(workerIndex).stream())
+              .filter(run ->
+                  run.task().reason == StopReason.WORKER_STOPPED
+                      && fault.coversTime(run.task().stopUs, 0))
+              .mapToLong(Reservations::findRestartUs)
+              .filter(restartUs -> restartUs != History.NEVER)
+              .min()
+              .orElse(0);
+    }
   }
 
   /** Ids increase in the order of placement, so a task was placed before any later one started. */

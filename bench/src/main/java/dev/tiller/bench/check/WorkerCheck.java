@@ -62,6 +62,7 @@ final class WorkerCheck {
     runsByWorker.parallelStream()
         .forEach(runs -> runs.sort(Comparator.comparingLong(run -> run.task().startUs)));
     Reservations.inferIntervals(runsByWorker);
+    history.faults.forEach(fault -> Reservations.inferFirstRestart(fault, runsByWorker));
     for (WorkerRecord worker : history.workers) {
       List<Run> runs = runsByWorker.get(worker.index());
       checkCapacity(worker, runs);

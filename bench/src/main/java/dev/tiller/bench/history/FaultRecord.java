@@ -33,6 +33,9 @@ public final class FaultRecord {
   /** When the server was serving again, or the damage was repaired or rejected. */
   public volatile long recoveredUs = History.NEVER;
 
+  /** When the first slot that the killed workers lost ran again, or 0. The checker sets it. */
+  public long firstRestartUs;
+
   /** How far the log had advanced when a killed server was restarted. */
   public volatile long entriesBehind;
 

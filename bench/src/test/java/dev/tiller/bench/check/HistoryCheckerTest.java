@@ -281,7 +281,7 @@ class HistoryCheckerTest {
     assertThat(checkHistory(builder.build()).counts().count(HEALTHY_TASK_STOPPED)).isEqualTo(1);
   }
 
-  /** The stop at 45 s is a preemption only if the killed worker's tasks had not been released. */
+  /** The stop at 45 s is a preemption only if the isolated worker's tasks had not been released. */
   @ParameterizedTest
   @CsvSource({"60000, 0", "30000, 1"})
   void lostTasksReserveCapacityUntilOneOfTheirSlotsRestarts(
@@ -289,14 +289,31 @@ class HistoryCheckerTest {
     builder.submitJob(0, "victim", "'cpu':600");
     builder.submitJob(0, "lost", "'cpu':100");
     builder.submitJob(0, "purged", "'cpu':800");
-    builder.addFault(FaultKind.KILL, "workers:b", 1_000, 2_000);
-    builder.stopJob(3_000, "purged", true);
+    builder.addFault(FaultKind.ISOLATE, "workers:b", 1_000, 20_000);
+    builder.stopJob(21_000, "purged", true);
     builder.submitJob(45_100, "other", "'priority':90,'cpu':600");
     stopTask(builder.startTask(5, "victim", 0, 1, 0), 45_105);
-    stopTask(builder.startTask(5, "lost", 0, 1, 1), 1_000, StopReason.WORKER_STOPPED);
-    stopTask(builder.startTask(5, "purged", 0, 1, 1), 1_000, StopReason.WORKER_STOPPED);
+    stopTask(builder.startTask(5, "lost", 0, 1, 1), 19_000, StopReason.LEASE_EXPIRED);
+    stopTask(builder.startTask(5, "purged", 0, 1, 1), 19_000, StopReason.LEASE_EXPIRED);
     builder.startTask(restartMs, restartMs, "lost", 0, 1, 1);
     builder.startTask(45_110, 45_110, "other", 0, 1, 0);
+
+    assertThat(checkHistory(builder.build()).counts().count(HEALTHY_TASK_STOPPED))
+        .isEqualTo(expectedViolationCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"60000, 0", "44000, 1"})
+  void killedWorkerMayHoldUnstartedTasksUntilALostSlotRestarts(
+      int restartMs, int expectedViolationCount) {
+    builder.submitJob(0, "victim", "'cpu':600");
+    builder.submitJob(0, "lost", "'cpu':100");
+    builder.addFault(FaultKind.KILL, "workers:b", 1_000, 2_000);
+    builder.submitJob(46_100, "other", "'priority':90,'cpu':600");
+    stopTask(builder.startTask(5, "victim", 0, 1, 0), 46_105);
+    stopTask(builder.startTask(5, "lost", 0, 1, 1), 1_000, StopReason.WORKER_STOPPED);
+    builder.startTask(restartMs, restartMs, "lost", 0, 1, 1);
+    builder.startTask(46_110, 46_110, "other", 0, 1, 0);
 
     assertThat(checkHistory(builder.build()).counts().count(HEALTHY_TASK_STOPPED))
         .isEqualTo(expectedViolationCount);
