@@ -26,8 +26,9 @@ divergence, which is rare, and the cost of deciding a few neighbours again does 
   entry. A damaged leader cannot spread its damage, because its entries fail on every follower.
 - **A replica that rejects needs no special mode.** Its state is unchanged and was verified, so it is
   merely stale, and stale replicas already pass no read barrier and grant nothing.
-- **No drain on reset.** A rejection changes the chain head, so every entry in flight is skipped by
-  its predecessor check, and the leader can continue at once from the applied state.
+- **No drain on reset.** Once one entry of the chain is skipped, every later one in flight is skipped by
+  its predecessor check, and the leader can continue at once from the applied state. At first a rejection changed
+  the chain head to force that, which was unsafe: see finding 14 of the [independent check](independent-check.md).
 - **The leader does not apply its own entries again.** It keeps the state that it computed for each
   entry in flight, and takes it if the committed bytes are equal.
 - **That shortcut had a hole**, found while designing the corrupt-leader case: the leader would

@@ -67,7 +67,7 @@ final class Cluster {
     tasks = new TaskChecker(events, committedLog);
     clients = new Clients(this);
     jobs = new JobModel(clients);
-    logChecker = new LogChecker(tasks);
+    logChecker = new LogChecker(committedLog, tasks);
     committedLog.addObserver((entry, _, _) -> clients.recordEntry(entry));
     committedLog.addObserver(jobs::checkEntry);
     committedLog.addObserver(logChecker::checkEntry);

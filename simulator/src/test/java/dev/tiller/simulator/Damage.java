@@ -24,6 +24,8 @@ import java.util.function.UnaryOperator;
 
 /** Damages records in one server's memory, or on every server through the log. */
 final class Damage {
+  private static final byte[] UNDECODABLE_BYTES = {(byte) 0xff, (byte) 0xff, (byte) 0xff};
+
   private final Cluster cluster;
 
   Damage(Cluster cluster) {
@@ -158,7 +160,12 @@ final class Damage {
   }
 
   void commitUndecodableEntry(Server leader) {
-    proposeBytes(leader, new byte[] {(byte) 0xff, (byte) 0xff, (byte) 0xff});
+    proposeBytes(leader, UNDECODABLE_BYTES);
+  }
+
+  /** Unlike {@link #commitUndecodableEntry}, this damages an entry on which later ones depend. */
+  void corruptNextProposal(Server leader) {
+    leader.getLog().replaceNextProposal(UNDECODABLE_BYTES);
   }
 
   /** Commits a valid write and then one whose handler throws, in one entry. */

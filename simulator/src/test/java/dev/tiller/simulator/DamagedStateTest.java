@@ -142,12 +142,38 @@ class DamagedStateTest extends DirectedTest {
   @Test
   void writesInFlightBehindABadRecordAreDecidedAgain() {
     Server leader = cluster.findLeader();
-    damage.commitUndecodableEntry(leader);
+    damage.corruptNextProposal(leader);
+    damage.commitDeletions(leader, List.of("absent"));
+    cluster.runFor(MILLISECOND / 10);
 
     CommandResult result = executeOn(leader, Jobs.scaleJob("other", 3));
 
     assertThat(result.getCode()).isEqualTo(Code.APPLIED);
     assertThat(leader.getNode().getCounters().skippedEntries.sum()).isPositive();
+    awaitRunning("other", 3, SECOND / 10);
+  }
+
+  @Test
+  void followerThatMissesABadRecordAcknowledgesOnlyWhatTheOthersApply() {
+    Server follower = getFollower();
+    Server leader = cluster.findLeader();
+    // The bad record enters the log just before the write's entry.
+    Faults.addFilter(
+        leader.inboundFilters,
+        message -> {
+          if (message.getCommands().getCommandsList().stream()
+              .anyMatch(forwarded -> forwarded.getCommand().hasScaleJob())) {
+            follower.getLog().skipNextEntry();
+            damage.commitUndecodableEntry(leader);
+          }
+          return message;
+        });
+
+    CommandResult result = executeOn(follower, Jobs.scaleJob("other", 3));
+
+    assertThat(result.getCode()).isEqualTo(Code.APPLIED);
+    assertThat(cluster.committedLog.getRejectionReasons()).hasSize(1);
+    assertThat(follower.getNode().getCounters().rejectedEntries.sum()).isZero();
     awaitRunning("other", 3, SECOND / 10);
   }
 

@@ -30,6 +30,7 @@ import java.util.Set;
 final class LogChecker {
   private record Completion(int slotIndex, long revision) {}
 
+  private final CommittedLog log;
   private final TaskChecker tasks;
   private final Map<String, Set<Completion>> completionsByJob = new HashMap<>();
   private final Map<String, Long> launchTimesByTemplate = new HashMap<>();
@@ -37,7 +38,8 @@ final class LogChecker {
   private final Map<StopReason, Integer> endCounts = new EnumMap<>(StopReason.class);
   private boolean damageInjected;
 
-  LogChecker(TaskChecker tasks) {
+  LogChecker(CommittedLog log, TaskChecker tasks) {
+    this.log = log;
     this.tasks = tasks;
   }
 
@@ -55,7 +57,7 @@ final class LogChecker {
   }
 
   void checkEntry(Entry entry, ClusterState before, ClusterState after) {
-    if (after.getHead().getRejectionCount() > 0 && !damageInjected) {
+    if (!log.getRejectionReasons().isEmpty() && !damageInjected) {
       throw new Violation(
           "P4: an entry before sequence=%d was rejected without damage", entry.getSequence());
     }

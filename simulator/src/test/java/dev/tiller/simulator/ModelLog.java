@@ -66,6 +66,7 @@ final class ModelLog implements ReplicatedLog {
   private long diskIdleNanos;
   private int stallCount;
   private boolean skipsNextEntry;
+  private byte[] nextProposalReplacement;
   private int installedSnapshotCount;
 
   ModelLog(Cluster cluster, Server server, Disk disk, Listener listener, SimulatedThread thread) {
@@ -114,6 +115,10 @@ final class ModelLog implements ReplicatedLog {
     skipsNextEntry = true;
   }
 
+  void replaceNextProposal(byte[] bytes) {
+    nextProposalReplacement = bytes;
+  }
+
   @Override
   public void proposeEntry(long term, byte[] entry) {
     if (entry.length > RaftLog.MAX_ENTRY_BYTES) {
@@ -135,7 +140,8 @@ final class ModelLog implements ReplicatedLog {
 
   private void appendProposal(long term, byte[] entry) {
     if (leading && term == disk.term && !events.drawPercent(server.proposalLossPercent)) {
-      appendRecord(entry);
+      appendRecord(nextProposalReplacement == null ? entry : nextProposalReplacement);
+      nextProposalReplacement = null;
     }
   }
 

@@ -242,7 +242,14 @@ final class RandomFaults {
     kinds.put("missing spec", () -> damage.removeJobSpec(leader, job));
     kinds.put("duplicate task", () -> damage.duplicateTask(leader, job));
     kinds.put("undecodable entry", () -> damage.commitUndecodableEntry(leader));
-    kinds.put("throwing entry", () -> damage.commitThrowingEntry(leader));
+    kinds.put(
+        "throwing entry" + (full ? " and corrupt proposal" : ""),
+        () -> {
+          damage.commitThrowingEntry(leader);
+          if (full) {
+            damage.corruptNextProposal(leader);
+          }
+        });
     kinds.put("repeated entry", () -> damage.commitEntryAgain(leader, index));
     kinds.put(
         "repeated deletion", () -> damage.commitDeletions(leader, List.of("absent", "absent")));

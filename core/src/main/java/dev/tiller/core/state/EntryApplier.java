@@ -24,7 +24,10 @@ public final class EntryApplier {
   /** The entry was decided on another state, or was committed before. Nothing changed. */
   public record Skipped(ClusterState state, long term, long sequence) implements Outcome {}
 
-  /** No record changed. The head did, so that every entry decided on top of this one is skipped. */
+  /**
+   * Nothing changed, not even the head: otherwise a replica that missed this entry would apply the
+   * next one, which all others skip. An entry that names this one as its predecessor is skipped.
+   */
   public record Rejected(ClusterState state, String reason) implements Outcome {}
 
   private EntryApplier() {}
@@ -33,14 +36,14 @@ public final class EntryApplier {
     try {
       return applyEntry(state, Entry.parseFrom(bytes));
     } catch (InvalidProtocolBufferException exception) {
-      return rejectEntry(state, "undecodable entry: " + exception.getMessage());
+      return new Rejected(state, "undecodable entry: " + exception.getMessage());
     }
   }
 
   public static Outcome applyEntry(ClusterState state, Entry entry) {
     int featureLevel = Math.max(1, state.clusterInfo.getFeatureLevel());
     if (entry.getFeatureLevel() < 1 || entry.getFeatureLevel() > featureLevel) {
-      return rejectEntry(
+      return new Rejected(
           state,
           "featureLevel=%d is not within 1 to %d".formatted(entry.getFeatureLevel(), featureLevel));
     }
@@ -48,11 +51,11 @@ public final class EntryApplier {
       return new Skipped(state, entry.getTerm(), entry.getSequence());
     }
     if (entry.getSequence() <= state.getSequence()) {
-      return rejectEntry(
+      return new Rejected(
           state, "sequence=%d is not above %d".formatted(entry.getSequence(), state.getSequence()));
     }
     if (entry.hasBaseDigest() && entry.getBaseDigest() != state.digest) {
-      return rejectEntry(
+      return new Rejected(
           state,
           "digest=%x differs from the proposer's baseDigest=%x"
               .formatted(state.digest, entry.getBaseDigest()));
@@ -63,20 +66,17 @@ public final class EntryApplier {
         next = TransactionApplier.applyTransaction(next, transaction, entry.getSequence());
       }
     } catch (RuntimeException exception) {
-      return rejectEntry(state, describeFailure(exception));
+      return new Rejected(state, describeFailure(exception));
     }
     if (next.digest != entry.getDigest()) {
-      return rejectEntry(
+      return new Rejected(
           state, "digest=%x differs from predicted=%x".formatted(next.digest, entry.getDigest()));
     }
     return new Applied(next.withHead(getHeadAfter(entry)), entry);
   }
 
   public static ChainHead getHeadAfter(Entry entry) {
-    return entry.getPredecessor().toBuilder()
-        .setTerm(entry.getTerm())
-        .setSequence(entry.getSequence())
-        .build();
+    return ChainHead.newBuilder().setTerm(entry.getTerm()).setSequence(entry.getSequence()).build();
   }
 
   /** Returns the text that users see for a transaction or decision that threw. */
@@ -84,11 +84,5 @@ public final class EntryApplier {
     return exception instanceof InvariantViolationException
         ? String.valueOf(exception.getMessage())
         : exception.toString();
-  }
-
-  private static Rejected rejectEntry(ClusterState state, String reason) {
-    ChainHead head =
-        state.head.toBuilder().setRejectionCount(state.head.getRejectionCount() + 1).build();
-    return new Rejected(state.withHead(head), reason);
   }
 }

@@ -80,7 +80,7 @@ class EntryApplierTest {
             EntryApplier.Rejected.class,
             rejected -> {
               assertThat(rejected.reason()).contains(expectedReason);
-              assertThat(rejected.state().getDigest()).isEqualTo(state.getDigest());
+              assertThat(rejected.state()).isSameAs(state);
             });
   }
 
@@ -112,17 +112,20 @@ class EntryApplierTest {
   }
 
   @Test
-  void entryAppliesOnceAndNotAfterARejection() {
+  void entryAppliesOnceAndNotAfterItsPredecessorIsRejected() {
     Entry entry =
         createEntry(Transaction.newBuilder().addIncidents(Incident.newBuilder().setDetail("x")));
     assertRejected(entry.toBuilder().setDigest(1).build(), "differs from predicted");
 
     ClusterState afterEntry = EntryApplier.applyEntry(state, entry).state();
     ClusterState afterGarbage = EntryApplier.applyEntry(state, new byte[] {-1}).state();
+    Entry successor = new Tip(afterEntry, 1, 9).sealEntry();
 
     assertThat(afterEntry.getIncidents()).hasSize(1);
     assertThat(EntryApplier.applyEntry(afterEntry, entry)).isInstanceOf(EntryApplier.Skipped.class);
-    assertThat(EntryApplier.applyEntry(afterGarbage, entry))
+    assertThat(EntryApplier.applyEntry(afterEntry, successor))
+        .isInstanceOf(EntryApplier.Applied.class);
+    assertThat(EntryApplier.applyEntry(afterGarbage, successor))
         .isInstanceOf(EntryApplier.Skipped.class);
   }
 

@@ -25,7 +25,7 @@ final class DivergenceDetector {
   static long computeFingerprint(ClusterState state) {
     ChainHead head = state.getHead();
     long hash = state.getDigest() * MULTIPLIER + head.getTerm();
-    return (hash * MULTIPLIER + head.getSequence()) * MULTIPLIER + head.getRejectionCount();
+    return hash * MULTIPLIER + head.getSequence();
   }
 
   void recordState(long index, ClusterState state) {

@@ -180,10 +180,17 @@ final class Leadership {
 
   /** Resets the tip if {@code outcome}, which was not predicted, breaks the chain in flight. */
   void handleUnpredictedOutcome(EntryApplier.Outcome outcome) {
-    if (outcome instanceof EntryApplier.Skipped skipped
-        && (skipped.term() != getTerm()
-            || inFlight.isEmpty()
-            || skipped.sequence() < inFlight.element().entry.getSequence())) {
+    boolean breaksChain =
+        switch (outcome) {
+          case EntryApplier.Applied _ -> true;
+          // If the entry was one of the chain, its successor is skipped, which reveals that.
+          case EntryApplier.Rejected _ -> false;
+          case EntryApplier.Skipped skipped ->
+              skipped.term() == getTerm()
+                  && !inFlight.isEmpty()
+                  && skipped.sequence() >= inFlight.element().entry.getSequence();
+        };
+    if (!breaksChain) {
       return;
     }
     Entry openEntry = tip.sealEntry();
