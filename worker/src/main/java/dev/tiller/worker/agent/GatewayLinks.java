@@ -258,10 +258,13 @@ final class GatewayLinks {
     if (primary == null) {
       return Need.PRIMARY;
     }
-    // One overdue grant from a gateway that is not serving is most often an election. A worker
-    // that lacks its standby needs the handshake in any case.
-    boolean oneSuffices =
-        (useStandby && standby == null) || (primary.serving && !isStandbyServing());
+    // A worker that lacks its standby needs the handshake in any case.
+    boolean lacksStandby = useStandby && standby == null;
+    if (lacksStandby && !primary.serving) {
+      return Need.RESPONSIVE_PRIMARY;
+    }
+    // One overdue grant from a gateway that is not serving is most often an election.
+    boolean oneSuffices = lacksStandby || (primary.serving && !isStandbyServing());
     if (overdueGrantCount >= (oneSuffices ? 1 : 2) && !isClusterSlow()) {
       return Need.RESPONSIVE_PRIMARY;
     }

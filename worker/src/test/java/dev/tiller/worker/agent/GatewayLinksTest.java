@@ -203,6 +203,31 @@ final class GatewayLinksTest {
   }
 
   @Test
+  void primaryThatIsNotServingIsLeftWithin1100MillisWhileTheStandbyIsMissing() {
+    int checkedCount = 0;
+    for (int index = 0; index < 200; index++) {
+      Agent agent = startAgent("w-" + index, true);
+      loop.advanceMillis(5000);
+      gateways.killServer(agent.getStandbyServerId());
+      loop.advanceMillis(index * 10L);
+      int failedId = agent.getPrimaryServerId();
+      boolean lacksStandby = agent.getStandbyServerId() == 0;
+
+      gateways.stopServing(List.of(failedId));
+      loop.advanceMillis(1100);
+
+      if (lacksStandby) {
+        assertThat(agent.getPrimaryServerId()).as("worker %s", index).isNotIn(0, failedId);
+        checkedCount++;
+      }
+      agent.close();
+      gateways.downServerIds.clear();
+      gateways.notServingServerIds.clear();
+    }
+    assertThat(checkedCount).isGreaterThan(100);
+  }
+
+  @Test
   void failedPrimaryIsLeftWithin3100MillisAfterTheStandbyWentSilent() {
     for (int index = 0; index < 200; index++) {
       Agent agent = startAgent("w-" + index, true);
