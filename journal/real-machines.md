@@ -18,8 +18,8 @@ These ran on older code. Their records are lost, and only these notes remain.
 
 ## Chaos
 
-Rounds of 50 runs, at scale 0.05 on 4 vCPUs each. The first four repeated every seed that had failed before, the next two
-the failures of the preceding round, and each filled up with new ones. Nine more seeds, 7179 to 7187, passed at `65e6fae`.
+Rounds of 50 runs, at scale 0.05 on 4 vCPUs each. Each repeated the failures of the preceding round, and filled up with new
+seeds; the first four and the seventh repeated all earlier failures. Nine more seeds, 7179 to 7187, passed at `65e6fae`.
 
 | Commit | New seeds | Passed | Failed |
 |---|---|---|---|
@@ -29,6 +29,8 @@ the failures of the preceding round, and each filled up with new ones. Nine more
 | `b150ea2` | 7137 to 7178 | 47 | 7151, 7160, 7178 |
 | `55f11b9` | 7201 to 7247 | 47 | 7206, 7234, 7247 |
 | `e625056` | 7248 to 7294 | 50 | |
+| `f2f00f7` | 7295 to 7330 | 49 | 7298 |
+| `2cd6fa2` | 7331 to 7379 | 49 | 7354 |
 
 ### Leases lost by workers without a standby
 
@@ -55,6 +57,11 @@ standby: a worker probed its standby only every 20 to 60 s, so it renewed at the
 server. A grant now names the failed servers, and the worker probes a standby that is named (`e625056`). A status message to
 every worker would arrive up to 2 s sooner, but as a burst at the moment of a failure. Halving every worker's interval while any
 server is down would double the renewals when capacity is lowest.
+
+In 7354 two servers were dead, and a third left service to reload its state. Two workers got their last assignment before that, and
+their next 2.5 s after it, when the quorum had just been lost. A worker without a standby waited for an overdue grant even from a
+primary that had said it was not serving. It now connects at once (`7cbef1d`). Losing a standby still does not shorten the renewal
+interval that is already running.
 
 Not built: replacing standbys at once, or a shorter grant timeout. Both put thousands of handshakes into the second
 after a leader fails.
@@ -96,6 +103,7 @@ servers reserve them for much longer, so the checker saw room that did not exist
 | 7160 | A job of priority 90 got 10 of 24 tasks. Eight tasks of priority 20 stopped on six of its eligible workers within 60 ms. The reported one left 2,050 millicores free for a task of 2,000 | One worker, which held four tasks with lower ids than the preemptor's, and started them 6 s later |
 | 7206 | A task of priority 50 started in the victim's room 23 ms later | 40 wiped workers, whose slots first restarted 36 s after the wipe |
 | 7234 | A job of priority 70 had just asked for 25 tasks with the victim's CPU | 34 wiped workers, whose slots first restarted after 79 s |
+| 7298 | Tasks of a job of priority 70 with `distinct_hosts` started on the victims' workers 60 to 90 ms later | Two killed workers, 34 s after the kill. 13 tasks were placed at the moment of the kill and never started; 11 would fill the two |
 
 **A wrong guess:** that 7160 was caused by the preemptor's shrinking before it started. The rule already allowed that.
 
@@ -105,7 +113,8 @@ so an assumption; it is tight because a released slot fits the room that it has 
 version counted an in-place successor beside its predecessor. Not built: asking the servers for the reason of a stop, which would
 accept a needless preemption.
 
-Two gaps remain, and both can only report a false violation: a task that was placed and never started is invisible, and a
+A task that was placed and never started leaves no record, so since 7298 a killed worker counts as unusable until the first slot lost in
+that fault restarts. Two gaps remain, and both can only report a false violation: such a task on any other worker is invisible, and a
 disconnected worker with room for fewer tasks than are waiting counts as room for all.
 
 The losses were recorded so late because a server that restarts or reloads measures the 21.4 s of an expiry anew, and a majority
@@ -121,7 +130,7 @@ one's. Each now has its own check, with the same 30 s.
 
 ## Power loss of all five servers
 
-Three in each run, 40 s apart, under the full wave. No run lost an acknowledged write.
+Three in each run but the last, 40 s apart, under the full wave. No run lost an acknowledged write.
 
 | Commit | Seconds until a majority served | Tasks stopped |
 |---|---|---|
@@ -129,6 +138,7 @@ Three in each run, 40 s apart, under the full wave. No run lost an acknowledged 
 | `74de418`, with the trained cache | 10, 18, 22 | 510,142 |
 | `b150ea2`, with its flags too | 9, 16, 23 | 425,044 |
 | `e625056`, with the two changes below, and 5 fleet hosts in place of 44 | 7, 10, 12 | 0 |
+| `f2f00f7`, two power losses at 30 and 80 s, late in the interval between snapshots | 11, 15 | 46,651 |
 
 In the first outage at `74de418`, the JVM and recovery took 2 s, the snapshot 2 s, and replay 6 s. Apply runs only about three
 times as fast as the wave writes, and fetching a peer's state cannot help while every peer replays. Two causes were cheap to remove.
@@ -143,7 +153,9 @@ times as fast as the wave writes, and fetching a peer's state cannot help while 
   pre-vote.
 
 Left as it is: a server answers no recovery query while it loads its snapshot, so the slowest two to start can wait for the
-others, which cost 3 s once. And a power loss just before a snapshot still has up to 45 s of log to replay. A snapshot every 15 s
+others, which cost 3 s once. And a power loss just before a snapshot still has up to 45 s of log to replay: 27,000
+entries took 8.3 s in the last run's second outage, which ended leases. Three servers also fetched states older than their own
+snapshots there, because a fetch starts before the snapshot is known. A snapshot every 15 s
 would cost about 4% more CPU all the time ([catch-up.md](catch-up.md)).
 
 ## Soak
