@@ -50,7 +50,7 @@ Schedules and changes of membership were added after `d886055`.
 
 ## The checker can fail
 
-Each of 18 edits of one fact in a clean record raised the expected violation. So did two broken builds:
+Each of 21 edits of one fact in a clean record raised the expected violation. So did two broken builds:
 
 | Removed from the product | Violations |
 |---|---|
@@ -70,17 +70,20 @@ Each of 18 edits of one fact in a clean record raised the expected violation. So
 | `006a424` | 1 | 78 | 67,458 | 16,000 | 1,147 | 0 |
 | `006a424` | 10 | 21 | 80,906 | 27,809 | 1,393 | 0 |
 | `d886055` | 1 | 70 | 63,575 | 18,514 | 1,063 | 0 |
+| `f48c93c` | 1 | 94 | 97,747 | 30,339 | 1,551 | 0 |
+| `2a1a9e1` | 1 | 92 | 80,639 | 22,615 | 1,332 | 0 |
+| `63e75b7` | 10 | 16 | 82,286 | 31,284 | 1,234 | 0 |
 
 The ten machines were virtual: five servers, four workers and the clients, with 50 ms allowed for their clocks.
 All five servers lost power three times under load, which dropped their unsynced writes. Once the high-water
 marks were kept, and no server found its disk behind its mark. Single servers and a worker lost power too, and one
-server each came back empty and rolled back. The other faults were partitions, pauses, and 1 s of jitter with 6% loss
+server each came back empty and rolled back. The other faults were partitions, pauses and, at `006a424` only, 1 s of jitter with 6% loss
 for 15 s on each server in turn. The jitter hit the leader three times, and no lease of 5 or 10 s lapsed under it.
-All five servers answered again 8 to 11 s after their restart, on two cores each and without a trained cache.
+All five servers answered again 8 to 11 s after their restart at `006a424`, and 6.6 to 7.5 s at `63e75b7`, on two cores each and without a trained cache.
 
-`006a424` also passed simulator seeds 0 to 99,999. Neither those nor the ten machines were repeated after `00ad5e7`,
-which changes how a follower accepts entries that its snapshot covers. `tiller-bench` found that livelock; no run
-of this check did.
+Simulator seeds 0 to 99,999 passed at `006a424`, had one failure at `f48c93c` (finding 14), and passed at `63e75b7`.
+A seed's history changes with the code, so each such run is a new sample, and a fault that rare can escape one.
+`tiller-bench` found a livelock of a wiped follower (`00ad5e7`) that no run of this check did.
 
 ## Findings
 
@@ -99,9 +102,15 @@ of this check did.
 | 11 | Listing every commit of the controller | Finding 9 was not fixed for its whole kind. 16 workers with 2,000 tasks each, lost in one step, made an entry of 6.4 MB. The two repairs of 50,000 damaged slots made 4.7 and 5.6 MB, and a preemption of 24,000 tasks on one worker 4.4 MB | `3e5d606`: a lease scan stops at a full entry, and a repair at 2 MiB. Any other decision above 3,500 KiB is rolled back, and its job is quarantined |
 | 12 | Reading SOFAJRaft | A replicator derives each delay from two reads of the wall clock. A step back between them suspends that follower's heartbeats for the length of the step | Its delays are capped at the heartbeat interval |
 | 13 | Reading Netty | It resolves a peer's name on the handshake thread, so one name without an answer delays every new connection | `b95ea8d`: each name is resolved on its own thread |
+| 14 | Seed 78770 | **A write was acknowledged and never applied.** A rejection changed the chain head, so all servers skipped the leader's next entry. A follower that had missed exactly the rejected record applied that entry, reached the predicted digest, and answered its client | `2a1a9e1`: a rejection changes nothing, so missing it is harmless |
 
-Findings 2, 3 and 5 to 13 each have a test that fails without the fix. No random seed could have found 5:
+Findings 2, 3 and 5 to 14 each have a test that fails without the fix. No random seed could have found 5:
 a run is too short to lag by 6,000 entries. Odd seeds now fetch at a lag of 20.
+
+Finding 14 had two other fixes. A follower could wait until a second server has applied each entry, which adds a
+hop to every write. Or the log could report its internal entries, so that a gap in the indexes shows; that covers
+only a skip inside the log. The chosen one removes code. A foreign bad record now breaks no chain, so the simulator
+also corrupts the leader's own proposals.
 
 The run at `cf18ffa` also showed an error of this checker: it blamed two tasks on a paused supervisor, although
 the kill timer had ended that one and its successor had started them. It now blames only the tasks from before the pause.
