@@ -21,6 +21,15 @@ the history. Meanwhile a script did this:
 
 No healthy task stopped in either run. The servers had no ahead-of-time cache, and the latencies say little about the reference cluster.
 
+## Certificate renewal
+
+Three servers with HTTPS got certificates that lasted 64 minutes, and ran unchanged until their hourly check. From 100 s before that check until 2.5 minutes
+after the old expiry, a client made 3,788 writes, each over a new TLS connection. None failed, the slowest took 147 ms, and every server presented its
+new certificate within a second of renewing. Two tasks with a lease of 5 s ran throughout.
+
+That run did not test the worker: it had been restarted with a join token, which renews at once. A second run gave a worker a certificate for 60 s, and
+a build whose only change was a check every 20 s. It renewed while running, and kept its tasks when two of the three servers restarted in turn after the old expiry.
+
 ## A new installation
 
 A clone by `file://` URL, `bin/dist`, and seven hosts made of network and mount namespaces, with host names and HTTPS: five servers
@@ -32,3 +41,14 @@ first training was killed, as a closing `sudo` session can do; a later command n
 
 82 variants of three job files, as editors and other systems save them, gave 43 expected results and 39 refusals that name the cause, such as a job name with accents.
 None was misread.
+
+## A fresh clone on two cores
+
+Commit `f2f00f7`, an empty Maven repository with a nearby mirror, Java 17 as the default, and two cores that were not exclusive:
+
+| Command | Time | Result |
+|---|---|---|
+| `bin/tiller-bench run wave --scale auto` | 195 s, with the downloads and the build | 80 workers and 20 changes/s, no violation; start p50 64 ms, p99 388 ms, max 569 ms |
+| `bin/test` | 925 s | 771 tests, no failure; 2 were skipped because they need delegated cgroups |
+
+A plain `mvn verify` on Java 17 stops at once with "Tiller requires JDK 25: run bin/test, which locates one, or set JAVA_HOME."
