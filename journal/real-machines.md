@@ -19,7 +19,7 @@ These ran on older code. Their records are lost, and only these notes remain.
 ## Chaos
 
 Rounds of 50 runs, at scale 0.05 on 4 vCPUs each. Each repeated the failures of the preceding round, and filled up with new
-seeds; the first four and the seventh repeated all earlier failures. Nine more seeds, 7179 to 7187, passed at `65e6fae`.
+seeds; the first four and the seventh repeated all earlier failures, and the last five of them. Nine more seeds, 7179 to 7187, passed at `65e6fae`.
 
 | Commit | New seeds | Passed | Failed |
 |---|---|---|---|
@@ -31,6 +31,7 @@ seeds; the first four and the seventh repeated all earlier failures. Nine more s
 | `e625056` | 7248 to 7294 | 50 | |
 | `f2f00f7` | 7295 to 7330 | 49 | 7298 |
 | `2cd6fa2` | 7331 to 7379 | 49 | 7354 |
+| `63e75b7` | 7380 to 7424 | 50 | |
 
 ### Leases lost by workers without a standby
 
