@@ -72,6 +72,7 @@ Each of 21 edits of one fact in a clean record raised the expected violation. So
 | `d886055` | 1 | 70 | 63,575 | 18,514 | 1,063 | 0 |
 | `f48c93c` | 1 | 94 | 97,747 | 30,339 | 1,551 | 0 |
 | `2a1a9e1` | 1 | 92 | 80,639 | 22,615 | 1,332 | 0 |
+| `63e75b7` | 1 | 96 | 91,974 | 27,504 | 1,386 | 0 |
 | `63e75b7` | 10 | 16 | 82,286 | 31,284 | 1,234 | 0 |
 
 The ten machines were virtual: five servers, four workers and the clients, with 50 ms allowed for their clocks.
@@ -81,7 +82,8 @@ server each came back empty and rolled back. The other faults were partitions, p
 for 15 s on each server in turn. The jitter hit the leader three times, and no lease of 5 or 10 s lapsed under it.
 All five servers answered again 8 to 11 s after their restart at `006a424`, and 6.6 to 7.5 s at `63e75b7`, on two cores each and without a trained cache.
 
-Simulator seeds 0 to 99,999 passed at `006a424`, had one failure at `f48c93c` (finding 14), and passed at `63e75b7`.
+Simulator seeds 0 to 99,999 passed at `006a424`, had one failure at `f48c93c` (finding 14), and passed at `63e75b7`,
+as did 100,000 to 199,999. There, `bin/check-safeguards` caught each of its 13 removals.
 A seed's history changes with the code, so each such run is a new sample, and a fault that rare can escape one.
 `tiller-bench` found a livelock of a wiped follower (`00ad5e7`) that no run of this check did.
 
