@@ -11,5 +11,5 @@ has the current ones.
 | Consensus | [The library](consensus-library.md), [log storage](log-storage.md), [recovery](recovery.md), [failover](failover.md) |
 | Network | [Transport](transport.md), [leaving a paused gateway](gateway-failover.md), [client hedging](client-hedging.md) |
 | Workers and CLI | [The supervisor](supervisor.md), [the CLI](cli.md), [operating a cluster under load](operations-under-load.md) |
-| Speed | [Baseline](baseline.md), [peers](peers.md), [roofline](roofline.md), [batching](batching.md), [cold code](cold-code.md), [garbage collector](garbage-collector.md), [server start](server-start.md), [catch-up](catch-up.md), [overload](overload.md) |
+| Speed | [Baseline](baseline.md), [peers](peers.md), [roofline](roofline.md), [batching](batching.md), [cold code](cold-code.md), [garbage collector](garbage-collector.md), [server start](server-start.md), [catch-up](catch-up.md), [overload](overload.md), [scaling](scaling.md) |
 | Verification | [Simulator](simulator.md), [benchmark harness](benchmark-harness.md), [independent check](independent-check.md), [real machines](real-machines.md) |

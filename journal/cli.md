@@ -131,3 +131,11 @@ A file with several jobs was planned first, so that an invalid job changes nothi
   `vm.max_map_count` is too low, so the limit is a fixed 8 GiB.
 - A rebuild replaces the jar directory and never writes into it, because a running cluster has those jars open.
 - The children of `tiller dev` get a parent-death signal, so SIGKILL of the parent leaves no servers behind.
+
+## Reads disturb a wave
+
+With a control run of the same trace (e877f05, all 32 cores), the wave's p99 was 52 ms beside the commands and 27 ms
+alone. The timeline follows the rounds of commands: during the UI's requests and the reading commands the median start took
+6 to 13 ms, and during the writing commands about 4 ms. So the start of the CLI's JVM is not the cause. The suspects are the scans
+of all jobs, tasks and events, which use several threads and allocate on the server that also gateways a fifth of the starts. They
+were not separated, and nothing has been tried against this yet.
