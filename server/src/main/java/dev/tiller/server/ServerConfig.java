@@ -2,6 +2,7 @@ package dev.tiller.server;
 
 import com.google.common.net.InetAddresses;
 import dev.tiller.core.model.Member;
+import dev.tiller.core.model.Members;
 import dev.tiller.protocol.transport.ServerAddresses;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -60,18 +61,11 @@ public record ServerConfig(
   }
 
   static void validateMembers(List<Member> members) {
-    if (members.stream().noneMatch(Member::getVoter)) {
-      throw new IllegalArgumentException("servers must contain at least one voter");
-    }
-    var ids = new HashSet<Integer>();
+    Members.validateIds(members);
     var endpoints = new HashSet<String>();
     for (Member member : members) {
       int id = member.getId();
       String host = member.getHost();
-      if (id < 1 || !ids.add(id)) {
-        throw new IllegalArgumentException(
-            "server id=%d must be positive and unique".formatted(id));
-      }
       if (InetAddresses.isInetAddress(host)
           ? InetAddresses.forString(host).isAnyLocalAddress()
           : !HOST_NAME.matcher(host).matches()) {

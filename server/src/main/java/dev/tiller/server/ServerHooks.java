@@ -2,7 +2,6 @@ package dev.tiller.server;
 
 import dev.tiller.protocol.transport.LinkFilter;
 import dev.tiller.protocol.wire.PeerMessage;
-import dev.tiller.server.consensus.CompactionPolicy;
 import dev.tiller.server.consensus.RaftLogOptions;
 import dev.tiller.server.consensus.ReplicatedLog;
 import dev.tiller.server.consensus.storage.DiskHook;
@@ -27,18 +26,9 @@ public interface ServerHooks {
     return DiskHook.NONE;
   }
 
-  default CompactionPolicy getCompactionPolicy() {
-    return CompactionPolicy.DEFAULT;
-  }
-
   /** Returns the volatile directory whose loss tells the log that the machine has rebooted. */
   default Path getMarkDirectory() {
     return RaftLogOptions.DEFAULT_MARK_DIRECTORY;
-  }
-
-  /** Returns the log that the node uses. */
-  default ReplicatedLog wrapLog(ReplicatedLog log) {
-    return log;
   }
 
   /** Returns the listener that the log calls. Blocking in {@code onCommitted} delays apply. */

@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tiller.core.model.Member;
 import dev.tiller.protocol.transport.ServerAddresses;
 import dev.tiller.protocol.wire.PeerMessage;
+import dev.tiller.server.consensus.CompactionPolicy;
 import dev.tiller.server.consensus.RaftLog;
 import dev.tiller.server.consensus.RaftLogOptions;
 import dev.tiller.server.consensus.ReplicatedLog;
@@ -55,8 +56,7 @@ public final class TillerServer implements AutoCloseable {
           Thread.ofPlatform().name("timer").daemon().factory());
   private final ServerNode node;
   private final ServerNetwork network;
-  private final RaftLog raftLog;
-  private final ReplicatedLog log;
+  private final RaftLog log;
   private final ServerMetrics metrics;
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private volatile @Nullable HttpApiServer httpServer;
@@ -79,7 +79,7 @@ public final class TillerServer implements AutoCloseable {
     network =
         new ServerNetwork(
             self, node, environment, credentials.getTlsContext(), hooks.getLinkFilter());
-    raftLog =
+    log =
         new RaftLog(
             new RaftLogOptions(
                 config.getRaftDirectory(),
@@ -89,10 +89,9 @@ public final class TillerServer implements AutoCloseable {
                 config.members(),
                 config.bindAddress(),
                 credentials.getTlsContext(),
-                hooks.getCompactionPolicy(),
+                CompactionPolicy.DEFAULT,
                 hooks.getLinkFilter(),
                 hooks.getDiskHook()));
-    log = hooks.wrapLog(raftLog);
     metrics =
         new ServerMetrics(node, log, network::getWorkerConnectionCount, credentials::getExpiry);
     threads.forEach(
@@ -173,7 +172,7 @@ public final class TillerServer implements AutoCloseable {
   private void startParts() throws IOException {
     InetAddress bindAddress = InetAddress.getAllByName(config.bindAddress())[0];
     threads.values().forEach(ComponentThread::start);
-    raftLog.start(hooks.wrapListener(new MembershipForwarder(node, network)));
+    log.start(hooks.wrapListener(new MembershipForwarder(node, network)));
     node.start(log);
     network.openListeners(bindAddress, credentials.getAuthority());
     schedulePeriodically(node::handleTimers, Duration.ofMillis(ServerNode.TICK_MILLIS));
@@ -205,7 +204,7 @@ public final class TillerServer implements AutoCloseable {
       startedHttpServer.close();
     }
     // The log waits for its disk and for the replica thread, and either may be the fault.
-    Thread closer = Thread.ofPlatform().name("log-close").daemon().start(raftLog::close);
+    Thread closer = Thread.ofPlatform().name("log-close").daemon().start(log::close);
     Uninterruptibles.joinUninterruptibly(closer, LOG_CLOSE_TIMEOUT);
     timer.shutdownNow();
     threads.values().forEach(ComponentThread::stop);

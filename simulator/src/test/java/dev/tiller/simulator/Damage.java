@@ -104,7 +104,9 @@ final class Damage {
         (_, job) -> JobWrite.newBuilder().addDeletedVersions(job.job().getVersion()));
   }
 
-  /** Gives a slot a second task on another worker that has room, as two unchecked plans would. */
+  /**
+   * Gives a slot a second task on another worker that has capacity, as two unchecked plans would.
+   */
   void duplicateTask(Server leader, String jobName) {
     commitWrite(
         leader,

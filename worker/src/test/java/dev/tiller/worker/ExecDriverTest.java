@@ -204,11 +204,13 @@ record ExecDriverTest(User user) {
         HealthCheck.newBuilder()
             .setKind(HealthCheck.Kind.COMMAND)
             .addAllCommand(
-                List.of("sh", "-c", "[ $(id -u) != 0 ] && [ ! -e ../launch.sh ] && ! cat sick")),
+                List.of(
+                    "sh", "-c", "[ $(id -u) != 0 ] && [ ! -e ../launch.sh ] && ! cat unhealthy")),
         0);
     gateway.waitForReport(lastTaskId, TaskReport::getHealthy);
 
-    Files.writeString(worker.dataDirectory.resolve("tasks/" + lastTaskId + "/work/sick"), "why");
+    Files.writeString(
+        worker.dataDirectory.resolve("tasks/" + lastTaskId + "/work/unhealthy"), "why");
 
     assertEndsUnhealthy("exit code 1 why");
   }

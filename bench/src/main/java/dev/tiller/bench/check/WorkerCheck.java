@@ -21,7 +21,7 @@ import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
-/** Checks what depends on all tasks of a worker: capacity, causes of stops, and unused room. */
+/** Checks what depends on all tasks of a worker: capacity, causes of stops, and unused capacity. */
 final class WorkerCheck {
   /** Checking one missing task takes a pass over all workers. */
   private static final int MAX_CHECKED_MISSING_COUNT = 1_000;
@@ -114,8 +114,8 @@ final class WorkerCheck {
   }
 
   /**
-   * Whether a task of higher priority fitted nowhere, and could make room on the victim's worker.
-   * Each such task explains the stops of one worker.
+   * Whether a task of higher priority fitted nowhere, and could free capacity on the victim's
+   * worker. Each such task explains the stops of one worker.
    */
   private boolean wasPreempted(Run victim) {
     TaskRecord task = victim.task();

@@ -78,7 +78,7 @@ final class ServerProbe implements ControlServer.Handler {
 
   private void repeatAccusations() {
     while (hooks.isEnabled(FaultKind.FALSE_REPORTS)) {
-      damage.accuseWorkers();
+      damage.reportWorkersDown();
       Uninterruptibles.sleepUninterruptibly(ACCUSATION_INTERVAL);
     }
   }

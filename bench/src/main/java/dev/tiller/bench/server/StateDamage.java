@@ -108,7 +108,7 @@ final class StateDamage {
   }
 
   /** Reports every worker as disconnected and, on the leader, records every worker as down. */
-  void accuseWorkers() {
+  void reportWorkersDown() {
     var batch = WorkerBatch.newBuilder();
     for (WorkerState worker : node.getLocalState().getWorkers().toList()) {
       batch.addDisconnections(

@@ -367,7 +367,8 @@ class HistoryCheckerTest {
   /** The controller counts a task that it has ordered to stop as free capacity. */
   @ParameterizedTest
   @CsvSource({"5106, 0", "7000, 1"})
-  void preemptorMayUseTheRoomOfATaskThatStopsWithTheVictim(int stopMs, int expectedViolationCount) {
+  void preemptorMayUseTheCapacityOfATaskThatStopsWithTheVictim(
+      int stopMs, int expectedViolationCount) {
     builder.submitJob(0, "victim", "'cpu':400");
     builder.submitJob(0, "leaving", "'priority':90,'cpu':500");
     builder.submitJob(0, "neighbor", "'priority':90,'cpu':500");

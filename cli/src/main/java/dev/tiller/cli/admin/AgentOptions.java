@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tiller.cli.support.CommandException;
 import dev.tiller.cli.support.ServerPorts;
 import dev.tiller.protocol.tls.JoinToken;
-import dev.tiller.server.http.jobspec.Units;
+import dev.tiller.server.jobspec.Units;
 import dev.tiller.worker.WorkerConfig;
 import dev.tiller.worker.agent.GatewayConnector.GatewayAddress;
 import java.io.IOException;

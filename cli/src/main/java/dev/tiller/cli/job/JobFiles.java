@@ -10,7 +10,7 @@ import dev.tiller.client.jobfile.JobFileReader;
 import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.client.model.JobPlan;
 import dev.tiller.client.model.Problem;
-import dev.tiller.server.http.jobspec.JobSpecParser;
+import dev.tiller.server.jobspec.JobSpecParser;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

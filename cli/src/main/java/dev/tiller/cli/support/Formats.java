@@ -3,7 +3,7 @@ package dev.tiller.cli.support;
 import com.google.common.base.CharMatcher;
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.json.InvalidFieldException;
-import dev.tiller.server.http.jobspec.Units;
+import dev.tiller.server.jobspec.Units;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param currentVersion 0 if the job does not exist; pass it as the expected version of the submit
  * @param placeCount new tasks for slots that have none
  * @param replaceCount tasks that would be replaced
- * @param preemptCount tasks of other jobs that would be stopped to make room
+ * @param preemptCount tasks of other jobs that would be stopped to free capacity
  * @param blockedCount tasks that would fit on no worker
  */
 public record JobPlan(

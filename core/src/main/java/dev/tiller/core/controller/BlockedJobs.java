@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The jobs whose tasks fit nowhere, grouped so that equal requests are checked once. */
@@ -75,11 +75,10 @@ final class BlockedJobs {
         .add(jobName);
   }
 
-  /** Returns the request with which the job was blocked, or null if it was not. */
-  @Nullable Request removeJob(String jobName) {
+  void removeJob(String jobName) {
     Request request = requestsByJob.remove(jobName);
     if (request == null) {
-      return null;
+      return;
     }
     groupsByPriority.computeIfPresent(
         request.priority(),
@@ -88,7 +87,6 @@ final class BlockedJobs {
               request, (_, names) -> names.remove(jobName) && names.isEmpty() ? null : names);
           return groups.isEmpty() ? null : groups;
         });
-    return request;
   }
 
   /** Removes and returns the job that has gone longest without a check. */
@@ -102,12 +100,12 @@ final class BlockedJobs {
   }
 
   /**
-   * Passes to {@code placeJob}, highest priority first, each job that fits one of {@code
-   * workerIds}. It removes the job and places it at once, so that no other takes the capacity.
+   * Removes and passes to {@code placeJob}, highest priority first, each job that fits one of
+   * {@code workerIds}. That places the job at once, so that no other takes the capacity.
    *
    * @return false if the open entry filled up first
    */
-  boolean wakeJobs(IntList workerIds, Consumer<String> placeJob) {
+  boolean wakeJobs(IntList workerIds, BiConsumer<String, Request> placeJob) {
     List<Map.Entry<Request, SequencedSet<String>>> candidates = new ArrayList<>();
     List<WorkerState> workers = findWorkers(workerIds);
     for (Map<Request, SequencedSet<String>> groups : groupsByPriority.values()) {
@@ -124,7 +122,8 @@ final class BlockedJobs {
           return false;
         }
         String jobName = names.getFirst();
-        placeJob.accept(jobName);
+        removeJob(jobName);
+        placeJob.accept(jobName, group.getKey());
         if (group.getKey().equals(requestsByJob.get(jobName))) {
           break;
         }

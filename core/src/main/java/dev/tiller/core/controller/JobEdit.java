@@ -83,11 +83,7 @@ final class JobEdit {
   }
 
   void stopTask(Slot slot, StopReason reason) {
-    write.addPutSlots(orderStop(slot, reason));
-  }
-
-  static Slot orderStop(Slot slot, StopReason reason) {
-    return slot.toBuilder().setTask(slot.getTask().toBuilder().setStopReason(reason)).build();
+    write.addPutSlots(TaskEnds.orderStop(slot, reason));
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.tiller.core.controller;
 
 import dev.tiller.core.model.CommandResult;
+import dev.tiller.core.model.EndedTask;
 import dev.tiller.core.model.Evaluation;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobWrite;
@@ -106,21 +107,11 @@ public record JobPreview(
   }
 
   private static List<TaskEnd> endStoppingTasks(Tip tip, JobState job) {
-    List<TaskEnd> ends = new ArrayList<>();
-    JobWrite.Builder write = JobWrite.newBuilder().setName(job.name());
-    for (Slot oldSlot : job.slots().toList()) {
-      Slot slot = oldSlot;
-      for (Task task : Slots.getLiveTasks(oldSlot)) {
-        if (Slots.isStopping(task)) {
-          ends.add(TaskEnds.createEnd(task, task.getStopReason(), tip.getWallMillis()).build());
-          slot = TaskEnds.endTask(job, slot, ends.getLast(), write);
-        }
-      }
-      write.addPutSlots(slot);
-    }
+    JobWrite.Builder write =
+        TaskEnds.endTasks(job, Slots::isStopping, Task::getStopReason, tip.getWallMillis());
     tip.commitTransaction(write);
     tip.sealEntry();
-    return ends;
+    return write.getEndedTasksList().stream().map(EndedTask::getEnd).toList();
   }
 
   private static JobPreview compareStates(

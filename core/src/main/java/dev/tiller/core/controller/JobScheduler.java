@@ -1,6 +1,5 @@
 package dev.tiller.core.controller;
 
-import dev.tiller.core.controller.Reconciler.Demand;
 import dev.tiller.core.model.Evaluation;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes each dirty job through reconciliation and planning. A remote planner gets the first
@@ -197,11 +197,10 @@ final class JobScheduler {
     return true;
   }
 
-  private void placeWokenJob(String jobName) {
+  private void placeWokenJob(String jobName, BlockedJobs.Request request) {
     runGuarded(
         jobName,
         () -> {
-          BlockedJobs.Request request = blockedJobs.removeJob(jobName);
           Demand demand = reconciler.reconcileJob(jobName, List.of());
           if (demand == null) {
             return;
@@ -215,11 +214,11 @@ final class JobScheduler {
         });
   }
 
-  /** The job fitted nowhere before, so a search of all workers would find no other room. */
+  /** The job fitted nowhere before, so a search of all workers would find no other capacity. */
   private void planOnImprovedWorkers(String jobName, Demand demand) {
     Evaluation evaluation = prepareEvaluation(demand);
     Plan plan = planner.createPlanAmong(evaluation, improvedWorkerIds);
-    Demand remaining = reconciler.reconcileJob(jobName, plan.getWorkerIdsList());
+    Demand remaining = applyPlan(jobName, demand, plan);
     if (remaining == null) {
       return;
     }
@@ -231,6 +230,13 @@ final class JobScheduler {
     } else {
       planOnTip(jobName, remaining);
     }
+  }
+
+  /** Returns what remains of {@code demand}, for which {@code plan} was made on the tip. */
+  private @Nullable Demand applyPlan(String jobName, Demand demand, Plan plan) {
+    return plan.getWorkerIdsCount() == 0
+        ? demand
+        : reconciler.reconcileJob(jobName, plan.getWorkerIdsList());
   }
 
   private Evaluation prepareEvaluation(Demand demand) {
@@ -293,10 +299,7 @@ final class JobScheduler {
       return;
     }
     Plan plan = planner.createPlan(prepareEvaluation(demand));
-    Demand remaining =
-        plan.getWorkerIdsCount() == 0
-            ? demand
-            : reconciler.reconcileJob(jobName, plan.getWorkerIdsList());
+    Demand remaining = applyPlan(jobName, demand, plan);
     if (remaining == null) {
       return;
     }

@@ -59,8 +59,8 @@ final class Preemptions {
     return holdsByWorker.values().stream().anyMatch(hold -> hold.jobName().equals(jobName));
   }
 
-  /** Makes room for {@code demand}, unless the job's earlier victims are still exiting. */
-  void preemptTasks(String jobName, Reconciler.Demand demand) {
+  /** Frees capacity for {@code demand}, unless the job's earlier victims are still exiting. */
+  void preemptTasks(String jobName, Demand demand) {
     JobSpec spec = demand.spec();
     if (spec.getPriority() <= lowestPriority || hasExitingVictims(jobName)) {
       return;
@@ -83,7 +83,7 @@ final class Preemptions {
           tip.commitTransaction(
               JobWrite.newBuilder()
                   .setName(victim.jobName())
-                  .addPutSlots(JobEdit.orderStop(victim.slot(), StopReason.PREEMPTED)));
+                  .addPutSlots(TaskEnds.orderStop(victim.slot(), StopReason.PREEMPTED)));
         }
       }
       if (hasStoppingTask(choice.workerId())) {

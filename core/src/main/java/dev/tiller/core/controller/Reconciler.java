@@ -22,20 +22,10 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Moves one job's slots towards its spec. Choosing workers for empty slots is left to planners. */
 final class Reconciler {
-  /**
-   * Slots that still need a worker.
-   *
-   * @param placedCount how many of the offered workers were used
-   * @param mayUseWorker for a system job, accepts only the workers of those slots
-   */
-  record Demand(
-      JobSpec spec, Evaluation.Builder evaluation, int placedCount, IntPredicate mayUseWorker) {}
-
   private final Tip tip;
   private final JobQueue queue;
   private final Preemptions preemptions;

@@ -1,12 +1,8 @@
 package dev.tiller.core.controller;
 
 import dev.tiller.core.model.ChainHead;
-import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Member;
-import dev.tiller.core.model.Slot;
-import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
-import dev.tiller.core.model.Task;
 import dev.tiller.core.model.Token;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.Worker;
@@ -66,25 +62,11 @@ public final class Restore {
               .clearKeyHash());
     }
     for (JobState job : state.getJobs()) {
-      transaction.addJobWrites(loseTasks(job, wallMillis));
+      transaction.addJobWrites(TaskEnds.endTasks(job, _ -> true, _ -> StopReason.LOST, wallMillis));
     }
     ClusterState restored = TransactionApplier.applyTransaction(state, transaction.build(), epoch);
     return new Snapshot(
         restored.withHead(ChainHead.newBuilder().setSequence(epoch).build()).withLastTaskId(epoch),
         0);
-  }
-
-  private static JobWrite.Builder loseTasks(JobState job, long wallMillis) {
-    JobWrite.Builder write = JobWrite.newBuilder().setName(job.name());
-    for (Slot oldSlot : job.slots().toList()) {
-      Slot slot = oldSlot;
-      for (Task task : Slots.getLiveTasks(oldSlot)) {
-        slot =
-            TaskEnds.endTask(
-                job, slot, TaskEnds.createEnd(task, StopReason.LOST, wallMillis).build(), write);
-      }
-      write.addPutSlots(slot);
-    }
-    return write;
   }
 }

@@ -11,8 +11,10 @@ import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.state.JobState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
 
-/** Records in a slot that one of its tasks has ended. */
+/** Records in a slot that one of its tasks must stop, or has ended. */
 final class TaskEnds {
   /** A task that ran this long starts its slot's count of failures again. */
   private static final long FAILURE_RESET_MILLIS = 600_000;
@@ -24,6 +26,10 @@ final class TaskEnds {
     return Slots.isFailure(reason) || (reason == StopReason.COMPLETED && type != JobType.BATCH);
   }
 
+  static Slot orderStop(Slot slot, StopReason reason) {
+    return slot.toBuilder().setTask(slot.getTask().toBuilder().setStopReason(reason)).build();
+  }
+
   static TaskEnd.Builder createEnd(Task task, StopReason reason, long wallMillis) {
     return TaskEnd.newBuilder()
         .setTaskId(task.getId())
@@ -33,6 +39,23 @@ final class TaskEnds {
         .setReason(reason)
         .setStartedAtMs(task.getStartedAtMs())
         .setEndedAtMs(wallMillis);
+  }
+
+  /** Returns a write that ends each live task of {@code job} that {@code filter} accepts. */
+  static JobWrite.Builder endTasks(
+      JobState job, Predicate<Task> filter, Function<Task, StopReason> getReason, long wallMillis) {
+    JobWrite.Builder write = JobWrite.newBuilder().setName(job.name());
+    for (Slot oldSlot : job.slots().toList()) {
+      Slot slot = oldSlot;
+      for (Task task : Slots.getLiveTasks(oldSlot)) {
+        if (filter.test(task)) {
+          slot =
+              endTask(job, slot, createEnd(task, getReason.apply(task), wallMillis).build(), write);
+        }
+      }
+      write.addPutSlots(slot);
+    }
+    return write;
   }
 
   /** Adds {@code end} to {@code write}, and returns the slot without that task. */

@@ -1,11 +1,26 @@
 package dev.tiller.core.model;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 
 /** Functions on the list of servers. */
 public final class Members {
   private Members() {}
+
+  /** Throws {@link IllegalArgumentException} unless the ids are unique and one member votes. */
+  public static void validateIds(List<Member> members) {
+    if (members.stream().noneMatch(Member::getVoter)) {
+      throw new IllegalArgumentException("servers must contain at least one voter");
+    }
+    var ids = new HashSet<Integer>();
+    for (Member member : members) {
+      if (member.getId() < 1 || !ids.add(member.getId())) {
+        throw new IllegalArgumentException(
+            "server id=%d must be positive and unique".formatted(member.getId()));
+      }
+    }
+  }
 
   /** Returns whether {@code includesServerId} holds for more than half of the voters. */
   public static boolean isVoterMajority(List<Member> members, IntPredicate includesServerId) {

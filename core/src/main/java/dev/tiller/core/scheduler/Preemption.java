@@ -17,7 +17,7 @@ import java.util.PriorityQueue;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** Finds tasks of lower priority whose end makes room for a blocked job. */
+/** Finds tasks of lower priority whose end frees capacity for a blocked job. */
 public final class Preemption {
   /** Bounds one call, which runs on the controller's thread: each slot costs one job lookup. */
   private static final int MAX_EXAMINED_SLOT_COUNT = 4096;
@@ -28,9 +28,9 @@ public final class Preemption {
   private static final int EXTRA_WORKER_COUNT = 32;
 
   /**
-   * Room for one task, which exists once {@code victims} and the tasks that are already stopping
-   * have ended. {@code victims} may be empty. A later choice on the same worker relies on the
-   * earlier ones.
+   * Capacity for one task, which exists once {@code victims} and the tasks that are already
+   * stopping have ended. {@code victims} may be empty. A later choice on the same worker relies on
+   * the earlier ones.
    */
   public record Choice(int workerId, List<AssignedSlot> victims) {}
 

@@ -12,7 +12,7 @@ final class VictimSelector {
   /** A slot that may be preempted. */
   record Candidate(AssignedSlot slot, int priority, WorkerUsage usage) {}
 
-  /** The victims that make room for one task. Ordered from the least to the most disruptive. */
+  /** The victims that free capacity for one task. Ordered from the least to the most disruptive. */
   record Selection(
       VictimSelector selector, List<Candidate> victims, int highestPriority, long prioritySum) {
     static final Comparator<Selection> DISRUPTION_ORDER =
@@ -40,9 +40,9 @@ final class VictimSelector {
   }
 
   /**
-   * Returns null if no set of candidates makes room. The highest priority among the victims is the
-   * lowest possible, and no victim is redundant. The fewest victims in several dimensions is an
-   * NP-hard covering problem, so the count is minimized greedily.
+   * Returns null if no set of candidates frees enough capacity. The highest priority among the
+   * victims is the lowest possible, and no victim is redundant. The fewest victims in several
+   * dimensions is an NP-hard covering problem, so the count is minimized greedily.
    */
   @Nullable Selection selectVictims() {
     int highestPriority = Integer.MIN_VALUE;

@@ -85,9 +85,9 @@ final class CompactionScheduler {
 
   /** The wall clock only spreads the work; if clocks differ, snapshots may coincide. */
   private boolean isOwnSlot() {
-    int selfId = Members.getServerId(node.getServerId());
+    int selfId = RaftMembers.getServerId(node.getServerId());
     var voters = node.getConfiguration().getConf().getPeers();
-    long rank = voters.stream().filter(voter -> Members.getServerId(voter) < selfId).count();
+    long rank = voters.stream().filter(voter -> RaftMembers.getServerId(voter) < selfId).count();
     int slotCount = Math.max(1, voters.size());
     return System.currentTimeMillis() / policy.staggerSlot().toMillis() % slotCount
         == rank % slotCount;

@@ -125,7 +125,7 @@ final class LeaderMonitor {
     long term = node.getTerm();
     if (node.holdsLeadership()) {
       timer.recordLeaderContact(false);
-      leaderId = Members.getServerId(node.getServerId());
+      leaderId = RaftMembers.getServerId(node.getServerId());
       leaderConnection = null;
     } else if (term > observedTerm) {
       timer.recordNewTerm(storage.getMetadata().getLastWriteMillis());
@@ -136,10 +136,10 @@ final class LeaderMonitor {
   /** Orders the voters by id, without the last leader. */
   private int computeRank() {
     ConfigurationEntry configuration = node.getConfiguration();
-    int selfId = Members.getServerId(node.getServerId());
+    int selfId = RaftMembers.getServerId(node.getServerId());
     int rank = node.getApplyBacklog() > SLOW_CANDIDATE_BACKLOG ? SLOW_CANDIDATE_RANKS : 0;
     for (PeerId voter : configuration.getConf()) {
-      int voterId = Members.getServerId(voter);
+      int voterId = RaftMembers.getServerId(voter);
       if (voterId != leaderId && (voterId < selfId || selfId == leaderId)) {
         rank++;
       }

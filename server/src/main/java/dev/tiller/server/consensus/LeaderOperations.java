@@ -46,7 +46,7 @@ final class LeaderOperations {
       }
       return;
     }
-    if (serverId == Members.getServerId(node.getServerId())) {
+    if (serverId == RaftMembers.getServerId(node.getServerId())) {
       return;
     }
     if (node.getNodeState() == State.STATE_LEADER) {
@@ -60,12 +60,12 @@ final class LeaderOperations {
 
   /** JRaft cannot turn a learner into a voter or back, so such a server leaves and rejoins. */
   void changeMembers(List<Member> members) {
-    Configuration target = Members.toConfiguration(members);
+    Configuration target = RaftMembers.toConfiguration(members);
     if (!node.isLeader(false)) {
       throw new IllegalStateException("this server is not the leader");
     }
     Configuration current = node.getConfiguration().getConf().copy();
-    checkAddressesUnchanged(Members.toMembers(current), members);
+    checkAddressesUnchanged(RaftMembers.toMembers(current), members);
     checkResponsive(current, target);
 
     var remainingLearners = new LinkedHashSet<>(current.getLearners());
@@ -86,7 +86,7 @@ final class LeaderOperations {
     long bestIndex = -1;
     for (PeerId voter : node.getConfiguration().getConf()) {
       if (voter.equals(node.getServerId())
-          || (serverId != 0 && serverId != Members.getServerId(voter))) {
+          || (serverId != 0 && serverId != RaftMembers.getServerId(voter))) {
         continue;
       }
       Progress progress = network.getLink(voter.getEndpoint()).getRecentProgress();
@@ -111,7 +111,7 @@ final class LeaderOperations {
     for (Member existing : current) {
       for (Member member : target) {
         if (member.getId() == existing.getId()
-            && !Members.toPeerId(member).equals(Members.toPeerId(existing))) {
+            && !RaftMembers.toPeerId(member).equals(RaftMembers.toPeerId(existing))) {
           throw new IllegalArgumentException(
               "server %d has another address; remove it first, or use a new id"
                   .formatted(member.getId()));
@@ -142,7 +142,7 @@ final class LeaderOperations {
     return peers.stream()
         .filter(peer -> !peer.equals(node.getServerId()))
         .filter(peer -> network.getLink(peer.getEndpoint()).getRecentProgress() == null)
-        .map(Members::getServerId)
+        .map(RaftMembers::getServerId)
         .toList();
   }
 

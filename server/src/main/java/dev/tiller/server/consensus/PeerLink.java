@@ -56,7 +56,7 @@ final class PeerLink {
   private long lastResponseSweep;
 
   PeerLink(Endpoint endpoint, Transport transport, TlsContext tls) {
-    this.peer = Members.toMember(endpoint, false);
+    this.peer = RaftMembers.toMember(endpoint, false);
     this.transport = transport;
     this.tls = tls;
   }

@@ -23,7 +23,7 @@ public final class RaftAdmin {
       throws IOException {
     try (var _ = DirectoryLock.acquireLock(dataDirectory);
         DataDirectory storage = openStorage(dataDirectory, markDirectory, serverId)) {
-      return Members.toMembers(Memberships.toConfiguration(storage.getMembership()));
+      return RaftMembers.toMembers(Memberships.toConfiguration(storage.getMembership()));
     }
   }
 
@@ -43,7 +43,7 @@ public final class RaftAdmin {
     }
     try (var _ = DirectoryLock.acquireLock(dataDirectory);
         DataDirectory storage = openStorage(dataDirectory, markDirectory, serverId)) {
-      storage.forceMembership(Members.toMembership(survivors));
+      storage.forceMembership(RaftMembers.toMembership(survivors));
       return storage.getLastPosition().getIndex();
     }
   }
@@ -61,7 +61,7 @@ public final class RaftAdmin {
     SnapshotDescriptor descriptor =
         SnapshotDescriptor.newBuilder()
             .setPosition(position)
-            .setMembership(Members.toMembership(members))
+            .setMembership(RaftMembers.toMembership(members))
             .build();
     try (var _ = DirectoryLock.acquireLock(dataDirectory)) {
       DataDirectory.seedSnapshot(dataDirectory, descriptor, snapshot::transferTo);

@@ -56,7 +56,7 @@ final class RaftSession {
     this.feed = feed;
     this.failure = failure;
     blockingExecutor = executors.getBlockingExecutor();
-    node = new RaftNode(executors.getGroupId(), Members.toPeerId(options.self()));
+    node = new RaftNode(executors.getGroupId(), RaftMembers.toPeerId(options.self()));
     outbound = new OutboundRpc(node, network, executors);
     leaderMonitor = new LeaderMonitor(node, storage, blockingExecutor);
     operations = new LeaderOperations(node, network);

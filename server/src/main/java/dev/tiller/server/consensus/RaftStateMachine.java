@@ -85,7 +85,7 @@ final class RaftStateMachine extends StateMachineAdapter {
     }
     ConfigurationEntry configuration = node.getLogManager().getConfiguration(appliedIndex);
     if (configuration.isStable() && !configuration.isEmpty()) {
-      feed.deliverMembers(Members.toMembers(configuration.getConf()), appliedIndex);
+      feed.deliverMembers(RaftMembers.toMembers(configuration.getConf()), appliedIndex);
     }
   }
 
@@ -131,7 +131,7 @@ final class RaftStateMachine extends StateMachineAdapter {
     }
     Membership membership = Memberships.fromSnapshotMeta(reader.load()).getMembership();
     if (membership.getOldVotersCount() == 0) {
-      feed.deliverMembers(Members.toMembers(Memberships.toConfiguration(membership)), index);
+      feed.deliverMembers(RaftMembers.toMembers(Memberships.toConfiguration(membership)), index);
     }
     return true;
   }

@@ -72,7 +72,7 @@ final class RaftSupervisor {
     DataDirectory.consumeBootstrapToken(
         storageOptions,
         options.bootstrapTokenFile(),
-        Members.toMembership(options.initialMembers()));
+        RaftMembers.toMembership(options.initialMembers()));
     try {
       firstStorage = openStorage();
     } catch (IncompatibleDataException e) {
@@ -178,14 +178,14 @@ final class RaftSupervisor {
     Member self = options.self();
     for (Member stored : listStoredMembers(storage)) {
       if (stored.getId() == self.getId()
-          && !Members.toPeerId(stored).equals(Members.toPeerId(self))) {
+          && !RaftMembers.toPeerId(stored).equals(RaftMembers.toPeerId(self))) {
         storage.close();
         throw new IncompatibleDataException(
             "the cluster knows server %d at %s, but it is configured at %s (host/raft/peer/worker/http)"
                 .formatted(
                     self.getId(),
-                    Members.toPeerId(stored).getIp(),
-                    Members.toPeerId(self).getIp()));
+                    RaftMembers.toPeerId(stored).getIp(),
+                    RaftMembers.toPeerId(self).getIp()));
       }
     }
     return storage;
@@ -215,8 +215,8 @@ final class RaftSupervisor {
 
   private List<Member> listStoredMembers(DataDirectory storage) {
     Configuration stored = Memberships.toConfiguration(storage.getMembership());
-    return Members.toMembers(
-        stored.isEmpty() ? Members.toConfiguration(options.initialMembers()) : stored);
+    return RaftMembers.toMembers(
+        stored.isEmpty() ? RaftMembers.toConfiguration(options.initialMembers()) : stored);
   }
 
   private void setIdleStatus(DataDirectory storage, String detail) {

@@ -68,12 +68,12 @@ final class Recovery implements RaftNetwork.RequestHandler {
       DataDirectory storage,
       Executor blockingExecutor,
       Consumer<String> detailSink) {
-    this.self = Members.toPeerId(options.self());
+    this.self = RaftMembers.toPeerId(options.self());
     this.network = network;
     this.storage = storage;
     this.blockingExecutor = blockingExecutor;
     this.detailSink = detailSink;
-    this.configuredMembership = Members.toMembership(options.initialMembers());
+    this.configuredMembership = RaftMembers.toMembership(options.initialMembers());
   }
 
   static RecoveryAnswer.Builder createAnswer(DataDirectory storage, long term) {
@@ -175,14 +175,15 @@ final class Recovery implements RaftNetwork.RequestHandler {
       own.setMembership(configuredMembership);
     }
     var round =
-        new RecoveryRound(Members.getServerId(self), own.build(), metadata.getIsMembershipForced());
+        new RecoveryRound(
+            RaftMembers.getServerId(self), own.build(), metadata.getIsMembershipForced());
     Set<PeerId> peers = new LinkedHashSet<>();
     for (Membership known :
         new Membership[] {own.getMembership(), learnedMembership, configuredMembership}) {
       Iterables.concat(known.getVotersList(), known.getOldVotersList())
           .forEach(voter -> peers.add(PeerId.parsePeer(voter)));
     }
-    peers.removeIf(peer -> Members.getServerId(peer) == Members.getServerId(self));
+    peers.removeIf(peer -> RaftMembers.getServerId(peer) == RaftMembers.getServerId(self));
 
     RecoveryQuery query = RecoveryQuery.newBuilder().setRequiredTerm(requiredTerm).build();
     BlockingQueue<Reply> replies = new ArrayBlockingQueue<>(peers.size() + 1);
@@ -191,7 +192,8 @@ final class Recovery implements RaftNetwork.RequestHandler {
           network
               .sendRequest(
                   peer.getEndpoint(), RaftFrame.Type.RECOVERY_QUERY, query, QUERY_TIMEOUT_MILLIS)
-              .whenComplete((body, _) -> replies.add(new Reply(Members.getServerId(peer), body)));
+              .whenComplete(
+                  (body, _) -> replies.add(new Reply(RaftMembers.getServerId(peer), body)));
     }
     for (int count = 0;
         count < peers.size() && !(round.isSufficient() && round.includesLeader());

@@ -97,7 +97,7 @@ final class RecoveryRound {
 
   private List<Integer> listOtherIds(List<String> voters) {
     return voters.stream()
-        .map(voter -> Members.getServerId(PeerId.parsePeer(voter)))
+        .map(voter -> RaftMembers.getServerId(PeerId.parsePeer(voter)))
         .filter(id -> id != selfId)
         .toList();
   }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 final class Registrations {
   private static final int MAX_INFO_BYTES = 32 * 1024;
 
-  /** Leaves room to add any task's request without overflow. */
+  /** Permits adding any task's request without overflow. */
   private static final int MAX_CAPACITY = 1 << 30;
 
   private static final int PORT_LIMIT = 1 << 16;

@@ -1,5 +1,6 @@
 package dev.tiller.server.replica;
 
+import dev.tiller.core.model.IdempotencyKey;
 import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.server.consensus.ReplicatedLog;
 import java.util.SplittableRandom;
@@ -26,6 +27,10 @@ record NodeContext(
 
   ReplicatedLog getLog() {
     return logSupplier.get();
+  }
+
+  IdempotencyKey createIdempotencyKey() {
+    return IdempotencyKey.newBuilder().setHigh(random.nextLong()).setLow(random.nextLong()).build();
   }
 
   void sendMessage(int targetId, PeerMessage.Builder message) {

@@ -22,13 +22,6 @@ final class PeerProtocol {
   private static final Logger LOG = LoggerFactory.getLogger(PeerProtocol.class);
 
   private static final long STATUS_INTERVAL_NANOS = 40_000_000;
-  private static final long STALL_NANOS = 2_000_000_000;
-
-  /** A leader that is only slow still sends its status. One that sends nothing is stuck. */
-  private static final long SILENT_STALL_NANOS = 700_000_000;
-
-  private static final int MAX_STALL_BACKOFF_COUNT = 3;
-  private static final long STALL_BACKOFF_RESET_NANOS = 10_000_000_000L;
   private static final long SHORT_PAUSE_NANOS = 60_000_000;
   private static final long LONG_PAUSE_NANOS = 1_000_000_000;
   private static final long RETRY_NANOS = 1_000_000_000;
@@ -45,19 +38,12 @@ final class PeerProtocol {
   private final CommandForwarder forwarder;
   private final ReadBarriers barriers;
   private final Gateway gateway;
-  private final BooleanSupplier isApplyBacklogged;
   private final ServiceMonitor monitor;
+  private final LeaderStallDetector stallDetector;
   private long leaderTerm;
   // The term that the log says this server leads, whether or not its controller runs.
   private long ownLogTerm;
-  private long observedTerm;
-  private long observedTermNanos;
-  private long observedIndex;
-  private long stalledTerm;
   private long rejectedTerm;
-  private int stallBackoffCount;
-  private long replacedNanos;
-  private boolean renewalsStalled;
   private boolean shuttingDown;
   private long tickNanos;
   private long statusNanos;
@@ -78,12 +64,13 @@ final class PeerProtocol {
     this.forwarder = forwarder;
     this.barriers = barriers;
     this.gateway = gateway;
-    this.isApplyBacklogged = isApplyBacklogged;
     long nowNanos = context.readNanos();
     this.monitor = new ServiceMonitor(nowNanos);
     this.tickNanos = nowNanos;
     this.statusNanos = nowNanos;
-    this.observedTermNanos = nowNanos;
+    this.stallDetector =
+        new LeaderStallDetector(
+            context, peers, replica, forwarder, barriers, gateway, isApplyBacklogged, monitor);
     this.leaderActionNanos = nowNanos - RETRY_NANOS;
     this.nodeStatus = new NodeStatus(context.serverId(), 0, 0, false, "starting", List.of());
   }
@@ -181,7 +168,7 @@ final class PeerProtocol {
     replica.setLeaderId(leaderId);
     forwarder.setLeader(leaderId, term);
     gateway.forgetIgnoredRenewals();
-    monitor.markDisturbed(context.readNanos());
+    monitor.suspendAttestations(context.readNanos());
   }
 
   void handleTick() {
@@ -199,9 +186,9 @@ final class PeerProtocol {
     barriers.sendProbeIfDue(nowNanos);
     monitor.updateLag(
         replica.getApplied().appliedIndex(), peers.getMedianAppliedIndex(nowNanos), nowNanos);
-    detectStalledLeader(nowNanos);
+    stallDetector.detectStall(leaderTerm, nowNanos);
     broadcastStatus(nowNanos);
-    replaceUnfitLeader(nowNanos);
+    replaceLeaderIfNeeded(nowNanos);
   }
 
   private void detectOwnPause(long nowNanos) {
@@ -212,61 +199,17 @@ final class PeerProtocol {
     }
     if (pauseNanos >= LONG_PAUSE_NANOS) {
       LOG.warn("this server did not run for {} ms", pauseNanos / 1_000_000);
-      observedTermNanos = nowNanos;
-      monitor.markDisturbed(nowNanos);
+      stallDetector.restartTimeout(nowNanos);
+      monitor.suspendAttestations(nowNanos);
       monitor.markLagging(nowNanos);
     }
   }
 
-  private void detectStalledLeader(long nowNanos) {
-    long term = context.getLog().getStatus().term();
-    long previousIndex = observedIndex;
-    observedIndex = replica.getApplied().appliedIndex();
-    boolean catchingUp = monitor.isLagging() && observedIndex != previousIndex;
-    // A server that is behind with apply cannot tell whether the leader is at fault.
-    if (term != observedTerm || isApplyBacklogged.getAsBoolean() || catchingUp) {
-      if (term != observedTerm && stalledTerm != 0) {
-        stallBackoffCount = Math.min(stallBackoffCount + 1, MAX_STALL_BACKOFF_COUNT);
-        replacedNanos = nowNanos;
-      }
-      observedTerm = term;
-      observedTermNanos = nowNanos;
-    }
-    long barrierNanos = nowNanos - barriers.getPassedNanos();
-    long renewalNanos =
-        Math.max(forwarder.getBatchWaitNanos(nowNanos), gateway.getUngrantedNanos());
-    long waitingNanos = Math.max(barrierNanos, renewalNanos);
-    // A server without workers cannot see that renewals are dropped, so it believes two others.
-    boolean witnessed =
-        peers.countPeers(
-                status -> status.getRenewalsStalled() && status.getStalledTerm() == term, nowNanos)
-            >= 2;
-    if (waitingNanos >= STALL_NANOS || witnessed) {
-      monitor.markDisturbed(nowNanos);
-    }
-    if (nowNanos - replacedNanos > STALL_BACKOFF_RESET_NANOS) {
-      stallBackoffCount = 0;
-    }
-    PeerTable.Peer leader = peers.findPeer(replica.getLeaderId());
-    boolean silent =
-        stallBackoffCount == 0
-            && leader != null
-            && leaderTerm == term
-            && nowNanos - leader.heardNanos >= SILENT_STALL_NANOS;
-    // Replacing each new leader of a cluster that is short of CPU would let every lease run out.
-    long timeoutNanos =
-        silent ? SILENT_STALL_NANOS : STALL_NANOS << Math.max(0, stallBackoffCount - 1);
-    boolean stalled =
-        Math.min(waitingNanos, nowNanos - observedTermNanos) >= timeoutNanos
-            && replica.getReloadReason() == null;
-    stalledTerm = stalled || witnessed ? term : 0;
-    renewalsStalled = stalled && !silent && barrierNanos < STALL_NANOS / 2;
-  }
-
-  private void replaceUnfitLeader(long nowNanos) {
+  private void replaceLeaderIfNeeded(long nowNanos) {
     if (nowNanos - leaderActionNanos < RETRY_NANOS) {
       return;
     }
+    long stalledTerm = stallDetector.getStalledTerm();
     if (isLeading() && (shuttingDown || replica.getLeadership() == null)) {
       leaderActionNanos = nowNanos;
       var _ = context.getLog().transferLeadership(findSuccessorId(nowNanos));
@@ -313,7 +256,7 @@ final class PeerProtocol {
     if (monitor.isLagging() || !barriers.hasPassed()) {
       return "catching up with the log";
     }
-    return nowNanos - barriers.getPassedNanos() >= STALL_NANOS
+    return nowNanos - barriers.getPassedNanos() >= LeaderStallDetector.STALL_NANOS
         ? "no leader has applied its requests for 2 s"
         : "";
   }
@@ -352,12 +295,11 @@ final class PeerProtocol {
         PeerStatus.newBuilder()
             .setUnavailableReason(unavailableReason)
             .addAllSuspectedServerIds(peers.getSuspectedIds(nowNanos))
-            .setStalledTerm(stalledTerm)
-            .setRenewalsStalled(renewalsStalled)
             .setWallTimeMs(context.environment().readWallMillis())
             .setSupportedFeatureLevel(EntryApplier.SUPPORTED_FEATURE_LEVEL)
             .setPlanCount(context.counters().plans.sum())
             .setPrimaryWorkerCount(gateway.getPrimaryWorkerCount());
+    stallDetector.describeStall(status);
     if (replica.getReloadReason() == null) {
       status
           .setAppliedIndex(applied.appliedIndex())

@@ -18,7 +18,6 @@ import dev.tiller.server.consensus.ReplicatedLog.SnapshotWriter;
 import dev.tiller.server.replica.ServerEnvironment.Component;
 import dev.tiller.server.replica.ServerEnvironment.Stage;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +27,6 @@ import org.slf4j.LoggerFactory;
 /** Applies the log to this server's state, and keeps that state sound. */
 final class Replica {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
-  private static final int MAX_INCIDENTS_PER_PASS = 50;
 
   /** The leader needs one follower's acknowledgement at once, and the others' for the lag gate. */
   private static final long ACKNOWLEDGE_INTERVAL_NANOS = 6_000_000;
@@ -43,6 +41,7 @@ final class Replica {
   private final ScrubSchedule scrubSchedule;
   private final SnapshotGate snapshotGate;
   private final CatchUpFetch catchUpFetch;
+  private final IncidentReporter incidents;
   private final CoalescedTask acknowledgeTask;
   private final Pacer acknowledgePacer;
   private ClusterState applied = ClusterState.EMPTY;
@@ -65,6 +64,7 @@ final class Replica {
     this.stateSource = new StateSource(context, snapshotGate);
     this.catchUpFetch = new CatchUpFetch(context, peers, this::skipToSnapshot);
     this.scrubSchedule = new ScrubSchedule(context, this::handleScrubReport);
+    this.incidents = new IncidentReporter(context, this::submitCommand);
     this.acknowledgePacer = new Pacer(ACKNOWLEDGE_INTERVAL_NANOS, 4, context.readNanos());
     this.acknowledgeTask =
         new CoalescedTask(
@@ -210,7 +210,7 @@ final class Replica {
     context.counters().rejectedEntries.increment();
     LOG.warn("rejected the entry at index={}: {}", index, reason);
     if (leadership != null) {
-      reportIncident(Incident.Kind.ENTRY_REJECTED, "entry:" + index, reason);
+      incidents.reportIncident(Incident.Kind.ENTRY_REJECTED, "entry:" + index, reason);
     }
   }
 
@@ -296,7 +296,7 @@ final class Replica {
     finished.getBufferedEntries().forEach(entry -> applyEntry(entry.index(), entry.bytes(), null));
     context.counters().reloads.increment();
     context.getLog().requestSnapshot();
-    reportIncident(
+    incidents.reportIncident(
         Incident.Kind.REPLICA_RELOADED, "server:" + context.serverId(), finished.getReason());
   }
 
@@ -327,45 +327,8 @@ final class Replica {
   private void rebuildDerivedRecords(Scrubber.Report report) {
     if (report.hasDerivedDamage()) {
       transformStates(report::rebuildDerivedRecords);
-      reportRebuilds(report);
+      incidents.reportRebuilds(report, applied);
     }
-  }
-
-  private void reportRebuilds(Scrubber.Report report) {
-    for (String name : limitIncidents(report.staleJobNames())) {
-      reportRebuild("job:" + name, "its task counts were stale or missing");
-    }
-    for (int workerId : limitIncidents(report.staleWorkerIds())) {
-      var worker = applied.findWorker(workerId);
-      if (worker != null) {
-        reportRebuild("worker:" + worker.info().getName(), "its resource usage was stale");
-      }
-    }
-    if (report.staleSlotLists()) {
-      reportRebuild("workers", "a worker's list of tasks differed from the jobs' slots");
-    }
-  }
-
-  private static <T> List<T> limitIncidents(List<T> subjects) {
-    return subjects.subList(0, Math.min(subjects.size(), MAX_INCIDENTS_PER_PASS));
-  }
-
-  private void reportRebuild(String subject, String detail) {
-    context.counters().derivedRebuilds.increment();
-    LOG.warn("rebuilt a derived record of {}: {}", subject, detail);
-    reportIncident(Incident.Kind.DERIVED_REBUILT, subject, detail);
-  }
-
-  private void reportIncident(Incident.Kind kind, String subject, String detail) {
-    submitCommand(
-        Command.newBuilder()
-            .setIdempotencyKey(ServerNode.createIdempotencyKey(context.random()))
-            .setRecordIncident(
-                Incident.newBuilder()
-                    .setKind(kind)
-                    .setServerId(context.serverId())
-                    .setSubject(subject)
-                    .setDetail(detail)));
   }
 
   private void submitCommand(Command.Builder command) {

@@ -5,7 +5,6 @@ import dev.tiller.core.controller.Results;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
-import dev.tiller.core.model.IdempotencyKey;
 import dev.tiller.core.model.Member;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.WorkerBatch;
@@ -27,7 +26,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -139,9 +137,7 @@ public final class ServerNode implements ReplicatedLog.Listener {
         forwarder.forwardCommand(
             command.hasIdempotencyKey()
                 ? command
-                : command.toBuilder()
-                    .setIdempotencyKey(createIdempotencyKey(context.random()))
-                    .build(),
+                : command.toBuilder().setIdempotencyKey(context.createIdempotencyKey()).build(),
             acceptedSequence,
             (result, _) -> {
               commandAdmission.releasePermit(context.readNanos() - startNanos);
@@ -191,10 +187,6 @@ public final class ServerNode implements ReplicatedLog.Listener {
           admission.getPendingCount());
     }
     return null;
-  }
-
-  static IdempotencyKey createIdempotencyKey(RandomGenerator random) {
-    return IdempotencyKey.newBuilder().setHigh(random.nextLong()).setLow(random.nextLong()).build();
   }
 
   /** Returns this server's latest state, which may be stale. */

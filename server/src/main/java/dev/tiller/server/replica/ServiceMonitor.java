@@ -14,10 +14,10 @@ final class ServiceMonitor {
   private long targetNanos;
   private long laggedNanos;
   private boolean lagging;
-  private long disturbedNanos;
+  private long suspendedNanos;
 
   ServiceMonitor(long nowNanos) {
-    this.disturbedNanos = nowNanos;
+    this.suspendedNanos = nowNanos;
     this.targetNanos = nowNanos;
   }
 
@@ -47,11 +47,11 @@ final class ServiceMonitor {
   }
 
   /** Records that workers may have been unable to renew through no fault of their own. */
-  void markDisturbed(long nowNanos) {
-    disturbedNanos = nowNanos;
+  void suspendAttestations(long nowNanos) {
+    suspendedNanos = nowNanos;
   }
 
   boolean mayAttest(long nowNanos) {
-    return nowNanos - disturbedNanos >= RECONNECT_GRACE_NANOS;
+    return nowNanos - suspendedNanos >= RECONNECT_GRACE_NANOS;
   }
 }

@@ -28,7 +28,8 @@ class MembershipTest {
             .build();
 
     assertThat(
-            Members.toMembers(Memberships.toConfiguration(Members.toMembership(List.of(member)))))
+            RaftMembers.toMembers(
+                Memberships.toConfiguration(RaftMembers.toMembership(List.of(member)))))
         .containsExactly(member);
   }
 
@@ -105,7 +106,7 @@ class MembershipTest {
       Member moved = leader.member.toBuilder().setHttpPort(9).build();
 
       assertRefused(follower, List.of(follower.member), "not the leader");
-      assertRefused(leader, List.of(), "at least one voting server");
+      assertRefused(leader, List.of(), "at least one voter");
       assertRefused(leader, List.of(leader.member, leader.member), "positive and unique");
       assertRefused(leader, List.of(moved, follower.member), "another address");
       assertRefused(leader, List.of(leader.member, dead.member), "no quorum");

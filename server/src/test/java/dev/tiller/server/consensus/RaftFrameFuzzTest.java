@@ -78,7 +78,7 @@ class RaftFrameFuzzTest {
           TimeoutNowRequest.newBuilder()
               .setGroupId("")
               .setServerId("host/1/2/3/4:3")
-              .setPeerId(Members.toPeerId(server.member).toString())
+              .setPeerId(RaftMembers.toPeerId(server.member).toString())
               .setTerm(99)
               .build();
       RaftFrame frame =

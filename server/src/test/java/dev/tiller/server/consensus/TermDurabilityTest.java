@@ -78,8 +78,8 @@ class TermDurabilityTest {
   private static AppendEntriesRequest createAppend(Server sender, Server receiver) {
     return AppendEntriesRequest.newBuilder()
         .setGroupId("")
-        .setServerId(Members.toPeerId(sender.member).toString())
-        .setPeerId(Members.toPeerId(receiver.member).toString())
+        .setServerId(RaftMembers.toPeerId(sender.member).toString())
+        .setPeerId(RaftMembers.toPeerId(receiver.member).toString())
         .setTerm(1)
         .setPrevLogTerm(0)
         .setPrevLogIndex(0)
@@ -91,8 +91,8 @@ class TermDurabilityTest {
   private static TimeoutNowRequest createTimeoutNow(Server sender, Server receiver) {
     return TimeoutNowRequest.newBuilder()
         .setGroupId("")
-        .setServerId(Members.toPeerId(sender.member).toString())
-        .setPeerId(Members.toPeerId(receiver.member).toString())
+        .setServerId(RaftMembers.toPeerId(sender.member).toString())
+        .setPeerId(RaftMembers.toPeerId(receiver.member).toString())
         .setTerm(1)
         .build();
   }

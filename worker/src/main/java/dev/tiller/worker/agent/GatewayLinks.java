@@ -7,10 +7,9 @@ import dev.tiller.protocol.wire.GatewayMessage;
 import dev.tiller.protocol.wire.GatewayStatus;
 import dev.tiller.protocol.wire.Standby;
 import dev.tiller.protocol.wire.WorkerMessage;
-import dev.tiller.worker.agent.GatewayConnector.Connection;
+import dev.tiller.worker.agent.ConnectAttempts.Need;
 import dev.tiller.worker.agent.GatewayDirectory.Gateway;
 import dev.tiller.worker.driver.EventLoop;
-import dev.tiller.worker.driver.EventLoop.Timer;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -20,31 +19,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a primary and a standby connection to different gateways. A third one, the candidate,
- * replaces one of them only once it has answered. See journal/gateway-failover.md.
+ * Keeps a primary and a standby connection to different gateways. A candidate from {@link
+ * ConnectAttempts} replaces one of them only once it has answered. See journal/gateway-failover.md.
  */
 final class GatewayLinks {
-  interface Listener {
+  interface Listener extends LeaseTiming {
     /** The next renewal makes the new connection primary at its gateway. */
     void onPrimaryChanged();
 
     /** Receives every message but GatewayStatus and Takeover, from any connection. */
     void onMessage(GatewayMessage message, Consumer<WorkerMessage> replySender);
-
-    long getRenewalIntervalNanos();
-
-    long getShortestLeaseNanos();
-
-    /** Shortens a wait as a running task's lease nears its end, down to {@code floorNanos}. */
-    long limitWaitNanos(long waitNanos, long floorNanos);
-  }
-
-  /** Why a new connection is needed. Each has its own delay. */
-  private enum Need {
-    NONE,
-    STANDBY,
-    RESPONSIVE_PRIMARY,
-    PRIMARY
   }
 
   private static final Logger logger = LoggerFactory.getLogger(GatewayLinks.class);
@@ -52,32 +36,18 @@ final class GatewayLinks {
   private static final long MIN_REBALANCE_INTERVAL_NANOS = SECONDS.toNanos(20);
   private static final long MAX_REBALANCE_INTERVAL_NANOS = SECONDS.toNanos(60);
 
-  private static final long OVERDUE_AVOIDANCE_NANOS = SECONDS.toNanos(60);
-
-  /** Keeps two gateways from taking a worker over from each other in a loop. */
-  private static final long TAKEOVER_AVOIDANCE_NANOS = SECONDS.toNanos(2);
-
   private final boolean useStandby;
   private final EventLoop loop;
   private final RandomGenerator random;
   private final GatewayConnector connector;
   private final Listener listener;
   private final GatewayDirectory directory;
-  private final ConnectPacer pacer;
+  private final Events events = new Events();
+  private final ConnectAttempts attempts;
   private final WorkerMessage registration;
 
-  private @Nullable Link primary;
-  private @Nullable Link standby;
-  private @Nullable Link candidate;
-
-  /** An earlier candidate that has not answered. It stays open, so its handshake is not wasted. */
-  private @Nullable Link slowCandidate;
-
-  /** The delay before the next candidate, or the timeout of the current one. */
-  private @Nullable Timer candidateTimer;
-
-  private Need scheduledNeed = Need.NONE;
-
+  private @Nullable GatewayLink primary;
+  private @Nullable GatewayLink standby;
   private int overdueGrantCount;
   private OptionalLong lateGrantNanos = OptionalLong.empty();
 
@@ -96,7 +66,7 @@ final class GatewayLinks {
     this.connector = connector;
     this.listener = listener;
     this.directory = new GatewayDirectory(config, loop, random);
-    this.pacer = new ConnectPacer(random);
+    this.attempts = new ConnectAttempts(loop, random, directory, listener, events);
     this.registration =
         WorkerMessage.newBuilder()
             .setRegistration(
@@ -112,9 +82,7 @@ final class GatewayLinks {
   }
 
   void close() {
-    cancelCandidateTimer();
-    closeLink(candidate);
-    closeLink(slowCandidate);
+    attempts.close();
     closeLink(standby);
     closeLink(primary);
   }
@@ -127,11 +95,11 @@ final class GatewayLinks {
   }
 
   int getPrimaryServerId() {
-    return primary == null ? 0 : primary.gateway.serverId;
+    return primary == null ? 0 : primary.getServerId();
   }
 
   int getStandbyServerId() {
-    return standby == null ? 0 : standby.gateway.serverId;
+    return standby == null ? 0 : standby.getServerId();
   }
 
   /**
@@ -140,7 +108,7 @@ final class GatewayLinks {
   boolean isTakeoverUnavailable() {
     return useStandby
         && directory.getMemberCount() > 1
-        && (standby == null || !standby.serving || !standby.isTrusted());
+        && (standby == null || !standby.isServing() || !standby.isTrusted());
   }
 
   int getOverdueGrantCount() {
@@ -150,11 +118,8 @@ final class GatewayLinks {
   void recordTimelyGrant() {
     overdueGrantCount = 0;
     lateGrantNanos = OptionalLong.empty();
-    pacer.recordTimelyGrant();
-    if (findNeed() == Need.NONE) {
-      pacer.resetBackoff();
-    }
-    if (primary != null && candidate == null && loop.readNanos() - rebalanceAtNanos >= 0) {
+    attempts.recordTimelyGrant();
+    if (primary != null && !attempts.hasCandidate() && loop.readNanos() - rebalanceAtNanos >= 0) {
       postponeRebalance();
       rebalanceLinks(primary);
     }
@@ -179,10 +144,12 @@ final class GatewayLinks {
    * answers, so a false report costs one round trip. Returns whether it counted as serving before.
    */
   boolean suspectStandby(List<Integer> failedServerIds) {
-    if (standby == null || !standby.serving || !failedServerIds.contains(getStandbyServerId())) {
+    if (standby == null
+        || !standby.isServing()
+        || !failedServerIds.contains(getStandbyServerId())) {
       return false;
     }
-    standby.serving = false;
+    standby.assumeNotServing();
     standby.requestStatus();
     updateLinks();
     return true;
@@ -192,9 +159,8 @@ final class GatewayLinks {
     overdueGrantCount++;
     // Rebalancing costs handshakes, which a cluster that has just been slow cannot spare.
     postponeRebalance();
-    // A gateway that reports that it is not serving owes no grant.
-    if (primary != null && primary.serving) {
-      primary.avoidFor(OVERDUE_AVOIDANCE_NANOS);
+    if (primary != null) {
+      primary.recordOverdueGrant();
     }
     if (isStandbyServing()) {
       promoteStandby();
@@ -203,55 +169,14 @@ final class GatewayLinks {
   }
 
   private boolean isStandbyServing() {
-    return standby != null && standby.serving;
+    return standby != null && standby.isServing();
   }
 
   private void updateLinks() {
-    if (standby != null && (primary == null || (!primary.serving && standby.serving))) {
+    if (standby != null && (primary == null || (!primary.isServing() && standby.isServing()))) {
       promoteStandby();
     }
-    Need need = findNeed();
-    if (candidate != null && candidate.slow && slowCandidate == null && isUrgent(need)) {
-      demoteCandidate(candidate);
-    }
-    if (candidate != null) {
-      return;
-    }
-    if (need != scheduledNeed) {
-      cancelCandidateTimer();
-      scheduleCandidate(need);
-    }
-  }
-
-  private static boolean isUrgent(Need need) {
-    return need == Need.PRIMARY || need == Need.RESPONSIVE_PRIMARY;
-  }
-
-  /** Lets the next attempt start, although {@code link} has neither answered nor failed. */
-  private void demoteCandidate(Link link) {
-    cancelCandidateTimer();
-    candidate = null;
-    slowCandidate = link;
-    loop.scheduleAction(
-        Math.max(0, ConnectPacer.MAX_TIMEOUT_NANOS - link.getAgeNanos()),
-        () -> {
-          if (link == slowCandidate) {
-            link.closeAsUnanswered();
-          }
-        });
-  }
-
-  private void adoptSlowCandidate(Link link) {
-    if (!link.serving || findNeed() == Need.NONE) {
-      closeLink(link);
-      return;
-    }
-    slowCandidate = null;
-    if (candidate != null) {
-      demoteCandidate(candidate);
-    }
-    candidate = link;
-    adoptCandidate(link);
+    attempts.updateAttempts();
   }
 
   private Need findNeed() {
@@ -260,109 +185,43 @@ final class GatewayLinks {
     }
     // A worker that lacks its standby needs the handshake in any case.
     boolean lacksStandby = useStandby && standby == null;
-    if (lacksStandby && !primary.serving) {
+    if (lacksStandby && !primary.isServing()) {
       return Need.RESPONSIVE_PRIMARY;
     }
     // One overdue grant from a gateway that is not serving is most often an election.
-    boolean oneSuffices = lacksStandby || (primary.serving && !isStandbyServing());
+    boolean oneSuffices = lacksStandby || (primary.isServing() && !isStandbyServing());
     if (overdueGrantCount >= (oneSuffices ? 1 : 2) && !isClusterSlow()) {
       return Need.RESPONSIVE_PRIMARY;
     }
-    return useStandby && (standby == null || (primary.serving && !standby.serving))
+    return useStandby && (standby == null || (primary.isServing() && !standby.isServing()))
         ? Need.STANDBY
         : Need.NONE;
   }
 
-  private void scheduleCandidate(Need need) {
-    Gateway gateway = need == Need.NONE ? null : directory.findLeastRecentlyFailed(this::isInUse);
-    if (gateway == null) {
-      return;
-    }
-    long intervalNanos = listener.getRenewalIntervalNanos();
-    long jitterNanos =
-        switch (need) {
-          case NONE, PRIMARY -> pacer.choosePrimaryDelayNanos(intervalNanos);
-          case RESPONSIVE_PRIMARY ->
-              pacer.choosePrimaryDelayNanos(intervalNanos) + random.nextLong(intervalNanos / 4);
-          case STANDBY -> pacer.chooseStandbyDelayNanos();
-        };
-    scheduledNeed = need;
-    long delayNanos = Math.max(jitterNanos, gateway.getRetryDelayNanos());
-    if (need != Need.STANDBY) {
-      delayNanos = listener.limitWaitNanos(delayNanos, intervalNanos / 8);
-    }
-    candidateTimer = loop.scheduleAction(delayNanos, () -> openCandidate(gateway));
-  }
-
-  private boolean isInUse(Gateway gateway) {
-    return isLinked(gateway) || (slowCandidate != null && slowCandidate.gateway == gateway);
-  }
-
   private boolean isLinked(Gateway gateway) {
-    return (primary != null && primary.gateway.serverId == gateway.serverId)
-        || (standby != null && standby.gateway.serverId == gateway.serverId);
-  }
-
-  private void openCandidate(Gateway gateway) {
-    cancelCandidateTimer();
-    var link = new Link(gateway);
-    candidate = link;
-    link.connection = connector.openConnection(gateway.address, link);
-    scheduleCandidateTimeout(link);
-    // Without any connection, the whole fleet may be connecting, and slow handshakes are expected.
-    if (primary != null) {
-      loop.scheduleAction(
-          listener.getRenewalIntervalNanos() / 2,
-          () -> {
-            if (link == candidate && !link.answered) {
-              link.slow = true;
-              updateLinks();
-            }
-          });
-    }
-  }
-
-  /** An attempt is abandoned early only while a lease depends on it. */
-  private void scheduleCandidateTimeout(Link link) {
-    candidateTimer =
-        loop.scheduleAction(
-            listener.limitWaitNanos(
-                pacer.getUrgentTimeoutNanos(listener.getShortestLeaseNanos()),
-                listener.getRenewalIntervalNanos()),
-            () -> {
-              if (!isUrgent(findNeed()) && link.getAgeNanos() < ConnectPacer.MAX_TIMEOUT_NANOS) {
-                scheduleCandidateTimeout(link);
-              } else {
-                link.closeAsUnanswered();
-              }
-            });
+    return (primary != null && primary.getServerId() == gateway.serverId)
+        || (standby != null && standby.getServerId() == gateway.serverId);
   }
 
   /** A candidate that is not serving and has no vacancy to fill stays open until its timeout. */
-  private void adoptCandidate(Link link) {
+  private void adoptCandidate(GatewayLink link) {
     if (isLinked(link.gateway)) {
-      link.onClosed("already connected to server " + link.gateway.serverId);
+      link.onClosed("already connected to server " + link.getServerId());
       return;
     }
     boolean hasVacancy = primary == null || (useStandby && standby == null);
-    if (!hasVacancy && !link.serving) {
+    if (!hasVacancy && !link.isServing()) {
       return;
     }
     Need need = findNeed();
-    cancelCandidateTimer();
-    candidate = null;
+    attempts.completeAttempt(link, need);
     reportedUnreachable = false;
-    pacer.recordSuccess(link.getAgeNanos());
-    if (need == Need.RESPONSIVE_PRIMARY) {
-      // It counts as wasted until a grant arrives in time.
-      pacer.recordWastedAttempt();
-    }
     if (standby != null && need != Need.NONE) {
       standby.gateway.recordFailure();
     }
     closeLink(standby);
     standby = link;
-    if (primary == null || !useStandby || (need == Need.RESPONSIVE_PRIMARY && link.serving)) {
+    if (primary == null || !useStandby || (need == Need.RESPONSIVE_PRIMARY && link.isServing())) {
       if (primary != null && need != Need.NONE) {
         primary.gateway.recordFailure();
       }
@@ -375,7 +234,7 @@ final class GatewayLinks {
   }
 
   private void promoteStandby() {
-    Link previous = primary;
+    GatewayLink previous = primary;
     primary = standby;
     standby = previous;
     logger.debug("primary gateway is now server {}", getPrimaryServerId());
@@ -384,7 +243,7 @@ final class GatewayLinks {
       closeLink(previous);
     } else if (previous != null) {
       // It counts as serving again only once it has answered. That answer must precede a Takeover.
-      previous.serving = false;
+      previous.assumeNotServing();
       previous.requestStatus();
       sendStandby();
     }
@@ -400,25 +259,22 @@ final class GatewayLinks {
   }
 
   /** Takes one step towards the preferred gateways, and detects a standby that has gone silent. */
-  private void rebalanceLinks(Link currentPrimary) {
-    int lastRank = directory.getRank(currentPrimary.gateway.serverId);
-    if (standby != null && standby.awaitingStatus) {
-      standby.serving = false;
+  private void rebalanceLinks(GatewayLink currentPrimary) {
+    int lastRank = directory.getRank(currentPrimary.getServerId());
+    if (standby != null && standby.isAwaitingStatus()) {
+      standby.assumeNotServing();
       return;
     }
     if (standby != null) {
-      int standbyRank = directory.getRank(standby.gateway.serverId);
-      if (standbyRank < lastRank && standby.serving && standby.isTrusted()) {
+      int standbyRank = directory.getRank(standby.getServerId());
+      if (standbyRank < lastRank && standby.isServing() && standby.isTrusted()) {
         promoteStandby();
       } else {
         standby.requestStatus();
         lastRank = standbyRank;
       }
     }
-    Gateway preferred = directory.findPreferredTo(lastRank, this::isInUse);
-    if (preferred != null) {
-      openCandidate(preferred);
-    }
+    attempts.openPreferredTo(lastRank);
   }
 
   private void postponeRebalance() {
@@ -427,149 +283,85 @@ final class GatewayLinks {
             + random.nextLong(MIN_REBALANCE_INTERVAL_NANOS, MAX_REBALANCE_INTERVAL_NANOS);
   }
 
-  private void cancelCandidateTimer() {
-    if (candidateTimer != null) {
-      candidateTimer.cancel();
-      candidateTimer = null;
-    }
-    scheduledNeed = Need.NONE;
-  }
-
-  private void closeLink(@Nullable Link link) {
+  private void closeLink(@Nullable GatewayLink link) {
     if (link == null) {
       return;
     }
-    if (link == candidate) {
-      cancelCandidateTimer();
-      candidate = null;
-    } else if (link == slowCandidate) {
-      slowCandidate = null;
-    } else if (link == standby) {
+    if (link == standby) {
       standby = null;
     } else if (link == primary) {
       primary = null;
     }
-    if (link.connection != null) {
-      link.connection.close();
-      link.connection = null;
+    link.close();
+  }
+
+  private void recordStatus(GatewayLink link, GatewayStatus status) {
+    directory.updateMembers(status.getMembersList());
+    link.gateway.serverId = status.getServerId();
+    if (link.isServing()) {
+      link.gateway.recordSuccess();
+    }
+    if (attempts.recordAnswer(link)) {
+      adoptCandidate(link);
+    }
+    updateLinks();
+  }
+
+  private void acceptTakeover(GatewayLink link, int primaryServerId) {
+    if (link == standby
+        && link.isServing()
+        && primary != null
+        && primary.getServerId() == primaryServerId
+        && link.isTrusted()) {
+      primary.avoidBriefly();
+      promoteStandby();
+      updateLinks();
     }
   }
 
-  private final class Link implements GatewayConnector.Listener {
-    private final Gateway gateway;
-    private final long openedNanos = loop.readNanos();
-    private final Consumer<WorkerMessage> sender = this::sendMessage;
-
-    /** Null once closed. */
-    private @Nullable Connection connection;
-
-    private boolean serving;
-    private boolean awaitingStatus;
-    private boolean answered;
-    private boolean slow;
-
-    /** Until then the worker returns to this connection only if its primary fails. */
-    private long avoidedUntilNanos = loop.readNanos();
-
-    Link(Gateway gateway) {
-      this.gateway = gateway;
-    }
-
-    void sendMessage(WorkerMessage message) {
-      if (connection != null) {
-        connection.sendMessage(message);
-      }
-    }
-
-    void avoidFor(long durationNanos) {
-      avoidedUntilNanos = loop.readNanos() + durationNanos;
-    }
-
-    boolean isTrusted() {
-      return loop.readNanos() - avoidedUntilNanos >= 0;
-    }
-
-    long getAgeNanos() {
-      return loop.readNanos() - openedNanos;
-    }
-
-    void closeAsUnanswered() {
-      onClosed("no answer within " + getAgeNanos() / 1_000_000 + " ms");
-    }
-
-    void requestStatus() {
-      awaitingStatus = true;
-      sendMessage(registration);
-    }
-
+  private final class Events implements GatewayLink.Listener, ConnectAttempts.Owner {
     @Override
-    public void onConnected() {
-      requestStatus();
-    }
-
-    @Override
-    public void onMessage(GatewayMessage message) {
-      if (connection == null) {
-        return;
-      }
-      if (message.hasGrant() && avoidedUntilNanos - loop.readNanos() > TAKEOVER_AVOIDANCE_NANOS) {
-        // A late grant shows that the cluster was slow, and that this gateway dropped nothing.
-        avoidFor(TAKEOVER_AVOIDANCE_NANOS);
-      }
+    public void onMessage(GatewayLink link, GatewayMessage message) {
       switch (message.getKindCase()) {
-        case STATUS -> recordStatus(message.getStatus());
-        case TAKEOVER -> takeOver(message.getTakeover().getPrimaryServerId());
-        default -> listener.onMessage(message, sender);
+        case STATUS -> recordStatus(link, message.getStatus());
+        case TAKEOVER -> acceptTakeover(link, message.getTakeover().getPrimaryServerId());
+        default -> listener.onMessage(message, link::sendMessage);
       }
     }
 
     @Override
-    public void onClosed(String cause) {
-      if (connection == null) {
-        return;
-      }
-      gateway.recordFailure();
-      if (this == candidate) {
-        pacer.recordFailure(getAgeNanos());
-      }
+    public void onClosed(GatewayLink link, String cause) {
       if (primary == null && !reportedUnreachable) {
         reportedUnreachable = true;
-        logger.warn("no gateway connection; retrying. {}: {}", gateway.address, cause);
+        logger.warn("no gateway connection; retrying. {}: {}", link.gateway.address, cause);
       } else {
-        logger.debug("connection to {} closed: {}", gateway.address, cause);
+        logger.debug("connection to {} closed: {}", link.gateway.address, cause);
       }
-      closeLink(this);
+      attempts.recordClosed(link);
+      closeLink(link);
       updateLinks();
     }
 
-    private void recordStatus(GatewayStatus status) {
-      awaitingStatus = false;
-      answered = true;
-      slow = false;
-      serving = status.getServing();
-      directory.updateMembers(status.getMembersList());
-      gateway.serverId = status.getServerId();
-      if (serving) {
-        gateway.recordSuccess();
-      }
-      if (this == candidate) {
-        adoptCandidate(this);
-      } else if (this == slowCandidate) {
-        adoptSlowCandidate(this);
-      }
-      updateLinks();
+    @Override
+    public Need findNeed() {
+      return GatewayLinks.this.findNeed();
     }
 
-    private void takeOver(int primaryServerId) {
-      if (this == standby
-          && serving
-          && primary != null
-          && primary.gateway.serverId == primaryServerId
-          && isTrusted()) {
-        primary.avoidFor(TAKEOVER_AVOIDANCE_NANOS);
-        promoteStandby();
-        updateLinks();
-      }
+    @Override
+    public boolean hasPrimary() {
+      return primary != null;
+    }
+
+    @Override
+    public boolean isLinked(Gateway gateway) {
+      return GatewayLinks.this.isLinked(gateway);
+    }
+
+    @Override
+    public GatewayLink openLink(Gateway gateway) {
+      var link = new GatewayLink(gateway, loop, registration, this);
+      link.open(connector);
+      return link;
     }
   }
 }

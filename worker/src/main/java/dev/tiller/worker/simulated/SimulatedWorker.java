@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One worker of a {@link SimulatedFleet}. Methods are thread-safe and take effect in order. */
 public final class SimulatedWorker {
-  /** The servers to which a worker is connected; an id is 0 if there is no such connection. */
-  public record Status(boolean joined, int primaryServerId, int standbyServerId) {}
+  /** {@code standbyServerId} is 0 if the worker has no standby connection. */
+  public record Status(boolean joined, int standbyServerId) {}
 
   private record Machine(AgentConfig config, TaskSupervisor supervisor) {}
 
@@ -101,9 +101,8 @@ public final class SimulatedWorker {
     return CompletableFuture.supplyAsync(
         () ->
             agent == null
-                ? new Status(false, 0, 0)
-                : new Status(
-                    agent.hasJoined(), agent.getPrimaryServerId(), agent.getStandbyServerId()),
+                ? new Status(false, 0)
+                : new Status(agent.hasJoined(), agent.getStandbyServerId()),
         executor);
   }
 

@@ -25,7 +25,7 @@ import dev.tiller.core.model.Task;
 import dev.tiller.core.scheduler.CronSchedule;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
-import dev.tiller.server.http.jobspec.JobSpecFormatter;
+import dev.tiller.server.jobspec.JobSpecFormatter;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

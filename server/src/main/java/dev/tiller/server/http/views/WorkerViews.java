@@ -10,7 +10,7 @@ import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
-import dev.tiller.server.http.jobspec.JobSpecFormatter;
+import dev.tiller.server.jobspec.JobSpecFormatter;
 import java.util.Comparator;
 import java.util.List;
 

@@ -7,12 +7,12 @@ import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.util.Endpoint;
 import com.google.common.base.Splitter;
 import dev.tiller.core.model.Member;
+import dev.tiller.core.model.Members;
 import dev.tiller.server.consensus.model.Membership;
 import dev.tiller.server.consensus.storage.Memberships;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -20,8 +20,8 @@ import java.util.stream.Stream;
  * Encodes a {@link Member} as a JRaft peer id, {@code host/raft/peer/worker/http:id}, so that
  * addresses change atomically with the configuration. The member's id takes the place of the port.
  */
-final class Members {
-  private Members() {}
+final class RaftMembers {
+  private RaftMembers() {}
 
   static PeerId toPeerId(Member member) {
     String address =
@@ -63,21 +63,14 @@ final class Members {
 
   /** Throws {@link IllegalArgumentException} unless the ids are unique and one member votes. */
   static Configuration toConfiguration(List<Member> members) {
-    var ids = new HashSet<Integer>();
+    Members.validateIds(members);
     var configuration = new Configuration();
     for (Member member : members.stream().sorted(Comparator.comparingInt(Member::getId)).toList()) {
-      if (member.getId() < 1 || !ids.add(member.getId())) {
-        throw new IllegalArgumentException(
-            "server id %d must be positive and unique".formatted(member.getId()));
-      }
       if (member.getVoter()) {
         configuration.addPeer(toPeerId(member));
       } else {
         configuration.addLearner(toPeerId(member));
       }
-    }
-    if (configuration.isEmpty()) {
-      throw new IllegalArgumentException("a cluster needs at least one voting server");
     }
     return configuration;
   }

@@ -1,5 +1,5 @@
 /** Converts between users' job definitions and canonical job specs. */
 @NullMarked
-package dev.tiller.server.http.jobspec;
+package dev.tiller.server.jobspec;
 
 import org.jspecify.annotations.NullMarked;

@@ -1,4 +1,4 @@
-package dev.tiller.server.http.jobspec;
+package dev.tiller.server.jobspec;
 
 import static dev.tiller.client.json.InvalidFieldException.quoteValue;
 

@@ -1,4 +1,4 @@
-package dev.tiller.server.http.jobspec;
+package dev.tiller.server.jobspec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,9 +1,9 @@
-package dev.tiller.server.http.jobspec;
+package dev.tiller.server.jobspec;
 
 import static com.google.common.base.Strings.emptyToNull;
 import static dev.tiller.client.json.InvalidFieldException.appendField;
 import static dev.tiller.client.json.InvalidFieldException.appendIndex;
-import static dev.tiller.server.http.jobspec.Units.formatDuration;
+import static dev.tiller.server.jobspec.Units.formatDuration;
 
 import com.google.common.collect.Sets;
 import dev.tiller.client.json.ApiJson;

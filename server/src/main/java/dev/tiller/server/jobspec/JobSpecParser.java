@@ -1,12 +1,12 @@
-package dev.tiller.server.http.jobspec;
+package dev.tiller.server.jobspec;
 
 import static dev.tiller.client.json.InvalidFieldException.quoteValue;
-import static dev.tiller.server.http.jobspec.Fields.parseInteger;
-import static dev.tiller.server.http.jobspec.Units.DAY;
-import static dev.tiller.server.http.jobspec.Units.HOUR;
-import static dev.tiller.server.http.jobspec.Units.MINUTE;
-import static dev.tiller.server.http.jobspec.Units.SECOND;
-import static dev.tiller.server.http.jobspec.Units.parseDuration;
+import static dev.tiller.server.jobspec.Fields.parseInteger;
+import static dev.tiller.server.jobspec.Units.DAY;
+import static dev.tiller.server.jobspec.Units.HOUR;
+import static dev.tiller.server.jobspec.Units.MINUTE;
+import static dev.tiller.server.jobspec.Units.SECOND;
+import static dev.tiller.server.jobspec.Units.parseDuration;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.Message;

@@ -1,0 +1,145 @@
+package dev.tiller.worker.agent;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.tiller.protocol.wire.GatewayMessage;
+import dev.tiller.protocol.wire.WorkerMessage;
+import dev.tiller.worker.agent.GatewayConnector.Connection;
+import dev.tiller.worker.agent.GatewayDirectory.Gateway;
+import dev.tiller.worker.driver.EventLoop;
+import org.jspecify.annotations.Nullable;
+
+/** One connection to a gateway, and whether that gateway is serving and trusted. */
+final class GatewayLink implements GatewayConnector.Listener {
+  /** Receives the events of an open link. */
+  interface Listener {
+    void onMessage(GatewayLink link, GatewayMessage message);
+
+    void onClosed(GatewayLink link, String cause);
+  }
+
+  private static final long OVERDUE_AVOIDANCE_NANOS = SECONDS.toNanos(60);
+
+  /** Keeps two gateways from taking a worker over from each other in a loop. */
+  private static final long TAKEOVER_AVOIDANCE_NANOS = SECONDS.toNanos(2);
+
+  final Gateway gateway;
+
+  private final EventLoop loop;
+  private final WorkerMessage registration;
+  private final Listener listener;
+  private final long openedNanos;
+
+  /** Null unless open. */
+  private @Nullable Connection connection;
+
+  private boolean serving;
+  private boolean awaitingStatus;
+  private boolean answered;
+
+  /** Until then the worker returns to this connection only if its primary fails. */
+  private long avoidedUntilNanos;
+
+  GatewayLink(Gateway gateway, EventLoop loop, WorkerMessage registration, Listener listener) {
+    this.gateway = gateway;
+    this.loop = loop;
+    this.registration = registration;
+    this.listener = listener;
+    this.openedNanos = loop.readNanos();
+    this.avoidedUntilNanos = openedNanos;
+  }
+
+  void open(GatewayConnector connector) {
+    connection = connector.openConnection(gateway.address, this);
+  }
+
+  /** Does not notify the listener. */
+  void close() {
+    if (connection != null) {
+      connection.close();
+      connection = null;
+    }
+  }
+
+  void sendMessage(WorkerMessage message) {
+    if (connection != null) {
+      connection.sendMessage(message);
+    }
+  }
+
+  void requestStatus() {
+    awaitingStatus = true;
+    sendMessage(registration);
+  }
+
+  int getServerId() {
+    return gateway.serverId;
+  }
+
+  long getAgeNanos() {
+    return loop.readNanos() - openedNanos;
+  }
+
+  boolean hasAnswered() {
+    return answered;
+  }
+
+  boolean isAwaitingStatus() {
+    return awaitingStatus;
+  }
+
+  boolean isServing() {
+    return serving;
+  }
+
+  /** The gateway's next status overrides this. */
+  void assumeNotServing() {
+    serving = false;
+  }
+
+  boolean isTrusted() {
+    return loop.readNanos() - avoidedUntilNanos >= 0;
+  }
+
+  void recordOverdueGrant() {
+    // A gateway that reports that it is not serving owes no grant.
+    if (serving) {
+      avoidedUntilNanos = loop.readNanos() + OVERDUE_AVOIDANCE_NANOS;
+    }
+  }
+
+  void avoidBriefly() {
+    avoidedUntilNanos = loop.readNanos() + TAKEOVER_AVOIDANCE_NANOS;
+  }
+
+  @Override
+  public void onConnected() {
+    requestStatus();
+  }
+
+  @Override
+  public void onMessage(GatewayMessage message) {
+    if (connection == null) {
+      return;
+    }
+    if (message.hasStatus()) {
+      awaitingStatus = false;
+      answered = true;
+      serving = message.getStatus().getServing();
+    } else if (message.hasGrant()
+        && avoidedUntilNanos - loop.readNanos() > TAKEOVER_AVOIDANCE_NANOS) {
+      // The overdue grant has arrived, so this gateway dropped nothing.
+      avoidBriefly();
+    }
+    listener.onMessage(this, message);
+  }
+
+  @Override
+  public void onClosed(String cause) {
+    if (connection != null) {
+      gateway.recordFailure();
+      close();
+      listener.onClosed(this, cause);
+    }
+  }
+}
