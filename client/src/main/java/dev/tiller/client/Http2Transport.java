@@ -1,7 +1,6 @@
 package dev.tiller.client;
 
 import io.netty.bootstrap.Bootstrap;
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -39,6 +38,8 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.UnknownHostException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -258,7 +259,7 @@ final class Http2Transport implements Transport {
   /** Collects one response. */
   private final class StreamHandler extends SimpleChannelInboundHandler<Http2StreamFrame> {
     private final Listener listener;
-    private final ByteBuf body = Unpooled.buffer(0);
+    private final List<byte[]> bodyParts = new ArrayList<>(1);
     private @Nullable Http2Headers headers;
     private boolean finished;
 
@@ -273,13 +274,15 @@ final class Http2Transport implements Transport {
         headers = headers == null ? headersFrame.headers() : headers;
         last = headersFrame.isEndStream();
       } else if (frame instanceof Http2DataFrame dataFrame) {
-        body.writeBytes(dataFrame.content());
+        bodyParts.add(ByteBufUtil.getBytes(dataFrame.content()));
         last = dataFrame.isEndStream();
       }
       if (last && !finished && headers != null) {
         var reply =
             new HttpReply(
-                Integer.parseInt(headers.status().toString()), headers, ByteBufUtil.getBytes(body));
+                Integer.parseInt(headers.status().toString()),
+                headers,
+                ByteBufUtil.getBytes(Unpooled.wrappedBuffer(bodyParts.toArray(byte[][]::new))));
         finished = true;
         listener.onReply(reply);
       }

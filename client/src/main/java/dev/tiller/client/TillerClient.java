@@ -108,7 +108,17 @@ public final class TillerClient implements AutoCloseable {
   /** Reads every page of a list. Each page is a separate linearizable read. */
   public <T> List<T> listAll(ApiRequest<Page<T>> request) {
     List<CompletableFuture<Page<T>>> pages = new ArrayList<>();
-    forEachPage(request, reply -> pages.add(decodeReply(request, reply)));
+    forEachPage(
+        request,
+        reply ->
+            EncodedPages.splitItems(
+                reply.body(),
+                items ->
+                    pages.add(
+                        decodeReply(
+                            request,
+                            new HttpReply(
+                                reply.status(), reply.headers(), EncodedPages.wrapItems(items))))));
     return pages.stream().flatMap(page -> awaitResult(page).items().stream()).toList();
   }
 
@@ -120,13 +130,13 @@ public final class TillerClient implements AutoCloseable {
     var started = new AtomicBoolean();
     forEachPage(
         request,
-        reply -> {
-          byte[] items = EncodedPages.copyItems(reply.body());
-          if (items.length > 0) {
-            output.accept(new byte[] {(byte) (started.getAndSet(true) ? ',' : '[')});
-            output.accept(items);
-          }
-        });
+        reply ->
+            EncodedPages.splitItems(
+                reply.body(),
+                items -> {
+                  output.accept(new byte[] {(byte) (started.getAndSet(true) ? ',' : '[')});
+                  output.accept(items);
+                }));
     output.accept((started.get() ? "]" : "[]").getBytes(UTF_8));
   }
 

@@ -5,10 +5,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Renders items as aligned columns, or one item as a list of fields. */
 public final class Table<T> {
+  private static final int MIN_PARALLEL_ROW_COUNT = 5000;
+
   private final List<String> headers = new ArrayList<>();
   private final List<Function<T, @Nullable Object>> accessors = new ArrayList<>();
 
@@ -22,9 +26,7 @@ public final class Table<T> {
   public String renderRows(List<T> items) {
     List<List<String>> rows = new ArrayList<>();
     rows.add(headers.stream().map(header -> header.toUpperCase(Locale.ROOT)).toList());
-    for (T item : items) {
-      rows.add(accessors.stream().map(get -> Formats.formatValue(get.apply(item))).toList());
-    }
+    rows.addAll(streamElements(items).map(this::formatRow).toList());
     return alignColumns(rows);
   }
 
@@ -40,19 +42,30 @@ public final class Table<T> {
     return alignColumns(rows);
   }
 
+  private List<String> formatRow(T item) {
+    String[] cells = new String[accessors.size()];
+    Arrays.setAll(cells, column -> Formats.formatValue(accessors.get(column).apply(item)));
+    return Arrays.asList(cells);
+  }
+
   private static String alignColumns(List<List<String>> rows) {
     int[] widths = new int[rows.isEmpty() ? 0 : rows.getFirst().size()];
     for (List<String> row : rows) {
       Arrays.setAll(widths, column -> Math.max(widths[column], row.get(column).length()));
     }
-    var text = new StringBuilder();
-    for (List<String> row : rows) {
-      for (int column = 0; column < widths.length - 1; column++) {
-        String cell = row.get(column);
-        text.append(cell).repeat(' ', widths[column] - cell.length() + 2);
-      }
-      text.append(row.getLast()).append('\n');
+    return streamElements(rows).map(row -> padRow(row, widths)).collect(Collectors.joining());
+  }
+
+  private static String padRow(List<String> row, int[] widths) {
+    var text = new StringBuilder(160);
+    for (int column = 0; column < widths.length - 1; column++) {
+      String cell = row.get(column);
+      text.append(cell).repeat(' ', widths[column] - cell.length() + 2);
     }
-    return text.toString();
+    return text.append(row.getLast()).append('\n').toString();
+  }
+
+  private static <E> Stream<E> streamElements(List<E> elements) {
+    return elements.size() < MIN_PARALLEL_ROW_COUNT ? elements.stream() : elements.parallelStream();
   }
 }
