@@ -63,3 +63,22 @@ An allocation profile found two avoidable sources, which were removed without a 
 the gain. The web UI's latency chart parsed every entry a second time on every server (12% of all
 allocation). And an update in place copied each slot's usage on its worker although only the task id
 changes (most of the 18% that `int[]` took on the leader's thread).
+
+## The heap only grew
+
+In `soak` one server's RSS reached 3,990 MiB with 426 MiB of live heap. A 170 s wave with nine server faults, and
+the collector's log, showed a ratchet:
+
+1. A server that catches up collects ten times a second. G1 takes that share of time as a reason to expand, by 135 MiB a step.
+2. Adaptive marking starts when the heap is about 85% full, whatever its size, so the larger heap fills with garbage.
+3. G1 shrinks the heap only at the end of marking, and only if 70% is free. The garbage still counts as used then.
+
+So each fault raised the RSS for good. The first collections into new pages also took 40 to 60 ms instead of 6.
+
+| One run each, the same trace | Largest heap, MiB | RSS, MiB | CPU-s per 1,000 |
+|---|---|---|---|
+| Default steps (`G1ExpandByPercentOfAvailable=20`) | 1,836 | 2,128 | 1.34 |
+| `G1ExpandByPercentOfAvailable=3` | 1,218 | 1,577 | 1.36 |
+
+The host took more CPU from the second run. Smaller steps slow the ratchet and do not remove it. Not tried: a fixed marking threshold with a
+lower `MaxHeapFreeRatio`. That would give memory back, but it marks more often and touches new pages after each fault.
