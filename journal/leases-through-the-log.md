@@ -19,6 +19,9 @@ In the log, a renewal and a loss are totally ordered, so whichever comes second 
 renewal is a packed worker id, about two bytes. Gateways hold renewals for up to 50 ms, so an idle
 cluster writes on the order of a hundred small entries a second whatever its size.
 
+The measured price, in `idle` at `f2f00f7` (8,000 workers, no job changes), is 1.9 cores and 4.1 MiB/s of
+disk writes over five servers. That is all that the servers do when idle; the renewals' share was not separated.
+
 ## Attestations name a sequence, not a worker
 
 The design asked each server to attest each expired worker. That is a message per worker and server

@@ -72,4 +72,5 @@ rejected for ever. Nomad has an optional tracker that makes such nodes ineligibl
 Reconciliation runs on one thread, and only the search scales with the servers. The search turned out
 to be cheap, about 1 µs for a task that fits ([placement.md](placement.md)), so a remote plan adds a
 network round trip to save the controller a few microseconds for a typical job. Remote planning pays for
-large jobs and expensive constraints; for a small job, planning on the tip would be faster.
+large jobs and expensive constraints; for a small job, planning on the tip should be faster. That follows
+from the figures above, and was not measured.
