@@ -15,7 +15,7 @@ final class ClientWarmUp {
 
   private ClientWarmUp() {}
 
-  /** Sends only a few reads, so that the servers stay as cold as the setup phase left them. */
+  /** Sends only a few reads, so that it adds nothing to the servers' own warm-up. */
   static void warmUp(TillerClient client, Trace trace) {
     for (TraceEvent.Submit submit :
         trace.selectEvents(TraceEvent.Submit.class).limit(READ_COUNT).toList()) {
