@@ -33,8 +33,8 @@ record MembershipForwarder(ReplicatedLog.Listener delegate, ServerNetwork networ
   }
 
   @Override
-  public CompletableFuture<ReplicatedLog.SnapshotWriter> captureSnapshot() {
-    return delegate.captureSnapshot();
+  public CompletableFuture<ReplicatedLog.SnapshotWriter> captureSnapshot(long index) {
+    return delegate.captureSnapshot(index);
   }
 
   @Override

@@ -223,6 +223,24 @@ class DamagedStateTest extends DirectedTest {
         .isEqualTo(follower.id);
   }
 
+  /** A server that installed it would miss the same entry, and the two could form a majority. */
+  @Test
+  void stateThatLacksTheSnapshotsLastEntryIsNotStored() {
+    Server follower = getFollower();
+    long startIndex = follower.getLog().getStatus().commitIndex();
+    cluster.runUntil(
+        "an entry commits", SECOND, () -> follower.getLog().getStatus().commitIndex() > startIndex);
+    cluster.runFor(10 * MILLISECOND);
+    follower.getLog().skipNextEntry();
+
+    // The peers still report the state before the missed entry, which equals the follower's.
+    var capture =
+        follower.getNode().captureSnapshot(follower.getLog().getStatus().commitIndex() + 1);
+    cluster.runUntil("the capture ends", 5 * SECOND, capture::isDone);
+
+    assertThat(capture).isCompletedExceptionally();
+  }
+
   @Test
   void corruptLeaderAcknowledgesNothingThatFollowersReject() {
     Server leader = cluster.findLeader();

@@ -5,6 +5,7 @@ import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.Entry;
 import dev.tiller.core.model.IdempotencyRecord;
+import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobType;
@@ -56,6 +57,7 @@ final class JobModel {
 
   void checkEntry(Entry entry, ClusterState before, ClusterState after) {
     Set<String> changedNames = new TreeSet<>();
+    Map<String, Job> recordsByName = new HashMap<>();
     List<Transaction> transactions = entry.getTransactionsList();
     for (int index = 0; index < transactions.size(); index++) {
       Transaction transaction = transactions.get(index);
@@ -64,7 +66,16 @@ final class JobModel {
           changedNames.add(write.getName());
           boolean byUser =
               index + 1 < transactions.size() && isRevertOf(transactions.get(index + 1), write);
-          followWrite(transaction, write, byUser, before.findJob(write.getName()));
+          JobState old = before.findJob(write.getName());
+          Job record =
+              recordsByName.getOrDefault(
+                  write.getName(), old == null ? Job.getDefaultInstance() : old.job());
+          followWrite(transaction, write, byUser, record);
+          recordsByName.put(
+              write.getName(),
+              write.getDeleteJob()
+                  ? Job.getDefaultInstance()
+                  : write.hasJob() ? write.getJob() : record);
         }
       }
       for (IdempotencyRecord record : transaction.getIdempotencyRecordsList()) {
@@ -90,15 +101,12 @@ final class JobModel {
   }
 
   /** Follows the changes that no user asks for: damage, collection and automatic reverts. */
-  private void followWrite(Transaction transaction, JobWrite write, boolean byUser, JobState old) {
+  private void followWrite(Transaction transaction, JobWrite write, boolean byUser, Job oldRecord) {
     ExpectedJob job = jobs.get(write.getName());
     if (Damage.removesJobRecords(transaction, write)) {
       damagedNames.add(write.getName());
       jobs.remove(write.getName());
-    } else if (job != null
-        && write.getDeleteJob()
-        && old != null
-        && old.job().getFinishedAtMs() != 0) {
+    } else if (job != null && write.getDeleteJob() && oldRecord.getFinishedAtMs() != 0) {
       jobs.remove(write.getName());
     } else if (job != null && !byUser && write.getPutVersionsCount() > 0) {
       JobVersion version = write.getPutVersions(0);

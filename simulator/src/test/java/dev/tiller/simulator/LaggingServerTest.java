@@ -70,14 +70,14 @@ class LaggingServerTest extends DirectedTest {
     Runnable endStall = follower.getLog().stallDisk();
     commitEntries(8_000);
 
-    var capture = follower.getNode().captureSnapshot();
+    var capture = follower.getNode().captureSnapshot(follower.getLog().getStatus().commitIndex());
     cluster.runFor(MILLISECOND);
     endStall.run();
     cluster.runUntil("the capture ends", 5 * SECOND, capture::isDone);
     assertThat(capture).isCompletedExceptionally();
 
     cluster.runUntilSettled();
-    capture = follower.getNode().captureSnapshot();
+    capture = follower.getNode().captureSnapshot(follower.getLog().getStatus().commitIndex());
     cluster.runUntil("the capture ends", 5 * SECOND, capture::isDone);
     assertThat(capture).isCompleted();
   }

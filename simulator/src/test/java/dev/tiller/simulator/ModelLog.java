@@ -187,7 +187,7 @@ final class ModelLog implements ReplicatedLog {
       int index = deliveredIndex;
       var _ =
           listener
-              .captureSnapshot()
+              .captureSnapshot(index)
               .thenAccept(writer -> thread.execute(() -> storeSnapshot(index, writer)));
     });
   }

@@ -208,9 +208,9 @@ final class FaultHooks implements ServerHooks {
     }
 
     @Override
-    public CompletableFuture<ReplicatedLog.SnapshotWriter> captureSnapshot() {
+    public CompletableFuture<ReplicatedLog.SnapshotWriter> captureSnapshot(long index) {
       return delegate
-          .captureSnapshot()
+          .captureSnapshot(index)
           .thenApply(writer ->
               output -> {
                 var stopwatch = Stopwatch.createStarted();

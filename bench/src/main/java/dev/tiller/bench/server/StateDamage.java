@@ -133,6 +133,10 @@ final class StateDamage {
    */
   private void proposeUnchecked(ClusterState tip, Transaction transaction) {
     long term = hooks.getLeaderTerm();
+    if (term == 0) {
+      // The leadership ended after the fault was requested.
+      return;
+    }
     long sequence = tip.getSequence() + 1;
     ClusterState result =
         TransactionApplier.applyTransaction(

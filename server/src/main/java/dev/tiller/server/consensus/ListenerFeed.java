@@ -45,7 +45,7 @@ final class ListenerFeed {
   CompletableFuture<SnapshotWriter> captureSnapshot(long index) {
     try {
       Preconditions.checkState(index >= deliveredIndex, "the log is being replayed");
-      return listener.captureSnapshot();
+      return listener.captureSnapshot(index);
     } catch (RuntimeException e) {
       return CompletableFuture.failedFuture(e);
     }

@@ -75,10 +75,11 @@ public interface ReplicatedLog {
     void onMembersChanged(List<Member> members);
 
     /**
-     * Captures the state as of the last entry passed to {@link #onCommitted}. If the future or the
-     * writer fails, the snapshot is abandoned and the log is kept.
+     * Captures the state as of the last entry passed to {@link #onCommitted}, as the snapshot of
+     * the log up to {@code index}. If the future or the writer fails, the snapshot is abandoned and
+     * the log is kept.
      */
-    CompletableFuture<SnapshotWriter> captureSnapshot();
+    CompletableFuture<SnapshotWriter> captureSnapshot(long index);
 
     /** Replaces the state. Throws if {@code input} is damaged. */
     void loadSnapshot(InputStream input) throws IOException;

@@ -97,14 +97,14 @@ final class Replica {
     return reload == null ? null : reload.getReason();
   }
 
-  void captureSnapshot(CompletableFuture<SnapshotWriter> future) {
+  void captureSnapshot(long logIndex, CompletableFuture<SnapshotWriter> future) {
     if (reload != null) {
       future.completeExceptionally(new IOException("the state is being reloaded from a peer"));
     } else if (appliedIndex > deliveredIndex) {
       // `cluster recover` would reuse the indexes in between, and this server would skip them.
       future.completeExceptionally(new IOException("the state is ahead of the local log"));
     } else {
-      snapshotGate.holdSnapshot(getApplied(), future);
+      snapshotGate.holdSnapshot(getApplied(), logIndex, future);
     }
   }
 

@@ -279,9 +279,9 @@ public final class ServerNode implements ReplicatedLog.Listener {
   }
 
   @Override
-  public CompletableFuture<ReplicatedLog.SnapshotWriter> captureSnapshot() {
+  public CompletableFuture<ReplicatedLog.SnapshotWriter> captureSnapshot(long index) {
     CompletableFuture<ReplicatedLog.SnapshotWriter> future = new CompletableFuture<>();
-    context.runOnReplica(() -> replica.captureSnapshot(future));
+    context.runOnReplica(() -> replica.captureSnapshot(index, future));
     return future;
   }
 

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotGate {
   private static final long TIMEOUT_NANOS = 3_000_000_000L;
 
-  private record Capture(Snapshot snapshot, CompletableFuture<SnapshotWriter> future, long nanos) {}
+  private record Capture(
+      Snapshot snapshot, long index, CompletableFuture<SnapshotWriter> future, long nanos) {}
 
   private final NodeContext context;
   private final PeerTable peers;
@@ -26,9 +27,15 @@ final class SnapshotGate {
     this.divergence = divergence;
   }
 
-  void holdSnapshot(Snapshot snapshot, CompletableFuture<SnapshotWriter> future) {
+  /**
+   * Whoever loads the snapshot resumes after {@code logIndex}. Agreement before that index would
+   * not reveal an entry that this server has missed in between.
+   */
+  void holdSnapshot(Snapshot snapshot, long logIndex, CompletableFuture<SnapshotWriter> future) {
     abandonSnapshot("a newer snapshot was requested");
-    capture = new Capture(snapshot, future, context.readNanos());
+    capture =
+        new Capture(
+            snapshot, Math.max(logIndex, snapshot.appliedIndex()), future, context.readNanos());
     beginConfirmation(snapshot);
     releaseIfConfirmed();
   }
@@ -49,12 +56,11 @@ final class SnapshotGate {
     if (held == null) {
       return;
     }
-    long index = held.snapshot().appliedIndex();
-    if (isConfirmed(index)) {
+    if (isConfirmed(held.index())) {
       capture = null;
       held.future().complete(held.snapshot()::writeTo);
     } else if (context.readNanos() - held.nanos() >= TIMEOUT_NANOS) {
-      abandonSnapshot("no majority has confirmed the digest at index=" + index);
+      abandonSnapshot("no majority has confirmed the digest at index=" + held.index());
     }
   }
 

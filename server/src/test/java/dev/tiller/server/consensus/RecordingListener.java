@@ -87,7 +87,7 @@ final class RecordingListener implements ReplicatedLog.Listener {
   }
 
   @Override
-  public CompletableFuture<SnapshotWriter> captureSnapshot() {
+  public CompletableFuture<SnapshotWriter> captureSnapshot(long index) {
     captureCount.incrementAndGet();
     List<Long> captured = getValues();
     return CompletableFuture.completedFuture(output -> {
