@@ -178,6 +178,10 @@ public final class TillerServer implements AutoCloseable {
     schedulePeriodically(node::handleTimers, Duration.ofMillis(ServerNode.TICK_MILLIS));
     schedulePeriodically(new WarmUp(node), Duration.ofSeconds(1));
     schedulePeriodically(metrics::sampleState, ServerMetrics.SAMPLE_INTERVAL);
+    var heapGrowthLimit = new HeapGrowthLimit();
+    schedulePeriodically(
+        () -> getExecutor(Component.BACKGROUND).execute(heapGrowthLimit::checkCollector),
+        HeapGrowthLimit.CHECK_INTERVAL);
     Member self = config.getSelf();
     HttpApiServer startedHttpServer =
         HttpApiServer.start(
