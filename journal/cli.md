@@ -107,7 +107,19 @@ a cost to every placement. These changes need no index, and were measured only t
 
 Beside a full wave, `task list --json` now takes 1.7 s and `task list --all` 5.4 s. The table's time is in the CLI: about 40% decoding
 (half of that timestamps), 25% formatting and 13% collection. Three runs each with 270,000 tasks: doubling the receive buffer gained nothing,
-formatting rows in parallel gave 4.5 to 3.8 s, and huge pages lost 1 s. None was kept.
+formatting rows in parallel gave 4.5 to 3.8 s, and huge pages lost 1 s. None was kept then.
+
+174a2e2 cuts a page into runs of 256 KiB, decodes and formats them in parallel, and copies a response once, where its buffer used to
+grow in steps of 4 MiB. One run each, on a reference cluster with 310,000 listed tasks and a busy host; the outputs were identical:
+
+| Seconds | `job list --json` | `job list --all` | `task list --json` | `task list --all` |
+|---|---|---|---|---|
+| Before | 1.17 | 1.62 | 3.52 | 8.36 |
+| After | 0.92 | 1.20 | 1.95 | 4.08 |
+
+The server needs 0.6 s for a page of 250,000 tasks (a fifth each to visit and to sort, the rest to render), and the JVM 0.3 s to start. So
+less than a second would take tables that several of the server's threads render. That was not built: it would put a burst of load on a server
+that starts tasks, for a table of 30 MB.
 
 A review of what reads share with writes found three ways in which a read could delay a job change: a request body over 16 KiB was
 parsed on the threads of the lists; a list that finished before its continuation was attached was encoded on the event loop; and so was
@@ -128,14 +140,30 @@ A file with several jobs was planned first, so that an invalid job changes nothi
 - `conf/*.options` are `java` argument files and also class path resources, so `bin/tiller`, `tiller dev`, the
   benchmark and the archive cannot drift apart.
 - `-XX:MaxRAMPercentage=50` was the first heap limit. On a 128 GiB machine ZGC then warns that the default
-  `vm.max_map_count` is too low, so the limit is a fixed 8 GiB.
+  `vm.max_map_count` is too low, so the limit became a fixed 8 GiB, and later 4 (garbage-collector.md).
 - A rebuild replaces the jar directory and never writes into it, because a running cluster has those jars open.
 - The children of `tiller dev` get a parent-death signal, so SIGKILL of the parent leaves no servers behind.
 
-## Reads disturb a wave
+## Do reads disturb a wave?
 
 With a control run of the same trace (e877f05, all 32 cores), the wave's p99 was 52 ms beside the commands and 27 ms
 alone. The timeline follows the rounds of commands: during the UI's requests and the reading commands the median start took
 6 to 13 ms, and during the writing commands about 4 ms. So the start of the CLI's JVM is not the cause. The suspects are the scans
-of all jobs, tasks and events, which use several threads and allocate on the server that also gateways a fifth of the starts. They
-were not separated, and nothing has been tried against this yet.
+of all jobs, tasks and events, which use several threads and allocate on the server that also gateways a fifth of the starts.
+
+That conclusion was wrong. In the next run the median rose to 12 ms in phases with no request at all, and the simulated workers' CPU time rose
+with it. Steal time, sampled each second, explained both: the host took 2 to 8 cores for about 20 s at a time, which is about as long as a round
+of commands. So we repeated one request at a time, back to back, in 3 s phases of a 5 minute wave (1c4bd55), and split the seconds by steal time:
+
+| Request | Seconds with under 0.4 cores stolen | p50, ms | Median p99, ms | All seconds: p50, ms |
+|---|---|---|---|---|
+| None | 11 | 3.7 | 14 | 11.4 |
+| `/metrics` | 3 | 3.8 | 10 | 12.2 |
+| 50 tasks | 4 | 4.1 | 19 | 12.7 |
+| 250,000 tasks | 2 | 3.8 | 12 | 12.6 |
+| 50 jobs | 8 | 4.1 | 11 | 8.6 |
+| All workers | 4 | 3.9 | 11 | 13.4 |
+| One worker's events | 4 | 3.8 | 18 | 13.9 |
+| `tiller cluster status` | 5 | 3.9 | 20 | 14.5 |
+
+No request moves the median by more than 0.4 ms in the quiet seconds. They are few, so a few ms at p99 would not show. Nothing was changed.

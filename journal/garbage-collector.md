@@ -80,5 +80,16 @@ So each fault raised the RSS for good. The first collections into new pages also
 | Default steps (`G1ExpandByPercentOfAvailable=20`) | 1,836 | 2,128 | 1.34 |
 | `G1ExpandByPercentOfAvailable=3` | 1,218 | 1,577 | 1.36 |
 
-The host took more CPU from the second run. Smaller steps slow the ratchet and do not remove it. Not tried: a fixed marking threshold with a
-lower `MaxHeapFreeRatio`. That would give memory back, but it marks more often and touches new pages after each fault.
+We committed the smaller steps (f2f84ef), and that was the wrong cause. In the next `soak` the RSS still rose by 150 MiB a minute, with or
+without a fault, to 3,335 MiB after 15 minutes. The log's `Remark` lines show why: G1 marks at 85%, and `MinHeapFreeRatio=20` then grows any heap
+that is over 80% used, garbage included. So every cycle adds up to 8%, and any server that runs long enough reaches `-Xmx`. The 60 s scenarios
+have too few cycles to show it. The small steps also let the heap run full in a burst, with pauses of up to 200 ms on a busy host, so they are gone again.
+
+| Option | Why not |
+|---|---|
+| `MinHeapFreeRatio` below 15 | The heap would not follow the live data either, and a growing cluster would mark without a break. Reasoned, not run. |
+| A fixed marking threshold | The same: below the growth threshold it has a range of constant marking, and above it the ratchet. Reasoned, not run. |
+| A lower `-Xmx` | 50,000 workers need it. |
+
+`HeapGrowthLimit` sets the ratio to 0 once the collector has not marked for 30 s, and restores it after each cycle. So the heap grows until
+marking is that rare, and no further. Bursts can still grow it.

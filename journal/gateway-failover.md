@@ -120,3 +120,8 @@ Handshakes still took a quarter of the CPU in the third run, which never left sa
 1,250 a second, so an overdue grant now postpones it; that was not measured by itself. A worker also tries a third
 gateway within 0.5 s of its first overdue grant. Waiting for the second would add 2 to 3 s to the failover from a
 partition, so that stays.
+
+## Three classes
+
+These fixes grew `GatewayLinks` to 570 lines with three jobs. It now keeps only the roles; `GatewayLink` is one connection, and `ConnectAttempts`
+paces and times out new ones. No decision changed.

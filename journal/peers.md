@@ -3,7 +3,7 @@
 The peers' earlier figures came from another day and from lighter workloads than the wave, so a ratio of
 those to ours meant little. We ran both rigs again, and Tiller (271bd34) on each one's workload, in turn on
 vCPUs 0-15 of an otherwise idle 32-vCPU AMD EPYC machine. Each ran once; the vCPUs waited under 3 s for the
-host in each. [docs/performance.md](../docs/performance.md#peers) has the ratios. The rigs are not in this
+host in each. The rigs are not in this
 repository. Nomad signs an identity for each task, about 1.7 ms, and Tiller does not.
 
 Each Tiller replay had two traces: the base load in the measure phase, with `max_in_flight` as the closed
@@ -36,6 +36,32 @@ favors Tiller's throughput, because its code is compiled for more of it.
 | Follower paused 20 s | 147 / 19,477 / 23,571 | 4.4 / 9.5 / 174 |
 | Leader killed | 78 / 3,527 / 3,992 | 5.1 / 13.9 / 152 |
 | Follower killed, restarted after 30 s | 78 / 6,056 / 61,079 | 5.5 / 18.5 / 63.6 |
+
+## Ratios
+
+| Nomad's workload | Nomad 1.11.3 | Tiller | Ratio |
+|---|---|---|---|
+| Placements/s at saturation | 289 | 28,279 | 98 |
+| CPU-seconds per 1,000 placements at saturation | 33.7 | 0.39 | 86 |
+| p99 at 100 placements/s, ms | 276 | 9.9 | 28 |
+| Max, follower paused 20 s, ms | 23,571 | 174 | 135 |
+| Healthy tasks replaced in that pause | 606 | 0 | |
+| Max, leader killed, ms | 3,992 | 152 | 26 |
+| Max, follower killed and restarted, ms | 61,079 | 64 | 960 |
+| RSS of the largest server, MiB | 2,625 at 55,000 tasks | 840 at 250,000 tasks | |
+
+| Kubernetes' workload | Kubernetes 1.34.3 | Tiller | Ratio |
+|---|---|---|---|
+| Placements/s at saturation | 1,684 | 12,325 | 7.3 |
+| CPU-seconds per 1,000 placements at saturation | 7.8 | 0.94 | 8.3 |
+| p99 at 421 placements/s, ms | 36.1 | 8.7 | 4.1 |
+| p99 at 842 placements/s, ms | 526 | 14.8 | 36 |
+| p99 at 1,684 placements/s, ms | 3,402 | 12.7 | 268 |
+| Max, leader killed, ms | 7,488 | 302 | 25 |
+| RSS of all servers at 250,000 tasks, MiB | 23,318 | at most 7,720 | at least 3.0 |
+
+The CPU ratios hold only at saturation. At the low rates, including restarts, Tiller used 26 CPU-seconds per
+1,000 placements against Nomad's 57 to 72, and 7.8 against Kubernetes' 8.7 to 18.5.
 
 ## What it showed about Tiller
 

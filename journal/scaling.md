@@ -15,8 +15,10 @@ median was 35 to 154 ms even before the kill, and 15 ms in the best seconds. Eve
 renewals a second (a quarter of apply), and writes its own snapshot (3.7 s). In the second run's profile, snapshots and the scrubber took
 up to a quarter of a server's CPU, and handshakes another.
 
-Fewer servers save that, and were tried: with eight, the connections to each passed a limit of the kernel and the setup collapsed.
-[gateway-failover.md](gateway-failover.md) has that and the three fixes. The shorter accept queue probably has a price:
+Fewer servers save that, and were tried: with eight, the setup collapsed. The workers' own retries raised the connections from 100,000 to
+143,000, which is a fault of the product, and presumably past a limit of the kernel for one source address.
+[gateway-failover.md](gateway-failover.md) has the three changes. The shorter accept queue and the return to ten servers were measured only
+together. The shorter accept queue probably has a price:
 `reconnect-storm`'s maximum went from 2.7 to 6.0 s, in single runs on different days.
 
 From 1,000 to 50,000 workers, heap and CPU grow less than the fleet, and the snapshot's time about as much (0.05, 0.44, 1.4 and 3.7 s).
@@ -38,5 +40,5 @@ typical p99 of a second grew by 29% from the second third to the last, which mis
 The p99 follows the generator's delay, which the servers do not affect, and falls again at the end; the host took 989 CPU-seconds from the
 run. That suggests the host and not a trend, but the run was not repeated on a quiet one.
 
-One server's RSS peaked at 3,990 MiB with at most 426 MiB live at the end. The cause was not traced. A reload or a fetch holds two states
-at once, and G1 returns memory only after a marking cycle.
+One server's RSS peaked at 3,990 MiB with at most 426 MiB live at the end. [garbage-collector.md](garbage-collector.md#the-heap-only-grew)
+has the cause and the fix.
