@@ -50,7 +50,8 @@ Schedules and changes of membership were added after `d886055`.
 
 ## The checker can fail
 
-Each of 21 edits of one fact in a clean record raised the expected violation. So did two broken builds:
+Each of 21 edits of one fact in a clean record raised the expected violation, most recently in a record of `f2f84ef`.
+So did two broken builds:
 
 | Removed from the product | Violations |
 |---|---|
@@ -74,16 +75,27 @@ Each of 21 edits of one fact in a clean record raised the expected violation. So
 | `2a1a9e1` | 1 | 92 | 80,639 | 22,615 | 1,332 | 0 |
 | `63e75b7` | 1 | 96 | 91,974 | 27,504 | 1,386 | 0 |
 | `63e75b7` | 10 | 16 | 82,286 | 31,284 | 1,234 | 0 |
+| `f2f84ef` | 1 | 102 | 117,324 | 36,429 | 1,580 | 0 |
+| `f2f84ef` | 1 | 113 | 111,766 | 32,579 | 1,580 | 0 |
+| `f2f84ef` | 10 | 18 | 88,709 | 33,132 | 1,378 | 0 |
+| `55ea792` | 1 | 110 | 114,268 | 33,976 | 1,581 | 0 |
+| `55ea792` | 10 | 18 | 94,334 | 36,132 | 1,429 | 0 |
 
 The ten machines were virtual: five servers, four workers and the clients, with 50 ms allowed for their clocks.
 All five servers lost power three times under load, which dropped their unsynced writes. Once the high-water
 marks were kept, and no server found its disk behind its mark. Single servers and a worker lost power too, and one
-server each came back empty and rolled back. The other faults were partitions, pauses and, at `006a424` only, 1 s of jitter with 6% loss
+server each came back empty and rolled back. The other faults were partitions, pauses and, at `006a424`, 1 s of jitter with 6% loss
 for 15 s on each server in turn. The jitter hit the leader three times, and no lease of 5 or 10 s lapsed under it.
-All five servers answered again 8 to 11 s after their restart at `006a424`, and 6.6 to 7.5 s at `63e75b7`, on two cores each and without a trained cache.
+The runs at `f2f84ef` and `55ea792` drew the order and targets of their faults from new seeds, and had two such periods of jitter each.
+All five servers answered again 8 to 11 s after their restart at `006a424`, 6.6 to 7.5 s at `63e75b7`, 7.7 to 9.0 s at `f2f84ef`
+and 7.6 to 7.8 s at `55ea792`, on two cores each and without a trained cache.
+
+The machines had neither systemd nor cgroup version 2, so these runs test neither. At `f2f84ef` the units passed
+`systemd-analyze verify`, and their `ExecStart` commands ran from the archive on six machines.
 
 Simulator seeds 0 to 99,999 passed at `006a424`, had one failure at `f48c93c` (finding 14), and passed at `63e75b7`,
-as did 100,000 to 199,999. There, `bin/check-safeguards` caught each of its 13 removals.
+as did 100,000 to 199,999. At `f2f84ef`, 660,000 new seeds had two failures: finding 15 and an error of the job model.
+Both seeds also fail at `63e75b7`. At `55ea792` they pass, as do 145,000 new ones, and `bin/check-safeguards` caught each of its 13 removals.
 A seed's history changes with the code, so each such run is a new sample, and a fault that rare can escape one.
 `tiller-bench` found a livelock of a wiped follower (`00ad5e7`) that no run of this check did.
 
@@ -105,8 +117,9 @@ A seed's history changes with the code, so each such run is a new sample, and a 
 | 12 | Reading SOFAJRaft | A replicator derives each delay from two reads of the wall clock. A step back between them suspends that follower's heartbeats for the length of the step | Its delays are capped at the heartbeat interval |
 | 13 | Reading Netty | It resolves a peer's name on the handshake thread, so one name without an answer delays every new connection | `b95ea8d`: each name is resolved on its own thread |
 | 14 | Seed 78770 | **A write was acknowledged and never applied.** A rejection changed the chain head, so all servers skipped the leader's next entry. A follower that had missed exactly the rejected record applied that entry, reached the predicted digest, and answered its client | `2a1a9e1`: a rejection changes nothing, so missing it is harmless |
+| 15 | Seed 452074 | **A snapshot spread one server's missed entry to a majority.** The state was confirmed at the last index that the server had applied, and stored as the snapshot of the next one | `0b6f009`: it is confirmed at the snapshot's log index or later. See [the simulator](simulator.md#a-snapshot-that-lacked-its-last-entry) |
 
-Findings 2, 3 and 5 to 14 each have a test that fails without the fix. No random seed could have found 5:
+Findings 2, 3 and 5 to 15 each have a test that fails without the fix. No random seed could have found 5:
 a run is too short to lag by 6,000 entries. Odd seeds now fetch at a lag of 20.
 
 Finding 14 had two other fixes. A follower could wait until a second server has applied each entry, which adds a
@@ -130,6 +143,21 @@ Read without a finding: SOFAJRaft's elections, commit counting, log manager and 
 against the adapters; the order of `fdatasync`, rename and directory sync; Netty's buffer ownership and
 change of event loop; the kill timer, the parent-death signal and the end of a PID namespace. Also the cgroup files of both
 versions, the mapped high-water mark, the directory lock, the systemd units, and every use of the wall clock.
+
+## The review of `0b6f009`
+
+A model that did not write the commit read it, and ran its two directed tests with the checks that they guard removed.
+
+| Question | Result |
+|---|---|
+| Is it the fix that makes seed 452074 pass? | Yes. With only the gate's index reverted, the seed fails as before, and so does the new directed test |
+| Do fetches and reloads have the same gap? | No, by reading. Their receiver resumes after the state's own applied index, which is the index that the source confirms. Replacing a state abandons its held capture and its transfers |
+| Is a snapshot released on an idle cluster, or behind an internal entry? | Yes, because each server's read barrier adds an entry every 250 ms. On idle simulated clusters of 2, 3 and 5 servers, all 600 captures at 0 to 2 indexes past the commit index were released, within 350 ms of the 3 s allowed. No test in the repository checks this |
+| With a single voter, or on a non-voter? | Yes. As real processes, a single voter stored snapshots under writes, and its non-voter stored one after the writes had ended. Neither abandoned one. A single voter is its own majority, so the gate does not protect it |
+| Under faults? | In the run on ten machines two captures were abandoned, each on a server that was cut off. All five servers stored a snapshot after the last fault |
+| Is `LaggingServerTest` as strict? | Yes. Its assertions are unchanged, and it still fails without the check for a state that is ahead of the local log |
+| Is `JobModel` as strict? | It accepts one more history, which is legal: one entry finishes a job and then collects it. It rejects one more: an entry restarts a finished job and then collects it. As before, it does not check how long a finished job was kept |
+| Is `StateDamage` as strict? | Yes. It omits a bad record only if the leadership has ended, where it used to crash the benchmark's server. The scenario's check already accepted a changed term |
 
 ## The review of the design
 

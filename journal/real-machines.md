@@ -33,6 +33,9 @@ seeds; the first four and the seventh repeated all earlier failures, and the las
 | `2cd6fa2` | 7331 to 7379 | 49 | 7354 |
 | `63e75b7` | 7380 to 7424 | 50 | |
 
+Two smaller rounds followed. At `f2f84ef`, 29 of the seeds 7425 to 7454 passed, and 7442 gave no result: the benchmark's fault injection
+proposed a bad record after its leadership had ended, which crashed that server (fixed in `0b6f009`). At `55ea792`, 7442 and 7455 to 7465 all passed.
+
 ### Leases lost by workers without a standby
 
 7025, 7035 (twice) and 7085 had one shape. A worker's gateway failed, the worker did not move in the few seconds in which a

@@ -41,7 +41,8 @@ identity hash. No dependence on hash order was found.
 
 ## Faults that it found
 
-All are fixed. The first 300 seeds found three; the rarest took about 67,000.
+All are fixed. The first 300 seeds found three; the rarest in this table took about 67,000. Later ones are among
+the findings of [the independent check](independent-check.md#findings).
 
 | # | Symptom | Cause | Fix |
 |---|---|---|---|
@@ -63,6 +64,24 @@ All are fixed. The first 300 seeds found three; the rarest took about 67,000.
 
 No seed showed two live copies of a slot or a task that started twice.
 
+### A snapshot that lacked its last entry
+
+One of 660,000 new seeds at `f2f84ef`, 452074, answered a write with version 5 where the log had version 7. The seed's
+trace and a print of the captured index gave the cause, on three servers:
+
+1. Server 3 missed entry 180 through an injected fault. It was the last entry before that server's snapshot.
+2. It captured its state at index 179, where a majority confirmed it. The log stored it as the snapshot of index 180.
+3. Server 3 became leader, and the lagging server 1 installed the snapshot and resumed after 180. Two of three servers
+   now skipped the committed entries from there on, applied a chain of their own, and answered a client from it.
+
+That seed lost no acknowledged write, but nothing excluded such a loss. The real log was never seen to omit an entry.
+The fix of fault 1 had confirmed the state, but not that it belonged to the index under which it was stored.
+
+The log now passes the snapshot's index, and `SnapshotGate` waits for agreement at that index or later (`0b6f009`).
+Requiring the applied index to equal it would not work: the log's internal entries are not delivered, so a lower applied index
+is normal. The periodic read barriers supply the later index. `DamagedStateTest.stateThatLacksTheSnapshotsLastEntryIsNotStored`
+and the seed both fail without the fix. [The review](independent-check.md#the-review-of-0b6f009) checked that snapshots are still taken.
+
 ## Wrong guesses
 
 - The model followed `replaceLeader` for the whole term, and one server never caught up. The real log
@@ -70,6 +89,8 @@ No seed showed two live copies of a slot or a task that started twice.
 - Four checks were wrong. One treated system jobs as `distinct_hosts`. One judged `distinct_hosts` after a
   write instead of at each placement in it. One took a stopped template as finished while its child ran.
   The job model did not know the versions from before injected damage.
+- A fifth was wrong in seed 876462. A cut-off leader's wall clock stepped 25 hours ahead, and one entry both finished a stopped job and
+  collected it. The job model accepted a collection only of a job that was finished before the entry. It now follows the entry's own writes.
 - The injected duplicate task could overfill a worker by itself. It now goes where it fits.
 - Fault 3 was first put down to the injection, and reads of that state were exempted. After 67,000 seeds
   the same cause stopped a healthy task. The exemption is gone. The first fix then missed the leader's
@@ -81,7 +102,8 @@ No seed showed two live copies of a slot or a task that started twice.
 
 ## Safeguards
 
-`bin/check-safeguards` removes each in turn. It runs only the test classes that the patch names. At `cf18ffa`, all 13 were caught.
+`bin/check-safeguards` removes each in turn. It runs only the test classes that the patch names. At `55ea792`, all 13 were caught,
+in 7 minutes on four cores.
 
 | Removed | Caught by |
 |---|---|
@@ -92,12 +114,12 @@ No seed showed two live copies of a slot or a task that started twice.
 | Read barrier | `ConsistencyTest.deposedLeaderAnswersNoReadFromItsOldState` and 1 more |
 | Recovery | `RecoveryTest.faultyServerDoesNotVoteWhileTheUpToDateServersAreUnreachable`, on the real log |
 | Lag gate | `LaggingServerTest.restartedFollowerGetsNoEvaluationsUntilItHasCaughtUp` and 2 more |
-| Repair of derived records | `DamagedStateTest.staleCountsOnAllReplicasAreRebuilt` and 4 more |
+| Repair of derived records | `DamagedStateTest.staleCountsOnAllReplicasAreRebuilt` and 5 more |
 | Repair of primary records | `DamagedStateTest.tasksWhoseJobIsGoneAreStoppedAndTheNameIsReusable` and 2 more |
-| Reload from a peer | `DamagedStateTest.followerThatSkipsAnEntryAnswersNoReadUntilItHasReloaded` and 3 more |
+| Reload from a peer | `DamagedStateTest.followerThatSkipsAnEntryAnswersNoReadUntilItHasReloaded` and 4 more |
 | A follower's confirmation of the leader's state | `DamagedStateTest.corruptLeaderAcknowledgesNothingThatFollowersReject` |
-| A majority's confirmation of a snapshot | `DamagedStateTest.divergedLeaderDoesNotSpreadItsStateInASnapshot` |
-| Idempotency | `ConsistencyTest.retryOnAnotherServerAfterALeaderChangeAppliesOnce` and 1 more |
+| A majority's confirmation of a snapshot | `DamagedStateTest.divergedLeaderDoesNotSpreadItsStateInASnapshot` and 2 more |
+| Idempotency | `ConsistencyTest.retryOnAnotherServerAfterALeaderChangeAppliesOnce` and 2 more |
 
 **What F1 costs without the lag gate.** A follower restarts 5,000 entries behind with a slow apply, while
 100 one-task jobs arrive on a nearly empty cluster. Times are simulated, and planning takes none.
@@ -120,6 +142,12 @@ where most stale plans would fail, was not measured.
 | 200,000 to 229,999 | About commit `a274d21` | 0 |
 | About 180,000 runs of 0 to 114,999 | From `c200c2a` to `1565b0d` | 5; see [the independent check](independent-check.md#findings) |
 | 0 to 99,999 | Commit `006a424` | 0, in 1,976,650 simulated seconds with 4,529,661 task starts |
+| 0 to 99,999 | Commit `f48c93c` | 1: seed 78770 |
+| 0 to 199,999 | Commit `63e75b7` | 0 |
+| 660,000 between 300,000 and 1,079,999 | Commit `f2f84ef` | 2: seed 452074 in the product, and 876462 in the job model |
+| Those two, 2,000,000 to 2,099,999, and 2,500,000 to 2,544,999 | Commit `55ea792` | 0 |
+
+The last product fault appeared once in 660,000 seeds, so 145,000 clean ones do not exclude another as rare.
 
 ## Not covered
 
