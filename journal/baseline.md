@@ -134,3 +134,28 @@ leader plans an unanswered evaluation itself after a short timeout. We did not m
 Six sets of JVM flags on 30 s waves (34c93e0) gave a p99 of 99, 84, 123, 62, 30 and 27, while the vCPUs waited
 193, 117, 241, 118, 20 and 1 s for the host. The p99 followed the wait, so the series ranks no flags. Record
 that wait, or steal time, with every run.
+
+## The release check
+
+[docs/performance.md](../docs/performance.md) has 55ea792 on a shared host. These runs had an idle one, with at most 13 s of steal time each. f2f84ef differs from 55ea792 by
+the confirmation of snapshots and by the [growth of the heap](garbage-collector.md#the-heap-only-grew).
+
+| | f2f00f7 | f2f84ef | 55ea792, shared host |
+|---|---|---|---|
+| `wave` p99, ms | 21.3, 25.2, 19.5 | 24.0, 22.0, 22.1 | 29.0, 33.0, 35.4 |
+| `wave` max, ms | 61, 81, 49 | 73, 74, 80 | 111, 147, 168 |
+| `wave` CPU-seconds per 1,000 placements | 1.04, 1.09, 1.00 | 0.98, 1.03, 1.02 | 1.18, 1.23, 1.23 |
+| `wave` RSS, MiB | 1,085, 1,087, 1,085 | 1,083, 1,079, 1,096 | 1,582, 1,705, 1,582 |
+| `fleet-start` max, s | 5.1, 5.3, 5.5 | 5.1, 4.7, 5.1 | 7.4, 8.2, 7.4 |
+| `follower-restart` p99, ms | 23.6, 24.2, 22.9 | 23.5 | 35.6 |
+| `follower-restart` serving after, s | 3.4, 3.1, 3.1 | 3.4 | 6.5 |
+| `damaged-state` p99, ms | 21.8, 23.1, 22.5 | | 36.8 |
+
+55ea792 itself has not run on the idle host, so the table suggests that the host explains the difference and does not prove it. On the shared host, f2f84ef's wave
+had a p99 of 51 with 220 s of steal time, and 1c4bd55's one of 121 while 3 to 8 cores were stolen.
+
+`quorum-loss` restarted the stopped tasks after 19.4 s (f2f84ef) and 18.9 s (55ea792), where three earlier runs took 11.1 to 14.5 s. The restarted servers also
+served later, after 20.5 and 15.7 s instead of 10 to 14. The cause was not isolated.
+
+Scenarios without a target of the release last ran at f2f00f7 or before: `overload` answered 72,354 requests with 429 and lost no lease, `reconnect-storm` had a
+maximum of 5,951 ms, and `large-job` one of 701.

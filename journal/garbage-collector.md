@@ -93,3 +93,17 @@ have too few cycles to show it. The small steps also let the heap run full in a 
 
 `HeapGrowthLimit` sets the ratio to 0 once the collector has not marked for 30 s, and restores it after each cycle. So the heap grows until
 marking is that rare, and no further. Bursts can still grow it.
+
+In the `soak` of 55ea792 the largest RSS stayed at about 2,030 MiB from the fourth minute to the twelfth, and later faults took it to 2,420.
+
+Removing the smaller steps may have been a mistake on some hosts. On the shared host, the default steps grew the heap during setup, and `fleet-start` took
+7.4 to 8.2 s with an RSS of 1,500 to 1,600 MiB; f2f84ef had taken 5.1 s with 874 MiB there, an hour and a half earlier. Back to back, one run each, beside a build:
+
+| `fleet-start` | Max, s | RSS, MiB |
+|---|---|---|
+| 1c4bd55, before either change | 8.0 | 1,568 |
+| 55ea792 with `G1ExpandByPercentOfAvailable=3` | 6.2 | 1,047 |
+| 55ea792 | 6.6 | 1,142 |
+
+So it is no regression against 1c4bd55, and the runs are too few to rank the two settings. On an idle host the default steps gave 5.1 to 5.5 s and the small
+ones 4.7 to 5.1 s. A step size in between, tested with `quorum-loss` and `large-fleet` too, is the next experiment.

@@ -9,8 +9,10 @@ The target is a p99 of 50 ms with a leader kill. Every run had 0 violations and 
 | e1b8ca1 | Otherwise idle | | 2,405 | 6,770 | 25 |
 | 948972e | About 7 vCPUs taken by other programs | 35,546 | 65,101 | 80,781 | 84 |
 | e877f05 | Little other work | 58 | 1,518 | 5,537 | 22.7 |
+| f2f84ef | 144 s of steal time | 29 | 4,433 | 8,237 | 28.6 |
+| 55ea792 | 93 s of steal time | 22 | 540 | 2,848 | 27.5 |
 
-The measured limit is the machine. In the last run ten servers used 16.9 cores and the simulated workers and load 9.1, on average. The
+The measured limit is the machine. In the run of e877f05 ten servers used 16.9 cores and the simulated workers and load 9.1, on average. The
 median was 35 to 154 ms even before the kill, and 15 ms in the best seconds. Every server applies the whole log, with 25,000
 renewals a second (a quarter of apply), and writes its own snapshot (3.7 s). In the second run's profile, snapshots and the scrubber took
 up to a quarter of a server's CPU, and handshakes another.
@@ -38,7 +40,7 @@ typical p99 of a second grew by 29% from the second third to the last, which mis
 | The load generator's own delay, p99, ms | 0.9 | 0.8 | 0.5 | 0.6 | 0.6 | 0.7 | 0.7 | 1.5 | 1.4 | 1.1 | 1.0 | 0.8 |
 
 The p99 follows the generator's delay, which the servers do not affect, and falls again at the end; the host took 989 CPU-seconds from the
-run. That suggests the host and not a trend, but the run was not repeated on a quiet one.
+run. That suggests the host and not a trend, and at 55ea792 the p99 did not grow (−0.2%).
 
 One server's RSS peaked at 3,990 MiB with at most 426 MiB live at the end. [garbage-collector.md](garbage-collector.md#the-heap-only-grew)
 has the cause and the fix.
