@@ -157,5 +157,4 @@ had a p99 of 51 with 220 s of steal time, and 1c4bd55's one of 121 while 3 to 8 
 `quorum-loss` restarted the stopped tasks after 19.4 s (f2f84ef) and 18.9 s (55ea792), where three earlier runs took 11.1 to 14.5 s. The restarted servers also
 served later, after 20.5 and 15.7 s instead of 10 to 14. The cause was not isolated.
 
-Scenarios without a target of the release last ran at f2f00f7 or before: `overload` answered 72,354 requests with 429 and lost no lease, `reconnect-storm` had a
-maximum of 5,951 ms, and `large-job` one of 701.
+`overload` last ran just before 7bb2d17. It answered 72,354 requests with 429 and lost no lease.
