@@ -109,8 +109,8 @@ Beside a full wave, `task list --json` now takes 1.7 s and `task list --all` 5.4
 (half of that timestamps), 25% formatting and 13% collection. Three runs each with 270,000 tasks: doubling the receive buffer gained nothing,
 formatting rows in parallel gave 4.5 to 3.8 s, and huge pages lost 1 s. None was kept then.
 
-174a2e2 cuts a page into runs of 256 KiB, decodes and formats them in parallel, and copies a response once, where its buffer used to
-grow in steps of 4 MiB. One run each, on a reference cluster with 310,000 listed tasks and a busy host; the outputs were identical:
+174a2e2 cuts a page into runs of 256 KiB, decodes and formats them in parallel, and joins the frames of a response at its end, where its buffer used to
+be copied at every 4 MiB. One run each, on a reference cluster with 310,000 listed tasks and a busy host; the outputs were identical:
 
 | Seconds | `job list --json` | `job list --all` | `task list --json` | `task list --all` |
 |---|---|---|---|---|
