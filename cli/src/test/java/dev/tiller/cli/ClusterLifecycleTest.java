@@ -13,7 +13,7 @@ import dev.tiller.cli.support.ExitCodes;
 import dev.tiller.cli.support.ServerPorts;
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.model.ClusterStatus;
-import dev.tiller.server.ClusterFiles;
+import dev.tiller.server.admin.ClusterFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

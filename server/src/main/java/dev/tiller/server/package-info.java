@@ -1,4 +1,4 @@
-/** The server process: its configuration, its initial files and the wiring of its parts. */
+/** The server process, which wires the parts in the subpackages together. */
 @NullMarked
 package dev.tiller.server;
 

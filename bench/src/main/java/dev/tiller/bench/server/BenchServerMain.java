@@ -2,8 +2,8 @@ package dev.tiller.bench.server;
 
 import dev.tiller.bench.control.ControlServer;
 import dev.tiller.protocol.tls.CertificateAuthority;
-import dev.tiller.server.ServerConfig;
 import dev.tiller.server.TillerServer;
+import dev.tiller.server.config.ServerConfig;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -3,7 +3,7 @@ package dev.tiller.cli.support;
 import dev.tiller.core.model.Member;
 import dev.tiller.protocol.tls.PrivateFiles;
 import dev.tiller.protocol.transport.ServerAddresses;
-import dev.tiller.server.ClusterFiles;
+import dev.tiller.server.admin.ClusterFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,4 +1,4 @@
-package dev.tiller.server;
+package dev.tiller.server.jvm;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,15 +1,14 @@
-package dev.tiller.server;
+package dev.tiller.server.network;
 
 import dev.tiller.core.model.Member;
 import dev.tiller.server.consensus.ReplicatedLog;
-import dev.tiller.server.network.ServerNetwork;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Passes the log's events to {@code delegate}, and its membership also to {@code network}. */
-record MembershipForwarder(ReplicatedLog.Listener delegate, ServerNetwork network)
+public record MembershipForwarder(ReplicatedLog.Listener delegate, ServerNetwork network)
     implements ReplicatedLog.Listener {
   @Override
   public void onMembersChanged(List<Member> members) {

@@ -1,4 +1,4 @@
-package dev.tiller.server;
+package dev.tiller.server.jvm;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 import tools.jackson.databind.ObjectReader;
 
 /** Once a cluster is large enough for it to matter, runs the code of changes and reads once. */
-final class WarmUp implements Runnable {
+public final class WarmUp implements Runnable {
   private static final Logger logger = LoggerFactory.getLogger(WarmUp.class);
 
   private static final int JOB_COUNT = 3_000;
@@ -35,7 +35,7 @@ final class WarmUp implements Runnable {
   private final ServerNode node;
   private boolean started;
 
-  WarmUp(ServerNode node) {
+  public WarmUp(ServerNode node) {
     this.node = node;
   }
 

@@ -1,4 +1,4 @@
-package dev.tiller.server;
+package dev.tiller.server.jvm;
 
 import dev.tiller.protocol.tls.Keys;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -10,7 +10,7 @@ import java.util.concurrent.Executor;
 import org.slf4j.LoggerFactory;
 
 /** Initializes independent libraries in parallel. journal/server-start.md has the gain. */
-final class LibraryPreloader {
+public final class LibraryPreloader {
   private static final Executor NEW_THREAD =
       task -> Thread.ofPlatform().name("preload").daemon().start(task);
 
@@ -20,7 +20,7 @@ final class LibraryPreloader {
    * The caller must wait for the result before it uses these libraries, since two threads that
    * initialize mutually dependent classes can deadlock.
    */
-  static CompletableFuture<Void> preloadLibraries() {
+  public static CompletableFuture<Void> preloadLibraries() {
     CompletableFuture<Void> logging =
         CompletableFuture.runAsync(LoggerFactory::getILoggerFactory, NEW_THREAD);
     return CompletableFuture.allOf(

@@ -1,4 +1,4 @@
-package dev.tiller.server;
+package dev.tiller.server.config;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -20,7 +20,7 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
 import tools.jackson.dataformat.yaml.YAMLWriteFeature;
 
 /** The YAML form of {@link ServerConfig}. Relative paths start at the file's directory. */
-final class ServerConfigFile {
+public final class ServerConfigFile {
   private static final int FORMAT_VERSION = 1;
   private static final String DEFAULT_DATA_DIRECTORY = "data";
   private static final String DEFAULT_TLS_DIRECTORY = "tls";
@@ -85,7 +85,7 @@ final class ServerConfigFile {
     }
   }
 
-  static void writeConfig(Path file, int serverId, List<Member> members) throws IOException {
+  public static void writeConfig(Path file, int serverId, List<Member> members) throws IOException {
     var document =
         new Document(
             FORMAT_VERSION,

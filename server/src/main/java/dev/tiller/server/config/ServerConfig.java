@@ -1,4 +1,4 @@
-package dev.tiller.server;
+package dev.tiller.server.config;
 
 import com.google.common.net.InetAddresses;
 import dev.tiller.core.model.Member;
@@ -42,16 +42,16 @@ public record ServerConfig(
     return findMember(members, serverId);
   }
 
-  Path getRaftDirectory() {
+  public Path getRaftDirectory() {
     return dataDirectory.resolve("raft");
   }
 
   /** The token is inside the data directory, so that it is lost together with the log. */
-  Path getBootstrapTokenFile() {
+  public Path getBootstrapTokenFile() {
     return dataDirectory.resolve("bootstrap-token");
   }
 
-  static Member findMember(List<Member> members, int serverId) {
+  public static Member findMember(List<Member> members, int serverId) {
     return members.stream()
         .filter(member -> member.getId() == serverId)
         .findFirst()
@@ -60,7 +60,7 @@ public record ServerConfig(
                 "the configuration's list of servers has no entry with id=" + serverId));
   }
 
-  static void validateMembers(List<Member> members) {
+  public static void validateMembers(List<Member> members) {
     Members.validateIds(members);
     var endpoints = new HashSet<String>();
     for (Member member : members) {

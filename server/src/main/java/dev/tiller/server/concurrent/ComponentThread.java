@@ -1,4 +1,4 @@
-package dev.tiller.server;
+package dev.tiller.server.concurrent;
 
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
@@ -8,12 +8,12 @@ import java.util.concurrent.LinkedBlockingQueue;
  * Runs one component's tasks in order. The queue has no limit of its own, because each producer has
  * one. A task that throws may have left the component inconsistent, so it ends the thread.
  */
-final class ComponentThread implements Executor {
+public final class ComponentThread implements Executor {
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
   private final Thread thread;
   private volatile boolean stopped;
 
-  ComponentThread(String name, Thread.UncaughtExceptionHandler failureHandler) {
+  public ComponentThread(String name, Thread.UncaughtExceptionHandler failureHandler) {
     thread =
         Thread.ofPlatform()
             .name(name)
@@ -22,17 +22,17 @@ final class ComponentThread implements Executor {
             .unstarted(this::runTasks);
   }
 
-  void start() {
+  public void start() {
     thread.start();
   }
 
   /** Discards the queued tasks, and all later ones. */
-  void stop() {
+  public void stop() {
     stopped = true;
     thread.interrupt();
   }
 
-  int getQueuedTaskCount() {
+  public int getQueuedTaskCount() {
     return tasks.size();
   }
 

@@ -1,4 +1,4 @@
-package dev.tiller.server;
+package dev.tiller.server.jvm;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.GarbageCollectorMXBean;
@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * counts the garbage as used, and so would otherwise grow it in every cycle, up to the limit. See
  * journal/garbage-collector.md.
  */
-final class HeapGrowthLimit {
-  static final Duration CHECK_INTERVAL = Duration.ofSeconds(10);
+public final class HeapGrowthLimit {
+  public static final Duration CHECK_INTERVAL = Duration.ofSeconds(10);
 
   /** A heap that needs no marking for this many checks is large enough. */
   private static final int MIN_IDLE_CHECK_COUNT = 3;
@@ -25,7 +25,7 @@ final class HeapGrowthLimit {
   private long lastPauseCount;
   private int idleCheckCount;
 
-  void checkCollector() {
+  public void checkCollector() {
     for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
       if (collector.getName().equals("G1 Concurrent GC")) {
         recordMarkingPauses(collector.getCollectionCount());

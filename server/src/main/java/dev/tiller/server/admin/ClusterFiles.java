@@ -1,7 +1,8 @@
-package dev.tiller.server;
+package dev.tiller.server.admin;
 
 import dev.tiller.protocol.tls.CertificateAuthority;
 import dev.tiller.protocol.tls.Credentials;
+import dev.tiller.server.config.ServerConfig;
 import dev.tiller.server.consensus.RaftAdmin;
 import dev.tiller.server.consensus.RaftLogOptions;
 import java.io.IOException;

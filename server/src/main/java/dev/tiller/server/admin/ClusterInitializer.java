@@ -1,4 +1,4 @@
-package dev.tiller.server;
+package dev.tiller.server.admin;
 
 import dev.tiller.client.TokenSecrets;
 import dev.tiller.core.controller.Restore;
@@ -16,6 +16,9 @@ import dev.tiller.protocol.tls.Identity;
 import dev.tiller.protocol.tls.JoinToken;
 import dev.tiller.protocol.tls.PrivateFiles;
 import dev.tiller.protocol.tls.Secrets;
+import dev.tiller.server.config.ServerConfig;
+import dev.tiller.server.config.ServerConfigFile;
+import dev.tiller.server.config.ServerCredentials;
 import dev.tiller.server.consensus.RaftAdmin;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;

@@ -1,4 +1,4 @@
-package dev.tiller.server;
+package dev.tiller.server.config;
 
 import dev.tiller.core.model.Member;
 import dev.tiller.protocol.tls.CertificateAuthority;
@@ -17,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A server's certificate. Every server holds the CA's key, so it renews its own. */
-final class ServerCredentials {
+public final class ServerCredentials {
   private static final Logger logger = LoggerFactory.getLogger(ServerCredentials.class);
 
   private final ServerConfig config;
@@ -25,7 +25,7 @@ final class ServerCredentials {
   private final TlsContext tlsContext;
   private volatile Credentials credentials;
 
-  ServerCredentials(ServerConfig config) throws IOException {
+  public ServerCredentials(ServerConfig config) throws IOException {
     this.config = config;
     Path directory = config.tlsDirectory();
     try {
@@ -48,28 +48,28 @@ final class ServerCredentials {
   }
 
   /** Returns the names under which HTTPS clients may reach {@code member}. */
-  static List<String> listHosts(Member member) {
+  public static List<String> listHosts(Member member) {
     return Stream.of(member.getHost(), "localhost", "127.0.0.1").distinct().toList();
   }
 
-  CertificateAuthority getAuthority() {
+  public CertificateAuthority getAuthority() {
     return authority;
   }
 
-  Credentials getCredentials() {
+  public Credentials getCredentials() {
     return credentials;
   }
 
-  Instant getExpiry() {
+  public Instant getExpiry() {
     return credentials.certificate().getNotAfter().toInstant();
   }
 
-  TlsContext getTlsContext() {
+  public TlsContext getTlsContext() {
     return tlsContext;
   }
 
   /** Returns whether the certificate was replaced. */
-  boolean renewIfDue(Instant now) {
+  public boolean renewIfDue(Instant now) {
     if (!credentials.isRenewalDue(now)) {
       return false;
     }

@@ -1,6 +1,7 @@
-package dev.tiller.server;
+package dev.tiller.server.admin;
 
 import dev.tiller.core.model.Member;
+import dev.tiller.server.config.ServerConfig;
 import dev.tiller.server.consensus.RaftAdmin;
 import dev.tiller.server.consensus.RaftLogOptions;
 import java.io.IOException;
@@ -25,8 +26,8 @@ public final class ClusterRecovery {
     return recoverServer(config, survivorIds, RaftLogOptions.DEFAULT_MARK_DIRECTORY);
   }
 
-  static long recoverServer(ServerConfig config, Set<Integer> survivorIds, Path markDirectory)
-      throws IOException {
+  public static long recoverServer(
+      ServerConfig config, Set<Integer> survivorIds, Path markDirectory) throws IOException {
     Path directory = config.getRaftDirectory();
     // The log knows the servers that were added after the configuration was written.
     List<Member> knownMembers =

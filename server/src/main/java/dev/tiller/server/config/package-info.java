@@ -1,0 +1,5 @@
+/** A server's configuration file and certificate. */
+@NullMarked
+package dev.tiller.server.config;
+
+import org.jspecify.annotations.NullMarked;

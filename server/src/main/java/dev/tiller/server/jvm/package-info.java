@@ -1,0 +1,5 @@
+/** Tuning of the Java runtime: library loading, compiler warm-up and heap growth. */
+@NullMarked
+package dev.tiller.server.jvm;
+
+import org.jspecify.annotations.NullMarked;
