@@ -30,7 +30,9 @@ public record JobDefinition(
     @Nullable Integer maxUnavailable,
     @Nullable Schedule schedule,
     @Nullable Parameters parameters,
-    @Nullable List<String> dependsOn) {
+    @Nullable List<String> dependsOn,
+    @Nullable String surgeAfter,
+    @Nullable String shutdownDelay) {
 
   public static JobDefinitionBuilder builder(String name) {
     return new JobDefinitionBuilder(name);
@@ -56,7 +58,20 @@ public record JobDefinition(
       @Nullable Boolean autoPromote,
       @Nullable Boolean autoRevert,
       @Nullable String progressDeadline,
-      @Nullable String minHealthy) {}
+      @Nullable String minHealthy,
+      @Nullable Integer maxSurge) {
+
+    /** A policy that starts no extra slots. */
+    public Update(
+        @Nullable Integer maxParallel,
+        @Nullable Integer canary,
+        @Nullable Boolean autoPromote,
+        @Nullable Boolean autoRevert,
+        @Nullable String progressDeadline,
+        @Nullable String minHealthy) {
+      this(maxParallel, canary, autoPromote, autoRevert, progressDeadline, minHealthy, null);
+    }
+  }
 
   /** A file that is written into the task's directory before the task starts. */
   public record InlineFile(

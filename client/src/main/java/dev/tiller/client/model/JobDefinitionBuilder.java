@@ -38,6 +38,8 @@ public final class JobDefinitionBuilder {
   private @Nullable Schedule schedule;
   private @Nullable Parameters parameters;
   private @Nullable List<String> dependsOn;
+  private @Nullable String surgeAfter;
+  private @Nullable String shutdownDelay;
 
   JobDefinitionBuilder(String name) {
     this.name = name;
@@ -148,6 +150,16 @@ public final class JobDefinitionBuilder {
     return this;
   }
 
+  public JobDefinitionBuilder surgeAfter(@Nullable String surgeAfter) {
+    this.surgeAfter = surgeAfter;
+    return this;
+  }
+
+  public JobDefinitionBuilder shutdownDelay(@Nullable String shutdownDelay) {
+    this.shutdownDelay = shutdownDelay;
+    return this;
+  }
+
   public JobDefinition build() {
     return new JobDefinition(
         name,
@@ -171,6 +183,8 @@ public final class JobDefinitionBuilder {
         maxUnavailable,
         schedule,
         parameters,
-        dependsOn);
+        dependsOn,
+        surgeAfter,
+        shutdownDelay);
   }
 }

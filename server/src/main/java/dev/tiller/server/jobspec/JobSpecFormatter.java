@@ -63,6 +63,9 @@ public final class JobSpecFormatter {
         .timeout(task.getTimeoutMs() == 0 ? null : formatDuration(task.getTimeoutMs()))
         .restart(formatRestart(spec.getRestart()))
         .maxUnavailable(spec.getMaxUnavailable())
+        .surgeAfter(spec.getSurgeAfterMs() == 0 ? null : formatDuration(spec.getSurgeAfterMs()))
+        .shutdownDelay(
+            spec.getShutdownDelayMs() == 0 ? null : formatDuration(spec.getShutdownDelayMs()))
         .schedule(spec.hasSchedule() ? formatSchedule(spec.getSchedule()) : null)
         .parameters(spec.hasParameters() ? formatParameters(spec.getParameters()) : null)
         .dependsOn(omitEmpty(spec.getDependsOnList()))
@@ -133,7 +136,8 @@ public final class JobSpecFormatter {
         update.getAutoPromote(),
         update.getAutoRevert(),
         formatDuration(update.getProgressDeadlineMs()),
-        formatDuration(update.getMinHealthyMs()));
+        formatDuration(update.getMinHealthyMs()),
+        update.getMaxSurge() == 0 ? null : update.getMaxSurge());
   }
 
   private static JobDefinition.HealthCheck formatHealthCheck(HealthCheck check) {

@@ -14,6 +14,7 @@ import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.client.model.JobDefinition;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.Leases;
 import dev.tiller.core.model.Parameters;
 import dev.tiller.core.model.RestartPolicy;
 import dev.tiller.core.model.Schedule;
@@ -62,6 +63,7 @@ public final class JobSpecParser {
             .setRestart(parseRestart(type, requireNonNullElse(job.restart(), DEFAULT_RESTART)))
             .setMaxUnavailable(
                 parseInteger("max_unavailable", job.maxUnavailable(), 1, 1, MAX_TASK_COUNT));
+    parseAvailabilityFields(job, builder);
     parseBatchFields(job, builder);
     JobSpec spec = builder.build();
     checkSize("", spec);
@@ -109,6 +111,7 @@ public final class JobSpecParser {
         .setAutoRevert(requireNonNullElse(update.autoRevert(), true))
         .setProgressDeadlineMs(deadlineMillis)
         .setMinHealthyMs((int) minHealthyMillis)
+        .setMaxSurge(parseInteger("update.max_surge", update.maxSurge(), 0, 0, MAX_TASK_COUNT))
         .build();
   }
 
@@ -134,6 +137,22 @@ public final class JobSpecParser {
             parseInteger(
                 "restart.attempts_per_worker", restart.attemptsPerWorker(), 2, 1, 1_000_000))
         .build();
+  }
+
+  private static void parseAvailabilityFields(JobDefinition job, JobSpec.Builder builder) {
+    builder.setShutdownDelayMs(
+        (int) parseDuration("shutdown_delay", job.shutdownDelay(), 0, 0, HOUR));
+    if (job.surgeAfter() != null) {
+      // A worker renews several times within the shortest lease, so a shorter silence is normal.
+      builder.setSurgeAfterMs(
+          parseDuration("surge_after", job.surgeAfter(), 0, Leases.MIN_LEASE_MILLIS, 7 * DAY));
+    }
+    if (builder.getType() != JobType.SERVICE) {
+      String reason = "requires type: service";
+      int maxSurge = builder.getUpdate().getMaxSurge();
+      Fields.requireAbsent("surge_after", job.surgeAfter(), reason);
+      Fields.requireAbsent("update.max_surge", maxSurge == 0 ? null : maxSurge, reason);
+    }
   }
 
   private static void parseBatchFields(JobDefinition job, JobSpec.Builder builder) {

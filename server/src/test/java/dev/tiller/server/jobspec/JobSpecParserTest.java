@@ -10,6 +10,7 @@ import dev.tiller.client.jobfile.JobFileReader;
 import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.client.model.FieldChange;
 import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobSpecs;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -75,6 +76,18 @@ class JobSpecParserTest {
   }
 
   @Test
+  void availabilityFieldsSurviveFormattingAndReplaceNoTask() {
+    JobSpec spec = parseFields("update: {max_surge: 2}, surge_after: 20s, shutdown_delay: 5s");
+
+    assertThat(spec.getUpdate().getMaxSurge()).isEqualTo(2);
+    assertThat(spec.getSurgeAfterMs()).isEqualTo(20_000);
+    assertThat(spec.getShutdownDelayMs()).isEqualTo(5_000);
+    assertThat(JobSpecParser.parseJob("job", JobSpecFormatter.formatJob(spec))).isEqualTo(spec);
+    assertThat(JobSpecs.computeRevision(spec, 1))
+        .isEqualTo(JobSpecs.computeRevision(parseFields(""), 1));
+  }
+
+  @Test
   void equivalentSpellingsGiveEqualSpecs() {
     assertThat(
             parseFields(
@@ -124,6 +137,11 @@ class JobSpecParserTest {
           update: {min_healthy: 11m} | update.progress_deadline
           restart: {delay: 5s, max_delay: 1s} | restart.max_delay
           stop_signal: SIGSTOP | stop_signal
+          update: {max_surge: -1} | update.max_surge
+          type: system, update: {max_surge: 1} | update.max_surge
+          type: batch, surge_after: 20s | surge_after
+          surge_after: 4s | surge_after
+          shutdown_delay: 61m | shutdown_delay
           schedule: {cron: '* * * * *'} | schedule
           type: batch, schedule: {cron: '61 * * * *'} | schedule.cron
           type: batch, schedule: {cron: '* * * * *', time_zone: Mars} | schedule.time_zone
