@@ -1,5 +1,8 @@
 package dev.tiller.core.scheduler;
 
+import java.util.List;
+import java.time.LocalTime;
+import com.google.common.base.Splitter;
 import com.cronutils.model.Cron;
 import com.cronutils.model.CronType;
 import com.cronutils.model.definition.CronDefinitionBuilder;
@@ -22,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Computes the launch times of a five-field cron expression in a time zone (UTC if empty).
  *
+ * <p>As in Vixie cron, a date must match both day fields if either starts with {@code *}, and
+ * otherwise one of them.
+ *
  * <p>The policy for daylight-saving transitions depends on the hour field:
  *
  * <ul>
@@ -43,6 +49,11 @@ public final class CronSchedule {
           "@monthly", "0 0 1 * *",
           "@yearly", "0 0 1 1 *");
 
+  /** Returns the first matching minute after {@code after}, or null if there is none. */
+  private interface Matcher {
+    @Nullable LocalDateTime findNextMatch(LocalDateTime after);
+  }
+
   private CronSchedule() {}
 
   /**
@@ -60,9 +71,10 @@ public final class CronSchedule {
 
   /** Returns the first launch time greater than {@code afterMillis}, or {@code Long.MAX_VALUE}. */
   public static long findNextLaunchMillis(Schedule schedule, long afterMillis) {
-    Cron cron = parseExpression(schedule.getCron());
+    String expression = normalizeExpression(schedule.getCron());
+    Cron cron = parseExpression(expression, schedule.getCron());
     ZoneRules rules = parseTimeZone(schedule.getTimeZone()).getRules();
-    ExecutionTime matcher = ExecutionTime.forCron(cron);
+    Matcher matcher = createMatcher(cron, expression);
     Instant after = Instant.ofEpochMilli(afterMillis);
     Instant launch =
         cron.retrieve(CronFieldName.HOUR).getExpression() instanceof Always
@@ -72,12 +84,12 @@ public final class CronSchedule {
   }
 
   private static @Nullable Instant findNextIntervalLaunch(
-      ExecutionTime matcher, ZoneRules rules, Instant after) {
+      Matcher matcher, ZoneRules rules, Instant after) {
     // Each iteration searches one period of constant offset.
     for (Instant earliest = after.plusMillis(1); ; ) {
       ZoneOffset offset = rules.getOffset(earliest);
       LocalDateTime match =
-          findNextMatch(matcher, LocalDateTime.ofInstant(earliest.minusMillis(1), offset));
+          matcher.findNextMatch(LocalDateTime.ofInstant(earliest.minusMillis(1), offset));
       if (match == null) {
         return null;
       }
@@ -90,9 +102,9 @@ public final class CronSchedule {
   }
 
   private static @Nullable Instant findNextTimeOfDayLaunch(
-      ExecutionTime matcher, ZoneRules rules, Instant after) {
+      Matcher matcher, ZoneRules rules, Instant after) {
     LocalDateTime match = LocalDateTime.ofInstant(after, rules.getOffset(after));
-    while ((match = findNextMatch(matcher, match)) != null) {
+    while ((match = matcher.findNextMatch(match)) != null) {
       ZoneOffsetTransition transition = rules.getTransition(match);
       // In an overlap, getOffset returns the offset of the first occurrence.
       Instant launch =
@@ -106,26 +118,52 @@ public final class CronSchedule {
     return null;
   }
 
-  /** Matches in UTC, so that the library's own handling of transitions never applies. */
-  private static @Nullable LocalDateTime findNextMatch(ExecutionTime matcher, LocalDateTime after) {
-    return matcher
-        .nextExecution(after.truncatedTo(ChronoUnit.MINUTES).atZone(ZoneOffset.UTC))
-        .map(match -> match.toLocalDateTime())
-        .orElse(null);
+  /** The library accepts either day field unless one is exactly "*". */
+  private static Matcher createMatcher(Cron cron, String expression) {
+    List<String> fields = Splitter.on(' ').splitToList(expression);
+    String day = fields.get(2);
+    String weekday = fields.get(4);
+    if (day.equals("*") || weekday.equals("*") || !(day.startsWith("*") || weekday.startsWith("*"))) {
+      return createLibraryMatcher(cron);
+    }
+    Matcher dates = createLibraryMatcher(PARSER.parse(String.join(" ", fields.subList(0, 4)) + " *"));
+    Matcher weekdays = createLibraryMatcher(PARSER.parse("* * * * " + weekday));
+    // Every date falls on each day of the week within 40 years.
+    return after -> {
+      LocalDateTime match = dates.findNextMatch(after);
+      while (match != null && !match.equals(weekdays.findNextMatch(match.minusMinutes(1)))) {
+        match = dates.findNextMatch(match.with(LocalTime.MAX));
+      }
+      return match;
+    };
   }
 
-  private static Cron parseExpression(String expression) {
+  /** Matches in UTC, so that the library's own handling of transitions never applies. */
+  private static Matcher createLibraryMatcher(Cron cron) {
+    ExecutionTime times = ExecutionTime.forCron(cron);
+    return after ->
+        times
+            .nextExecution(after.truncatedTo(ChronoUnit.MINUTES).atZone(ZoneOffset.UTC))
+            .map(match -> match.toLocalDateTime())
+            .orElse(null);
+  }
+
+  private static String normalizeExpression(String expression) {
     if (expression.length() > MAX_EXPRESSION_LENGTH) {
       throw new IllegalArgumentException(
           "cron expression has %d characters; the limit is %d"
               .formatted(expression.length(), MAX_EXPRESSION_LENGTH));
     }
+    // The library maps SUN to 7, and would reject SUN-THU as a descending range.
+    return EXPRESSIONS_BY_ALIAS
+        .getOrDefault(expression.strip(), expression.trim())
+        .replaceAll("\\s+", " ")
+        .replaceAll("(?i)SUN-", "0-");
+  }
+
+  private static Cron parseExpression(String normalized, String expression) {
     try {
-      // The library maps SUN to 7, and would reject SUN-THU as a descending range.
-      return PARSER.parse(
-          EXPRESSIONS_BY_ALIAS
-              .getOrDefault(expression.strip(), expression)
-              .replaceAll("(?i)SUN-", "0-"));
+      return PARSER.parse(normalized);
     } catch (RuntimeException e) {
       throw new IllegalArgumentException(
           "cron expression \"%s\" is invalid (expected: minute hour day-of-month month day-of-week): %s"

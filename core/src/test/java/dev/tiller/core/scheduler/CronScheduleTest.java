@@ -78,6 +78,10 @@ class CronScheduleTest {
     "0 9 * feb mon-fri, 2027-02-01T09:00Z",
     "0 9 * * SAT-SUN, 2027-01-02T09:00Z",
     "0 9 * * SUN-TUE, 2027-01-03T09:00Z",
+    "0 0 */2 * MON, 2027-01-11T00:00Z",
+    "0 0 4 * */2, 2027-02-04T00:00Z",
+    "0 0 1-31/2 * MON, 2027-01-03T00:00Z",
+    "0 0 29 2 */7, 2032-02-29T00:00Z",
     "0 0 29 2 *, 2028-02-29T00:00Z"
   })
   void namesAndAliasesAreAccepted(String cron, String expected) {
@@ -115,10 +119,10 @@ class CronScheduleTest {
     long expected =
         start
             .plusDays(1)
-            .datesUntil(start.plusYears(9))
+            .datesUntil(start.plusYears(41))
             .filter(date -> month.values().contains(date.getMonthValue()))
             .filter(
-                day.isWildcard() || weekday.isWildcard()
+                day.text().startsWith("*") || weekday.text().startsWith("*")
                     ? matchesDay.and(matchesWeekday)
                     : matchesDay.or(matchesWeekday))
             .mapToLong(date -> date.toEpochDay() * 86_400_000)
