@@ -140,6 +140,29 @@ class DamagedStateTest extends DirectedTest {
   }
 
   @Test
+  void badRecordOfAnEarlierTermIsReportedOnce() {
+    Server leader = cluster.findLeader();
+    damage.commitUndecodableEntry(leader);
+    Runnable restoreProposals = faults.dropProposals(leader, 100);
+    cluster.runUntil(
+        "the followers reject the entry",
+        SECOND,
+        () ->
+            cluster.getFollowers().stream()
+                .allMatch(server -> server.getNode().getCounters().rejectedEntries.sum() == 1));
+
+    changeLeader();
+    restoreProposals.run();
+
+    assertThat(awaitIncidents(Incident.Kind.ENTRY_REJECTED, 1).getFirst().getDetail())
+        .startsWith("undecodable");
+    cluster.runUntilSettled();
+    changeLeader();
+    cluster.runUntilSettled();
+    assertThat(cluster.logChecker.getIncidents(Incident.Kind.ENTRY_REJECTED)).hasSize(1);
+  }
+
+  @Test
   void writesInFlightBehindABadRecordAreDecidedAgain() {
     Server leader = cluster.findLeader();
     damage.corruptNextProposal(leader);

@@ -1,8 +1,5 @@
 package dev.tiller.core.scheduler;
 
-import java.util.List;
-import java.time.LocalTime;
-import com.google.common.base.Splitter;
 import com.cronutils.model.Cron;
 import com.cronutils.model.CronType;
 import com.cronutils.model.definition.CronDefinitionBuilder;
@@ -10,15 +7,18 @@ import com.cronutils.model.field.CronFieldName;
 import com.cronutils.model.field.expression.Always;
 import com.cronutils.model.time.ExecutionTime;
 import com.cronutils.parser.CronParser;
+import com.google.common.base.Splitter;
 import dev.tiller.core.model.Schedule;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -123,10 +123,13 @@ public final class CronSchedule {
     List<String> fields = Splitter.on(' ').splitToList(expression);
     String day = fields.get(2);
     String weekday = fields.get(4);
-    if (day.equals("*") || weekday.equals("*") || !(day.startsWith("*") || weekday.startsWith("*"))) {
+    if (day.equals("*")
+        || weekday.equals("*")
+        || !(day.startsWith("*") || weekday.startsWith("*"))) {
       return createLibraryMatcher(cron);
     }
-    Matcher dates = createLibraryMatcher(PARSER.parse(String.join(" ", fields.subList(0, 4)) + " *"));
+    Matcher dates =
+        createLibraryMatcher(PARSER.parse(String.join(" ", fields.subList(0, 4)) + " *"));
     Matcher weekdays = createLibraryMatcher(PARSER.parse("* * * * " + weekday));
     // Every date falls on each day of the week within 40 years.
     return after -> {

@@ -1,10 +1,16 @@
 package dev.tiller.server.replica;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.tiller.core.model.Command;
+import dev.tiller.core.model.IdempotencyKey;
 import dev.tiller.core.model.Incident;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.Scrubber;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,13 +19,55 @@ import org.slf4j.LoggerFactory;
 final class IncidentReporter {
   private static final Logger LOG = LoggerFactory.getLogger(IncidentReporter.class);
   private static final int MAX_INCIDENTS_PER_PASS = 50;
+  private static final int MAX_UNRECORDED_REJECTIONS = 500;
+  private static final long REJECTION_RETRY_NANOS = 1_000_000_000;
 
   private final NodeContext context;
   private final Consumer<Command.Builder> commandSubmitter;
+  // Every server keeps them, because the leader that commits an entry may never report it.
+  private final Map<Long, Incident> unrecordedRejectionsByIndex = new LinkedHashMap<>();
+  private long rejectionsReportedNanos;
 
   IncidentReporter(NodeContext context, Consumer<Command.Builder> commandSubmitter) {
     this.context = context;
     this.commandSubmitter = commandSubmitter;
+    this.rejectionsReportedNanos = context.readNanos() - REJECTION_RETRY_NANOS;
+  }
+
+  /** Keeps the rejection until the log records it, and reports it now if {@code leading}. */
+  void addRejection(long index, String reason, boolean leading) {
+    Incident incident = createIncident(Incident.Kind.ENTRY_REJECTED, "entry:" + index, reason);
+    if (unrecordedRejectionsByIndex.size() < MAX_UNRECORDED_REJECTIONS) {
+      unrecordedRejectionsByIndex.put(index, incident);
+    }
+    if (leading) {
+      reportRejection(index, incident);
+    }
+  }
+
+  /** A server whose state was damaged may have rejected entries that all others applied. */
+  void discardRejections() {
+    unrecordedRejectionsByIndex.clear();
+  }
+
+  /** Drops the rejections that {@code state} records, and reports the rest if {@code leading}. */
+  void handleTimers(ClusterState state, boolean leading, long nowNanos) {
+    if (unrecordedRejectionsByIndex.isEmpty()) {
+      return;
+    }
+    Set<String> subjects = state.getIncidents().stream().map(Incident::getSubject).collect(toSet());
+    unrecordedRejectionsByIndex
+        .values()
+        .removeIf(incident -> subjects.contains(incident.getSubject()));
+    if (leading && nowNanos - rejectionsReportedNanos >= REJECTION_RETRY_NANOS) {
+      rejectionsReportedNanos = nowNanos;
+      unrecordedRejectionsByIndex.forEach(this::reportRejection);
+    }
+  }
+
+  /** The key depends on {@code index} alone, so the reports of several leaders give one record. */
+  private void reportRejection(long index, Incident incident) {
+    submitIncident(IdempotencyKey.newBuilder().setLow(index).build(), incident);
   }
 
   void reportRebuilds(Scrubber.Report report, ClusterState state) {
@@ -48,14 +96,20 @@ final class IncidentReporter {
   }
 
   void reportIncident(Incident.Kind kind, String subject, String detail) {
+    submitIncident(context.createIdempotencyKey(), createIncident(kind, subject, detail));
+  }
+
+  private void submitIncident(IdempotencyKey key, Incident incident) {
     commandSubmitter.accept(
-        Command.newBuilder()
-            .setIdempotencyKey(context.createIdempotencyKey())
-            .setRecordIncident(
-                Incident.newBuilder()
-                    .setKind(kind)
-                    .setServerId(context.serverId())
-                    .setSubject(subject)
-                    .setDetail(detail)));
+        Command.newBuilder().setIdempotencyKey(key).setRecordIncident(incident));
+  }
+
+  private Incident createIncident(Incident.Kind kind, String subject, String detail) {
+    return Incident.newBuilder()
+        .setKind(kind)
+        .setServerId(context.serverId())
+        .setSubject(subject)
+        .setDetail(detail)
+        .build();
   }
 }

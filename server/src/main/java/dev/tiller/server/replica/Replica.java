@@ -209,9 +209,7 @@ final class Replica {
   private void reportRejection(long index, String reason) {
     context.counters().rejectedEntries.increment();
     LOG.warn("rejected the entry at index={}: {}", index, reason);
-    if (leadership != null) {
-      incidents.reportIncident(Incident.Kind.ENTRY_REJECTED, "entry:" + index, reason);
-    }
+    incidents.addRejection(index, reason, leadership != null);
   }
 
   /** Takes a snapshot that the log has loaded, unless a reloaded state is already ahead of it. */
@@ -255,6 +253,7 @@ final class Replica {
   void handleTimers(long nowNanos) {
     stateSource.handleTimers(nowNanos);
     snapshotGate.releaseIfConfirmed();
+    incidents.handleTimers(applied, leadership != null, nowNanos);
     scrubSchedule.startPassIfDue(applied, nowNanos);
     if (reload != null) {
       reload.handleTimers(nowNanos);
@@ -284,6 +283,7 @@ final class Replica {
     LOG.error("leaving service to reload the state from a peer: {}", reason);
     endLeadership();
     catchUpFetch.cancelTransfer();
+    incidents.discardRejections();
     reload = new StateReload(context, peers, reason, appliedIndex, this::finishReload);
   }
 
