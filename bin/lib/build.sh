@@ -30,6 +30,12 @@ build_module_if_stale() {
     cp "$module"/target/tiller-"$module"-*.jar target/build.timestamp --preserve=timestamps "$module/target/dependency"
     picocli_jar=$(echo "$module"/target/dependency/picocli-*.jar)
     "$JAVA_HOME/bin/java" -cp "$picocli_jar" bin/lib/UpgradeClassFiles.java "$picocli_jar"
+    # Netty would otherwise extract these to the temporary directory, which may be mounted noexec.
+    for jar in "$TILLER_HOME/$module"/target/dependency/netty-*-linux-*.jar; do
+      (cd "$module/target/dependency" && "$JAVA_HOME/bin/jar" --extract --file "$jar" META-INF/native/)
+    done
+    mv "$module/target/dependency/META-INF/native" "$module/target/dependency"
+    rmdir "$module/target/dependency/META-INF"
     # Replacing the directory keeps the jars of running processes intact.
     rm -rf "$library_directory"
     mkdir -p "$(dirname "$library_directory")"

@@ -49,6 +49,7 @@ public record JavaCommand(
             .add(Path.of(System.getProperty("java.home"), "bin", "java").toString())
             .addAll(profile.readFlags())
             .addAll(profile == JvmProfile.SERVER ? ServerCache.getJvmFlags() : List.of())
+            .add("-Djava.library.path=" + System.getProperty("java.library.path"))
             .addAll(extraJvmFlags)
             .add("-cp", System.getProperty("java.class.path"), mainClass)
             .addAll(arguments)

@@ -1,6 +1,7 @@
 package dev.tiller.server.consensus.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -12,10 +13,16 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,17 +48,34 @@ final class HighWaterMark {
       MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private final Path markDirectory;
-  private final Path file;
+  private final String namePrefix;
+  private Path file;
   private volatile @Nullable ByteBuffer mapping;
 
   HighWaterMark(Path markDirectory, Path dataDirectory) throws IOException {
     this.markDirectory = Files.createDirectories(markDirectory);
     String pathHash =
         Hashing.sha256().hashString(dataDirectory.toRealPath().toString(), UTF_8).toString();
-    file = markDirectory.resolve("tiller-%s.mark".formatted(pathHash.substring(0, 32)));
-    if (isTrusted(file, dataDirectory)) {
+    namePrefix = "tiller-" + pathHash.substring(0, 32);
+    file = markDirectory.resolve(namePrefix + ".mark");
+    List<Path> trustedFiles = new ArrayList<>();
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(markDirectory, namePrefix + "*.mark")) {
+      for (Path candidate : files) {
+        if (isTrusted(candidate, dataDirectory)) {
+          trustedFiles.add(candidate);
+        }
+      }
+    }
+    if (trustedFiles.size() == 1) {
+      file = trustedFiles.getFirst();
       ByteBuffer stored = mapFile();
       mapping = stored.getLong(0) == MAGIC_AND_VERSION ? stored : null;
+    } else {
+      // Servers of different users have run on the directory, and any of their marks may be stale.
+      for (Path ambiguousFile : trustedFiles) {
+        Files.deleteIfExists(ambiguousFile);
+      }
     }
   }
 
@@ -95,7 +119,13 @@ final class HighWaterMark {
     Path temporaryFile = Files.createTempFile(markDirectory, "tiller-", ".tmp");
     try {
       Files.write(temporaryFile, content.array());
-      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+      try {
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+      } catch (FileSystemException _) {
+        // Another user holds the name, and cannot predict a random one.
+        file = markDirectory.resolve("%s-%s.mark".formatted(namePrefix, UUID.randomUUID()));
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+      }
     } finally {
       Files.deleteIfExists(temporaryFile);
     }
@@ -103,18 +133,26 @@ final class HighWaterMark {
   }
 
   void deleteFile() throws IOException {
-    mapping = null;
-    Files.deleteIfExists(file);
+    if (mapping != null) {
+      mapping = null;
+      Files.deleteIfExists(file);
+    }
   }
 
   /** Any user may create files in the mark directory, so only two owners are trusted. */
   private static boolean isTrusted(Path file, Path dataDirectory) throws IOException {
-    if (!Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS) || Files.size(file) != FILE_BYTES) {
+    Map<String, Object> attributes;
+    try {
+      attributes = Files.readAttributes(file, "unix:isRegularFile,size,uid", NOFOLLOW_LINKS);
+    } catch (NoSuchFileException _) {
       return false;
     }
-    Object ownerId = Files.getAttribute(file, "unix:uid");
-    return ownerId.equals(ROOT_USER_ID)
-        || ownerId.equals(Files.getAttribute(dataDirectory, "unix:uid"));
+    Object ownerId = attributes.get("uid");
+    return Boolean.TRUE.equals(attributes.get("isRegularFile"))
+        && Long.valueOf(FILE_BYTES).equals(attributes.get("size"))
+        && Files.isWritable(file)
+        && (Integer.valueOf(ROOT_USER_ID).equals(ownerId)
+            || Files.getAttribute(dataDirectory, "unix:uid").equals(ownerId));
   }
 
   private ByteBuffer mapFile() throws IOException {
