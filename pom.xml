@@ -11,6 +11,7 @@
 
   <modules>
     <module>core</module>
+    <module>raft</module>
     <module>protocol</module>
     <module>server</module>
     <module>worker</module>
@@ -60,6 +61,11 @@
       <dependency>
         <groupId>dev.tiller</groupId>
         <artifactId>tiller-core</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tiller</groupId>
+        <artifactId>tiller-raft</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

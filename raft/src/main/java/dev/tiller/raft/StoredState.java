@@ -1,0 +1,28 @@
+package dev.tiller.raft;
+
+import dev.tiller.raft.model.HardState;
+import dev.tiller.raft.model.Membership;
+import dev.tiller.raft.model.Position;
+import dev.tiller.raft.model.SnapshotInfo;
+import java.util.List;
+
+/**
+ * What a server finds on its disk when it starts. It holds no payloads.
+ *
+ * @param snapshot the snapshot that the state machine starts from, or the default instance. The
+ *     snapshot of a new or restored cluster is at {@link #FOUNDING_INDEX}.
+ * @param termStarts the position of the first stored entry of each term, in order. The log either
+ *     is empty, contains the snapshot's position, or starts directly after it.
+ * @param lastIndex the index of the last stored entry; ignored if {@code termStarts} is empty
+ * @param memberships those of the stored entries, in order, each with its position
+ */
+public record StoredState(
+    DiskStatus status,
+    HardState hardState,
+    SnapshotInfo snapshot,
+    List<Position> termStarts,
+    long lastIndex,
+    List<Membership> memberships) {
+  /** Every entry that a leader has written has a larger index. */
+  public static final long FOUNDING_INDEX = 1;
+}
