@@ -60,7 +60,8 @@ final class Preemptions {
   }
 
   /** Frees capacity for {@code demand}, unless the job's earlier victims are still exiting. */
-  void preemptTasks(String jobName, Demand demand) {
+  void preemptTasks(WorkerRequest demand) {
+    String jobName = demand.jobName();
     JobSpec spec = demand.spec();
     if (spec.getPriority() <= lowestPriority || hasExitingVictims(jobName)) {
       return;
@@ -76,7 +77,7 @@ final class Preemptions {
         Preemption.selectVictims(
             tip.getState(),
             spec,
-            demand.evaluation().getTaskCount(),
+            demand.taskCount(),
             demand.mayUseWorker().and(workerId -> !holdsByWorker.containsKey(workerId)))) {
       for (AssignedSlot victim : choice.victims()) {
         if (!Slots.isStopping(victim.slot().getTask())) {
