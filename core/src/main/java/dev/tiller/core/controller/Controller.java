@@ -36,6 +36,7 @@ public final class Controller {
   private final JobCommands jobCommands;
   private final WorkerCommands workerCommands;
   private final LeaseMonitor leaseMonitor;
+  private final long termMarkId;
   private long generationStartNanos;
   private long watcherRefreshNanos;
 
@@ -47,6 +48,7 @@ public final class Controller {
     this.jobCommands = new JobCommands(tip, queue);
     this.workerCommands = new WorkerCommands(tip, new TaskReports(tip, queue, scheduler, counters));
     this.leaseMonitor = new LeaseMonitor(tip, queue, counters);
+    this.termMarkId = random.nextLong() | 1;
     this.generationStartNanos = tip.getNowNanos();
     this.watcherRefreshNanos = tip.getNowNanos();
     scheduler.recoverQueue();
@@ -105,7 +107,8 @@ public final class Controller {
       case PROMOTE_JOB -> jobCommands.promoteJob(command.getPromoteJob());
       case DISPATCH_JOB -> jobCommands.dispatchJob(command.getDispatchJob());
       case DRAIN_WORKER -> workerCommands.drainWorker(command.getDrainWorker());
-      case REMOVE_WORKER -> workerCommands.removeWorker(command.getRemoveWorker());
+      case REMOVE_WORKER -> leaseMonitor.removeWorker(command.getRemoveWorker());
+      case RELEASE_HOLD -> Epochs.releaseHold(tip);
       case ENROL_WORKER -> workerCommands.enrolWorker(command.getEnrolWorker());
       case WORKER_BATCH -> workerCommands.recordBatch(command.getWorkerBatch(), originId);
       case PUT_TOKEN -> TokenCommands.putToken(tip, command.getPutToken());
@@ -188,11 +191,20 @@ public final class Controller {
     }
   }
 
+  /**
+   * Records this term and the log's {@code epoch}, unless the tip has them. Call it before any
+   * other decision on a new or restarted tip.
+   */
+  public void recordHistory(long epoch, int maxLeaseMillis) {
+    Epochs.recordHistory(tip, epoch, termMarkId, maxLeaseMillis);
+  }
+
   /** Records the log's membership, and raises the feature level to one that all servers know. */
   public void recordClusterInfo(List<Member> members, int commonFeatureLevel) {
     ClusterInfo info = tip.getState().getClusterInfo();
     int featureLevel = Math.max(Math.max(1, info.getFeatureLevel()), commonFeatureLevel);
-    if (info.getMembersList().equals(members) && info.getFeatureLevel() == featureLevel) {
+    boolean sameMembers = info.getMembersList().equals(members);
+    if (sameMembers && info.getFeatureLevel() == featureLevel) {
       return;
     }
     tip.commitTransaction(
@@ -201,6 +213,7 @@ public final class Controller {
                 info.toBuilder()
                     .clearMembers()
                     .addAllMembers(members)
+                    .setGeneration(sameMembers ? info.getGeneration() : tip.getSequence())
                     .setFeatureLevel(featureLevel))
             .build());
   }

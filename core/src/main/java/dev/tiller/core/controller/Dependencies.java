@@ -1,92 +1,97 @@
 package dev.tiller.core.controller;
 
-import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobType;
-import dev.tiller.core.scheduler.CronSchedule;
+import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
-import java.util.ArrayDeque;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Evaluates {@code depends_on}. */
+/** Evaluates one job's {@code depends_on}. */
 final class Dependencies {
+  private final ClusterState state;
+  private final JobState job;
+  private final List<String> awaitedChildren = new ArrayList<>();
+  private final List<String> watchedNames = new ArrayList<>();
+  private @Nullable String waitReason;
+  private @Nullable String failureReason;
+
+  private Dependencies(ClusterState state, JobState job) {
+    this.state = state;
+    this.job = job;
+  }
+
   /**
-   * Why a job cannot start.
+   * Records what {@code job} waits for, or that its dependencies are met, and queues it again for
+   * when that changes.
    *
-   * @param failed whether a dependency ended without completing
+   * @return why the job must fail, in which case nothing was recorded; or null
    */
-  record Unmet(String reason, boolean failed) {}
-
-  private Dependencies() {}
-
-  static boolean hasCycle(ClusterState state, JobSpec spec) {
-    if (spec.getDependsOnCount() == 0) {
-      return false;
+  static @Nullable String checkDependencies(Tip tip, JobQueue queue, JobState job) {
+    var check = new Dependencies(tip.getState(), job);
+    job.getSpec().getDependsOnList().forEach(check::checkDependency);
+    if (check.failureReason != null) {
+      return check.failureReason;
     }
-    Set<String> visitedNames = new HashSet<>();
-    ArrayDeque<String> pendingNames = new ArrayDeque<>(spec.getDependsOnList());
-    while (!pendingNames.isEmpty()) {
-      String name = pendingNames.remove();
-      if (name.equals(spec.getName())) {
-        return true;
-      }
-      JobState job = state.findVisibleJob(name);
-      if (job != null && visitedNames.add(name)) {
-        pendingNames.addAll(job.getSpec().getDependsOnList());
-      }
+    Job.Builder record = job.job().toBuilder().clearAwaitedChildren();
+    if (check.waitReason == null) {
+      record.setDependenciesMet(true).clearBlockedReason();
+      queue.markDirty(job.name());
+    } else {
+      record.addAllAwaitedChildren(check.awaitedChildren).setBlockedReason(check.waitReason);
+      check.watchedNames.forEach(name -> queue.watchJob(name, job.name()));
     }
-    return false;
+    if (!record.build().equals(job.job())) {
+      tip.commitTransaction(JobWrite.newBuilder().setName(job.name()).setJob(record));
+    }
+    return null;
   }
 
-  /** Returns null if every dependency of {@code job} has completed; otherwise watches them all. */
-  static @Nullable Unmet findUnmet(ClusterState state, JobQueue queue, JobState job) {
-    Unmet result = null;
-    Set<String> watchedNames = new HashSet<>();
-    for (String name : job.getSpec().getDependsOnList()) {
-      Unmet unmet = checkDependency(state, job, name, watchedNames);
-      if (unmet != null && (result == null || unmet.failed())) {
-        result = unmet;
-      }
-    }
-    if (result != null && !result.failed()) {
-      watchedNames.forEach(name -> queue.watchJob(name, job.name()));
-    }
-    return result;
-  }
-
-  private static @Nullable Unmet checkDependency(
-      ClusterState state, JobState job, String name, Set<String> watchedNames) {
+  private void checkDependency(String name) {
     watchedNames.add(name);
     JobState dependency = state.findVisibleJob(name);
     if (dependency == null) {
-      return new Unmet("waiting for job %s, which does not exist".formatted(name), false);
+      recordWait("waiting for job %s, which does not exist".formatted(name));
+    } else if (JobSpecs.isTemplate(dependency.getSpec())) {
+      checkTemplate(dependency);
+    } else if (dependency.getSpec().getType() != JobType.BATCH) {
+      failureReason = "dependency %s is not a batch job".formatted(name);
+    } else if (dependency.job().getStopped() || dependency.job().getFailed()) {
+      failureReason = "dependency %s failed or was stopped".formatted(name);
+    } else if (dependency.job().getFinishedAtMs() == 0) {
+      recordWait("waiting for job %s to complete".formatted(name));
     }
-    JobSpec spec = dependency.getSpec();
-    if (JobSpecs.isTemplate(spec)) {
-      // Two jobs that are due at one time may be launched in either order.
-      boolean launchIsDue =
-          spec.hasSchedule()
-              && CronSchedule.findNextLaunchMillis(
-                      spec.getSchedule(), dependency.job().getLastLaunchAtMs())
-                  <= job.job().getScheduledAtMs();
-      if (!launchIsDue && !dependency.job().getLastChild().isEmpty()) {
-        return checkDependency(state, job, dependency.job().getLastChild(), watchedNames);
+  }
+
+  private void checkTemplate(JobState template) {
+    String childName = findAwaitedChild(template);
+    if (childName != null) {
+      awaitedChildren.add(childName);
+      checkDependency(childName);
+    } else if (template.job().getStopped()) {
+      failureReason = "dependency %s failed or was stopped".formatted(template.name());
+    } else {
+      recordWait("waiting for job %s to launch".formatted(template.name()));
+    }
+  }
+
+  /** A choice lasts as long as the child exists, so that later launches do not replace it. */
+  private @Nullable String findAwaitedChild(JobState template) {
+    for (String name : job.job().getAwaitedChildrenList()) {
+      if (template.name().equals(JobSpecs.findTemplateName(name))
+          && state.findVisibleJob(name) != null) {
+        return name;
       }
-      if (!dependency.job().getStopped()) {
-        return new Unmet("waiting for job %s to launch".formatted(name), false);
-      }
     }
-    if (spec.getType() != JobType.BATCH) {
-      return new Unmet("dependency %s is not a batch job".formatted(name), true);
+    return Templates.findChildFor(state, template, job.job().getScheduledAtMs());
+  }
+
+  private void recordWait(String reason) {
+    if (waitReason == null) {
+      waitReason = reason;
     }
-    if (dependency.job().getStopped() || dependency.job().getFailed()) {
-      return new Unmet("dependency %s failed or was stopped".formatted(name), true);
-    }
-    return dependency.job().getFinishedAtMs() == 0
-        ? new Unmet("waiting for job %s to complete".formatted(name), false)
-        : null;
   }
 }

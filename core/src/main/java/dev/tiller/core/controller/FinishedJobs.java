@@ -2,6 +2,7 @@ package dev.tiller.core.controller;
 
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobWrite;
+import dev.tiller.core.state.JobLinks.Relation;
 import dev.tiller.core.state.JobState;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -59,7 +60,7 @@ final class FinishedJobs {
       if (job == null || job.job().getFinishedAtMs() == 0) {
         continue;
       }
-      if (queue.isWatched(job.name()) || isLastChild(job.name())) {
+      if (queue.isWatched(job.name()) || isAwaited(job.name()) || isLastChild(job.name())) {
         addJob(job.name(), tip.getWallMillis());
       } else {
         tip.commitTransaction(JobWrite.newBuilder().setName(job.name()).setDeleteJob(true));
@@ -67,10 +68,13 @@ final class FinishedJobs {
     }
   }
 
+  private boolean isAwaited(String name) {
+    return tip.getState().getJobLinks().getNames(Relation.WAITER, name).size() > 0;
+  }
+
   private boolean isLastChild(String name) {
-    int separatorIndex = name.indexOf(JobSpecs.CHILD_SEPARATOR);
-    JobState template =
-        separatorIndex < 0 ? null : tip.getState().findJob(name.substring(0, separatorIndex));
+    String templateName = JobSpecs.findTemplateName(name);
+    JobState template = templateName == null ? null : tip.getState().findJob(templateName);
     return template != null && template.job().getLastChild().equals(name);
   }
 }

@@ -34,7 +34,7 @@ final class JobCommands {
   }
 
   CommandResult putJob(PutJob command) {
-    JobSpec spec = command.getSpec();
+    JobSpec spec = Submissions.getEffectiveSpec(tip.getState(), command);
     JobState visible = tip.getState().findVisibleJob(spec.getName());
     long version = visible == null ? 0 : visible.job().getVersion();
     if (command.hasExpectedVersion() && command.getExpectedVersion() != version) {
@@ -43,9 +43,9 @@ final class JobCommands {
     if (visible != null && isRunningSpec(visible, spec)) {
       return Results.createJobResult(Code.UNCHANGED, version);
     }
-    if (Dependencies.hasCycle(tip.getState(), spec)) {
-      return Results.createError(
-          Code.INVALID, "depends_on: job=%s would depend on itself", spec.getName());
+    String problem = DependencyCycles.findProblem(tip.getState(), spec);
+    if (problem != null) {
+      return Results.createError(Code.INVALID, "%s", problem);
     }
     CommandResult result =
         commitChange(JobVersions.writeSpec(tip, tip.getState().findJob(spec.getName()), spec));
@@ -70,7 +70,7 @@ final class JobCommands {
           JobWrite.Builder write =
               JobVersions.writeSpec(
                   tip, job, job.getSpec().toBuilder().setCount(command.getCount()).build());
-          if (job.job().hasRollout()) {
+          if (job.job().getRollout().getStatus() == Rollout.Status.FAILED) {
             // Scaling does not retry a failed rollout.
             write.getJobBuilder().setRollout(job.job().getRollout());
           }
@@ -109,6 +109,10 @@ final class JobCommands {
           }
           if (isRunningSpec(job, version.getSpec())) {
             return Results.createJobResult(Code.UNCHANGED, job.job().getVersion());
+          }
+          String problem = DependencyCycles.findProblem(tip.getState(), version.getSpec());
+          if (problem != null) {
+            return Results.createError(Code.INVALID, "%s", problem);
           }
           return commitChange(
               JobVersions.writeRevert(tip, job, version.getSpec(), version.getVersion()));

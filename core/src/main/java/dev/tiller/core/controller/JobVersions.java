@@ -9,11 +9,14 @@ import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.state.JobState;
+import it.unimi.dsi.fastutil.longs.LongArraySet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the writes that give a job a new version, and bounds its history. */
 final class JobVersions {
+  /** So many of the latest versions are kept, and the newest version of so many revisions. */
   private static final int HISTORY_LENGTH = 6;
 
   private JobVersions() {}
@@ -44,20 +47,28 @@ final class JobVersions {
     if (!sameRevision
         || (previous != null
             && !previous.getSpec().getDependsOnList().equals(spec.getDependsOnList()))) {
-      job.clearDependenciesMet();
+      job.clearDependenciesMet().clearAwaitedChildren();
     }
     Rollout.Status status = job.getRollout().getStatus();
     if (spec.getType() == JobType.BATCH) {
       job.clearRollout().clearStableVersion();
-    } else if (sameRevision && status == Rollout.Status.SUCCEEDED) {
+    } else if (sameRevision && status == Rollout.Status.SUCCEEDED && isStable(old, revision)) {
       job.setStableVersion(job.getVersion());
-    } else if (!sameRevision || status == Rollout.Status.FAILED) {
+    } else if (!sameRevision
+        || status == Rollout.Status.FAILED
+        // A rollout without tasks proved nothing, so the first tasks get one of their own.
+        || (status == Rollout.Status.SUCCEEDED && spec.getCount() > 0)) {
       job.setRollout(
           Rollout.newBuilder()
               .setVersion(job.getVersion())
               .setPromoted(spec.getUpdate().getCanary() == 0 || previous == null));
     }
     return appendVersion(tip, old, write.setJob(job), spec, revision);
+  }
+
+  private static boolean isStable(JobState job, long revision) {
+    JobVersion stable = job.findVersion(job.job().getStableVersion());
+    return stable != null && stable.getRevision() == revision;
   }
 
   /** Returns the write that stops the job. Its version increases, for compare-and-set. */
@@ -92,21 +103,27 @@ final class JobVersions {
             .setSpec(spec)
             .setCreatedAtMs(tip.getWallMillis()));
     List<JobVersion> versions = old.versions();
-    for (int index = 0; index <= versions.size() - HISTORY_LENGTH; index++) {
+    boolean newRevision = versions.isEmpty() || versions.getLast().getRevision() != revision;
+    LongSet newerRevisions = new LongArraySet(new long[] {revision});
+    for (int index = versions.size() - 1; index >= 0; index--) {
       JobVersion version = versions.get(index);
-      if (version.getVersion() != job.getStableVersion() && !isNeededByTask(old, version)) {
+      // A gateway reads the template of a task from the newest version of its revision. Only a new
+      // revision pays for the search of the slots.
+      boolean keptForRevision =
+          newerRevisions.add(version.getRevision())
+              && (newerRevisions.size() <= HISTORY_LENGTH
+                  || !newRevision
+                  || isNeededByTask(old, version));
+      if (!keptForRevision
+          && index <= versions.size() - HISTORY_LENGTH
+          && version.getVersion() != job.getStableVersion()) {
         write.addDeletedVersions(version.getVersion());
       }
     }
     return write;
   }
 
-  /** A gateway reads the template of a task from the newest version of its revision. */
   private static boolean isNeededByTask(JobState job, JobVersion version) {
-    JobVersion newest = job.findRevision(version.getRevision());
-    if (newest == null || newest.getVersion() != version.getVersion()) {
-      return false;
-    }
     for (Slot slot : job.slots().toList()) {
       if (slot.hasTask() && slot.getTask().getRevision() == version.getRevision()) {
         return true;

@@ -2,8 +2,11 @@ package dev.tiller.core.controller;
 
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.ClusterInfo;
+import dev.tiller.core.model.CommandResult;
+import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Leases;
+import dev.tiller.core.model.RemoveWorker;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
@@ -17,11 +20,16 @@ import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SortedSet;
-import java.util.TreeSet;
+import java.util.Objects;
+import java.util.Set;
 
-/** Records tasks as lost and workers as down, once a majority attests that their lease ran out. */
+/**
+ * Records tasks as lost and workers as down, once a majority attests that their lease ran out, and
+ * removes the workers that an operator declares to be off.
+ */
 final class LeaseMonitor {
   private static final long SCAN_INTERVAL_NANOS = 250_000_000;
   private static final int SCANNED_WORKERS_PER_STEP = 1024;
@@ -29,19 +37,18 @@ final class LeaseMonitor {
   /** Checking a worker's tasks takes as long as scanning this many workers. */
   private static final int EXPIRY_COST = 64;
 
-  /** Keeps a transaction within an entry. The next scan finds the worker's other slots. */
-  private static final int MAX_LOST_SLOTS_PER_TRANSACTION = 2_000;
+  /** Bounds a step. The next step continues with the worker's other slots. */
+  private static final int MAX_LOST_SLOTS_PER_TRANSACTION = 128;
 
   private final Tip tip;
   private final JobQueue queue;
   private final ControllerCounters counters;
-  private final SortedSet<Long> neededElapsedMillis = new TreeSet<>();
   private List<Long> requestedElapsedMillis = List.of();
-  private List<Attestation> attestations = List.of();
+  private LeaseAttestations attestations =
+      new LeaseAttestations(ClusterInfo.getDefaultInstance(), List.of());
   // Tasks start only on the current incarnation, so a worker stays here until its record changes.
   private final Int2ObjectMap<Worker> recordsWithoutRetiredTask = new Int2ObjectOpenHashMap<>();
   private long lastScanNanos;
-  private long overdueSequence;
   private IntTrie<WorkerState> scannedWorkers = IntTrie.empty();
   private int unscannedCount;
   private int nextWorkerId;
@@ -65,13 +72,12 @@ final class LeaseMonitor {
   /** Starts a search for workers whose shortest lease some server attests to have run out. */
   void scanWorkers(List<Attestation> newAttestations) {
     lastScanNanos = tip.getNowNanos();
-    attestations = newAttestations;
-    releaseRestoreHold();
-    requestAttestation(Leases.MIN_LEASE_MILLIS);
-    requestAttestation(Leases.DEFAULT_LEASE_MILLIS);
-    requestedElapsedMillis = List.copyOf(neededElapsedMillis);
-    neededElapsedMillis.clear();
-    overdueSequence = attestations.stream().mapToLong(Attestation::getSequence).max().orElse(-1);
+    requestedElapsedMillis = attestations.getNeededElapsedMillis();
+    ClusterInfo info = tip.getState().getClusterInfo();
+    attestations = new LeaseAttestations(info, newAttestations);
+    if (info.getHoldMs() > 0 && attestations.isExpired(info.getHoldSequence(), info.getHoldMs())) {
+      Epochs.releaseHold(tip);
+    }
     scannedWorkers = tip.getState().getWorkers();
     unscannedCount = scannedWorkers.size();
     nextWorkerId = 0;
@@ -82,25 +88,50 @@ final class LeaseMonitor {
   boolean expireLeases() {
     int budget = SCANNED_WORKERS_PER_STEP;
     for (; budget > 0 && unscannedCount > 0 && !tip.isEntryFull(); budget--) {
-      int workerId = nextWorkerId++;
-      unscannedCount -= scannedWorkers.get(workerId) == null ? 0 : 1;
-      WorkerState worker = tip.getState().findWorker(workerId);
-      if (worker == null) {
-        continue;
-      }
-      if (isOverdue(worker)) {
-        budget -= EXPIRY_COST;
-        expireWorker(worker);
-      } else if (recordsWithoutRetiredTask.get(workerId) != worker.worker()) {
+      WorkerState worker = tip.getState().findWorker(nextWorkerId);
+      if (worker != null && isOverdue(worker)) {
+        budget -= EXPIRY_COST + worker.getSlotCount();
+        if (expireWorker(worker)) {
+          return true;
+        }
+      } else if (worker != null && recordsWithoutRetiredTask.get(worker.id()) != worker.worker()) {
         budget -= worker.worker().getRetiredIncarnationsCount() == 0 ? 0 : worker.getSlotCount();
-        if (hasRetiredTask(worker)) {
-          expireWorker(worker);
-        } else {
-          recordsWithoutRetiredTask.put(workerId, worker.worker());
+        if (!hasRetiredTask(worker)) {
+          recordsWithoutRetiredTask.put(worker.id(), worker.worker());
+        } else if (expireWorker(worker)) {
+          return true;
         }
       }
+      unscannedCount -= scannedWorkers.get(nextWorkerId++) == null ? 0 : 1;
     }
     return unscannedCount > 0;
+  }
+
+  CommandResult removeWorker(RemoveWorker command) {
+    WorkerState worker = tip.getState().findWorker(command.getName());
+    if (worker == null) {
+      return Results.UNCHANGED;
+    }
+    if (command.getForce() && worker.status() == Worker.Status.READY) {
+      return Results.createError(
+          Code.CONFLICT, "worker=%s still renews its lease, so it is not off", command.getName());
+    }
+    if (!command.getForce()
+        && (worker.status() != Worker.Status.DOWN || worker.getSlotCount() > 0)) {
+      return Results.createError(
+          Code.CONFLICT,
+          "worker=%s has status=%s and taskCount=%d; stop it and let its leases run out first, or"
+              + " use force if its machine is off",
+          command.getName(),
+          worker.status(),
+          worker.getSlotCount());
+    }
+    tip.commitTransaction(
+        Transaction.newBuilder()
+            .addPutWorkers(worker.worker().toBuilder().setDeclaredOff(true))
+            .build());
+    expireWorker(Objects.requireNonNull(tip.getState().findWorker(worker.id())));
+    return Results.APPLIED;
   }
 
   /** Call it when decisions were discarded, which can bring back tasks that had ended. */
@@ -109,8 +140,9 @@ final class LeaseMonitor {
   }
 
   private boolean isOverdue(WorkerState worker) {
-    return tip.getState().getRenewalSequence(worker.id()) <= overdueSequence
-        && (worker.status() != Worker.Status.DOWN || worker.getSlotCount() > 0);
+    return worker.worker().getDeclaredOff()
+        || (tip.getState().getRenewalSequence(worker.id()) <= attestations.getNewestSequence()
+            && (worker.status() != Worker.Status.DOWN || worker.getSlotCount() > 0));
   }
 
   private static boolean hasRetiredTask(WorkerState worker) {
@@ -120,67 +152,66 @@ final class LeaseMonitor {
             .anyMatch(task -> task.getIncarnation() != worker.incarnation());
   }
 
-  private void expireWorker(WorkerState worker) {
+  /** Returns whether the worker may have further tasks to end. */
+  private boolean expireWorker(WorkerState worker) {
     Transaction.Builder transaction = Transaction.newBuilder();
+    Set<Attestation> proof = new LinkedHashSet<>();
+    long renewalSequence = tip.getState().getRenewalSequence(worker.id());
     if (worker.status() != Worker.Status.DOWN
-        && isExpired(tip.getState().getRenewalSequence(worker.id()), Leases.DEFAULT_LEASE_MILLIS)) {
+        && attestations.isExpired(renewalSequence, Leases.DEFAULT_LEASE_MILLIS)) {
       transaction.addPutWorkers(worker.worker().toBuilder().setStatus(Worker.Status.DOWN));
+      proof.addAll(attestations.getProof(Leases.DEFAULT_LEASE_MILLIS));
       counters.expiredWorkers.increment();
     }
-    for (AssignedSlot assigned : worker.slots()) {
-      JobState job = tip.getState().findJob(assigned.jobName());
-      if (job != null && transaction.getJobWritesCount() < MAX_LOST_SLOTS_PER_TRANSACTION) {
-        expireTasks(worker, job, assigned.slot(), transaction);
-      }
+    boolean full = false;
+    for (int index = 0; index < worker.getSlotCount() && !full; index++) {
+      expireTasks(worker, worker.slots().get(index), transaction, proof);
+      full = transaction.getJobWritesCount() == MAX_LOST_SLOTS_PER_TRANSACTION;
     }
-    if (transaction.getPutWorkersCount() + transaction.getJobWritesCount() == 0) {
-      return;
+    if (worker.worker().getDeclaredOff() && !full) {
+      transaction.addDeletedWorkerIds(worker.id());
+    } else if (transaction.getPutWorkersCount() + transaction.getJobWritesCount() == 0) {
+      return false;
     }
     // A task with a short lease must not be placed on the silent worker again.
     if (transaction.getPutWorkersCount() == 0
         && worker.status() == Worker.Status.READY
-        && isExpired(tip.getState().getRenewalSequence(worker.id()), Leases.MIN_LEASE_MILLIS)) {
+        && attestations.isExpired(renewalSequence, Leases.MIN_LEASE_MILLIS)) {
       transaction.addPutWorkers(worker.worker().toBuilder().setStatus(Worker.Status.DISCONNECTED));
     }
-    tip.commitTransaction(transaction.addAllAttestations(attestations).build());
+    tip.commitTransaction(transaction.addAllAttestations(proof).build());
+    return full;
   }
 
   private void expireTasks(
-      WorkerState worker, JobState job, Slot oldSlot, Transaction.Builder transaction) {
-    JobWrite.Builder write = JobWrite.newBuilder().setName(job.name());
-    Slot slot = oldSlot;
-    for (Task task : Slots.getLiveTasks(oldSlot)) {
-      if (task.getWorkerId() == worker.id()
-          && isExpired(tip.getState().getRenewalSequence(task), task.getLeaseMs())) {
-        TaskEnd end = TaskEnds.createEnd(task, StopReason.LOST, tip.getWallMillis()).build();
-        slot = TaskEnds.endTask(job, slot, end, write);
-        counters.lostTasks.increment();
+      WorkerState worker,
+      AssignedSlot assigned,
+      Transaction.Builder transaction,
+      Set<Attestation> proof) {
+    List<TaskEnd> ends = new ArrayList<>(0);
+    for (Task task : Slots.getLiveTasks(assigned.slot())) {
+      if (task.getWorkerId() != worker.id()) {
+        continue;
+      }
+      if (worker.worker().getDeclaredOff()) {
+        ends.add(TaskEnds.createEnd(task, StopReason.WORKER_REMOVED, tip.getWallMillis()).build());
+      } else if (attestations.isExpired(
+          tip.getState().getRenewalSequence(task), task.getLeaseMs())) {
+        ends.add(TaskEnds.createEnd(task, StopReason.LOST, tip.getWallMillis()).build());
+        proof.addAll(attestations.getProof(task.getLeaseMs()));
       }
     }
-    if (write.getEndedTasksCount() > 0) {
-      transaction.addJobWrites(write.addPutSlots(slot));
-      queue.markDirty(job.name());
+    JobState job = ends.isEmpty() ? null : tip.getState().findJob(assigned.jobName());
+    if (job == null) {
+      return;
     }
-  }
-
-  private void releaseRestoreHold() {
-    ClusterInfo info = tip.getState().getClusterInfo();
-    if (info.getHoldMs() > 0 && isExpired(info.getHoldSequence(), info.getHoldMs())) {
-      tip.commitTransaction(
-          Transaction.newBuilder()
-              .setClusterInfo(info.toBuilder().clearHoldMs().clearHoldSequence())
-              .build());
+    JobWrite.Builder write = JobWrite.newBuilder().setName(job.name());
+    Slot slot = assigned.slot();
+    for (TaskEnd end : ends) {
+      slot = TaskEnds.endTask(job, slot, end, write);
+      counters.lostTasks.increment();
     }
-  }
-
-  private boolean isExpired(long renewalSequence, int leaseMillis) {
-    requestAttestation(leaseMillis);
-    return Leases.isExpiryAttested(
-        tip.getState().getClusterInfo(), attestations, renewalSequence, leaseMillis);
-  }
-
-  /** Rounds up to whole seconds of lease, which bounds the number of requests. */
-  private void requestAttestation(int leaseMillis) {
-    neededElapsedMillis.add(Leases.getExpiryMillis(Math.ceilDiv(leaseMillis, 1000) * 1000));
+    transaction.addJobWrites(write.addPutSlots(slot));
+    queue.markDirty(job.name());
   }
 }

@@ -146,18 +146,10 @@ final class Reconciler {
     if (stopAllTasks(job)) {
       return;
     }
-    Dependencies.Unmet unmet = Dependencies.findUnmet(tip.getState(), queue, job);
-    if (unmet != null && unmet.failed()) {
-      finishJob(job, true, unmet.reason());
-      return;
+    String failureReason = Dependencies.checkDependencies(tip, queue, job);
+    if (failureReason != null) {
+      finishJob(job, true, failureReason);
     }
-    JobEdit edit = new JobEdit(tip, job, preemptions);
-    edit.setBlockedReason(unmet == null ? "" : unmet.reason());
-    if (unmet == null) {
-      edit.setRecord(edit.getRecord().toBuilder().setDependenciesMet(true));
-      queue.markDirty(job.name());
-    }
-    edit.commitWrite();
   }
 
   private @Nullable Demand reconcileSlots(

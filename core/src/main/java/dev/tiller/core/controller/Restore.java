@@ -1,6 +1,7 @@
 package dev.tiller.core.controller;
 
 import dev.tiller.core.model.ChainHead;
+import dev.tiller.core.model.ClusterInfo;
 import dev.tiller.core.model.Member;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Token;
@@ -15,14 +16,11 @@ import java.util.List;
 
 /** Turns a backup into the first state of a new cluster, without breaking a lease. */
 public final class Restore {
-  private static final long MIN_EPOCH_STEP = 1L << 32;
-
   private Restore() {}
 
   /**
-   * Records every task as lost, and holds all placements until {@code longestLeaseMillis} has run
-   * out. Sequences and task ids continue from a new epoch, the wall time in microseconds, which is
-   * above any that the old cluster used after the backup, and above that of an earlier restore.
+   * Records every task as lost, and begins a new epoch, whose hold lasts at least {@code
+   * longestLeaseMillis}.
    *
    * @param tokens the new cluster's own tokens, which replace all others
    */
@@ -33,20 +31,13 @@ public final class Restore {
       int longestLeaseMillis,
       long wallMillis) {
     ClusterState state = backup.state();
-    long epoch =
-        Math.max(
-            Math.max(state.getSequence(), state.getLastTaskId()) + MIN_EPOCH_STEP,
-            wallMillis * 1000);
+    ClusterInfo.Builder info = Epochs.createEpochInfo(state, wallMillis, longestLeaseMillis);
+    long sequence = info.getEpochSequence();
     Transaction.Builder transaction =
         Transaction.newBuilder()
             .setRepair(true)
             .addAllPutTokens(tokens)
-            .setClusterInfo(
-                state.getClusterInfo().toBuilder()
-                    .clearMembers()
-                    .addAllMembers(members)
-                    .setHoldSequence(epoch)
-                    .setHoldMs(longestLeaseMillis));
+            .setClusterInfo(info.clearMembers().addAllMembers(members).clearEpoch());
     // A token that was revoked after the backup must not come back.
     for (Token old : state.getTokens()) {
       if (tokens.stream().noneMatch(token -> token.getHash().equals(old.getHash()))) {
@@ -64,9 +55,8 @@ public final class Restore {
     for (JobState job : state.getJobs()) {
       transaction.addJobWrites(TaskEnds.endTasks(job, _ -> true, _ -> StopReason.LOST, wallMillis));
     }
-    ClusterState restored = TransactionApplier.applyTransaction(state, transaction.build(), epoch);
-    return new Snapshot(
-        restored.withHead(ChainHead.newBuilder().setSequence(epoch).build()).withLastTaskId(epoch),
-        0);
+    ClusterState restored =
+        TransactionApplier.applyTransaction(state, transaction.build(), sequence);
+    return new Snapshot(restored.withHead(ChainHead.newBuilder().setSequence(sequence).build()), 0);
   }
 }

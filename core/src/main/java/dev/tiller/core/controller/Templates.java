@@ -8,12 +8,16 @@ import dev.tiller.core.model.Schedule;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.Variable;
 import dev.tiller.core.scheduler.CronSchedule;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.JobLinks.Relation;
 import dev.tiller.core.state.JobState;
+import io.lacuna.bifurcan.ISet;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Launches the children of scheduled and parameterized jobs. A child and the template's record of
@@ -37,22 +41,51 @@ final class Templates {
     if (dueMillis == 0) {
       return;
     }
-    JobState lastChild = tip.getState().findJob(template.job().getLastChild());
     Job.Builder job = template.job().toBuilder().setLastLaunchAtMs(dueMillis);
-    String suffix = SUFFIX_FORMAT.format(Instant.ofEpochMilli(dueMillis));
+    String suffix = formatSuffix(dueMillis);
     // The child exists if the template was submitted again after the wall clock stepped back.
     boolean launched = tip.getState().findJob(getChildName(template, suffix)) != null;
+    ISet<String> unfinishedNames =
+        tip.getState().getJobLinks().getNames(Relation.UNFINISHED_CHILD, template.name());
     if (!launched
-        && (lastChild == null
-            || lastChild.job().getFinishedAtMs() != 0
-            || schedule.getOverlap() == Schedule.Overlap.ALLOW)) {
+        && (unfinishedNames.size() == 0 || schedule.getOverlap() == Schedule.Overlap.ALLOW)) {
       commitChild(tip, queue, template, job, suffix, List.of(), dueMillis);
-    } else if (!launched && lastChild != null && schedule.getOverlap() == Schedule.Overlap.WAIT) {
-      queue.watchJob(lastChild.name(), template.name());
+    } else if (!launched && schedule.getOverlap() == Schedule.Overlap.WAIT) {
+      queue.watchJob(unfinishedNames.nth(0), template.name());
     } else {
       tip.commitTransaction(JobWrite.newBuilder().setName(template.name()).setJob(job));
       queue.notifyWatchers(template.name());
     }
+  }
+
+  /**
+   * Returns the child that {@code template} stands for in a dependency, or null if that is still to
+   * be launched.
+   *
+   * @param scheduledAtMillis the scheduled time of the dependent job, or 0 if it has none
+   */
+  static @Nullable String findChildFor(
+      ClusterState state, JobState template, long scheduledAtMillis) {
+    String lastName = template.job().getLastChild();
+    if (scheduledAtMillis != 0 && template.getSpec().hasSchedule()) {
+      long dueMillis = findLatestDueMillis(template.getSpec().getSchedule(), 0, scheduledAtMillis);
+      long lastLaunchMillis = template.job().getLastLaunchAtMs();
+      // Two jobs that are due at one time may be launched in either order.
+      if (dueMillis > lastLaunchMillis) {
+        return null;
+      }
+      // Otherwise the last child is that of dueMillis, or one that was dispatched in its place.
+      boolean exact = dueMillis == scheduledAtMillis || dueMillis < lastLaunchMillis;
+      String dueName = getChildName(template, formatSuffix(dueMillis));
+      if (exact && state.findVisibleJob(dueName) != null) {
+        return dueName;
+      }
+    }
+    return lastName.isEmpty() ? null : lastName;
+  }
+
+  private static String formatSuffix(long scheduledAtMillis) {
+    return SUFFIX_FORMAT.format(Instant.ofEpochMilli(scheduledAtMillis));
   }
 
   /** Returns the name of the new child. */

@@ -151,6 +151,14 @@ public final class Tip {
     entryBytes = 0;
   }
 
+  /** Gives the open entry, which must be empty, the later sequence {@code newSequence}. */
+  void skipToSequence(long newSequence) {
+    if (hasTransactions()) {
+      throw new IllegalStateException("the entry with sequence=%d has begun".formatted(sequence));
+    }
+    sequence = Math.max(sequence, newSequence);
+  }
+
   /** Changes the state outside the log. */
   public void transformState(UnaryOperator<ClusterState> function) {
     state = function.apply(state);

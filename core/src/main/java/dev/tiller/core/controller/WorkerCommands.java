@@ -6,7 +6,6 @@ import dev.tiller.core.model.DrainWorker;
 import dev.tiller.core.model.EnrolWorker;
 import dev.tiller.core.model.Incident;
 import dev.tiller.core.model.Registration;
-import dev.tiller.core.model.RemoveWorker;
 import dev.tiller.core.model.RetiredIncarnation;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.Worker;
@@ -152,23 +151,6 @@ final class WorkerCommands {
     long deadlineAtMillis =
         command.getEnable() ? Math.max(1, tip.getWallMillis() + command.getDeadlineMs()) : 0;
     putWorker(worker.worker().toBuilder().setDrainDeadlineAtMs(deadlineAtMillis));
-    return Results.APPLIED;
-  }
-
-  CommandResult removeWorker(RemoveWorker command) {
-    WorkerState worker = tip.getState().findWorker(command.getName());
-    if (worker == null) {
-      return Results.UNCHANGED;
-    }
-    if (worker.status() != Worker.Status.DOWN || !worker.slots().isEmpty()) {
-      return Results.createError(
-          Code.CONFLICT,
-          "worker=%s has status=%s and taskCount=%d; stop it and let its leases run out first",
-          command.getName(),
-          worker.status(),
-          worker.slots().size());
-    }
-    tip.commitTransaction(Transaction.newBuilder().addDeletedWorkerIds(worker.id()).build());
     return Results.APPLIED;
   }
 

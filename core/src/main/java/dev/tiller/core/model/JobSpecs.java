@@ -1,6 +1,7 @@
 package dev.tiller.core.model;
 
 import com.google.common.hash.Hashing;
+import org.jspecify.annotations.Nullable;
 
 /** Functions on job specs. */
 public final class JobSpecs {
@@ -12,6 +13,12 @@ public final class JobSpecs {
   /** Returns whether the job launches children instead of running tasks. */
   public static boolean isTemplate(JobSpec spec) {
     return spec.hasSchedule() || spec.hasParameters();
+  }
+
+  /** Returns the template that launched the job {@code name}, or null if it is no child. */
+  public static @Nullable String findTemplateName(String name) {
+    int separatorIndex = name.indexOf(CHILD_SEPARATOR);
+    return separatorIndex < 0 ? null : name.substring(0, separatorIndex);
   }
 
   /** Returns the value for {@code JobVersion.revision}. */

@@ -8,6 +8,9 @@ public final class Leases {
   public static final int DEFAULT_LEASE_MILLIS = 20_000;
   public static final int MAX_LEASE_MILLIS = 300_000;
 
+  /** The default of {@code max_lease}, a server's own bound. */
+  public static final int DEFAULT_MAX_LEASE_MILLIS = 300_000;
+
   private static final int KILL_MARGIN_MILLIS = 1_000;
   private static final int DRIFT_PERCENT = 2;
 

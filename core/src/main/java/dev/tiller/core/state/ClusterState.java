@@ -27,6 +27,7 @@ public final class ClusterState {
   long lastTaskId;
   ClusterInfo clusterInfo = ClusterInfo.getDefaultInstance();
   IMap<String, JobState> jobs = Map.empty();
+  JobLinks jobLinks = JobLinks.EMPTY;
   IntTrie<WorkerState> workers = IntTrie.empty();
   IMap<String, Integer> workerIdsByName = Map.empty();
   IntTrie<Long> renewalSequences = IntTrie.empty();
@@ -46,6 +47,7 @@ public final class ClusterState {
     lastTaskId = source.lastTaskId;
     clusterInfo = source.clusterInfo;
     jobs = source.jobs;
+    jobLinks = source.jobLinks;
     workers = source.workers;
     workerIdsByName = source.workerIdsByName;
     renewalSequences = source.renewalSequences;
@@ -94,6 +96,10 @@ public final class ClusterState {
 
   public int getJobCount() {
     return (int) jobs.size();
+  }
+
+  public JobLinks getJobLinks() {
+    return jobLinks;
   }
 
   /** Returns the workers by id. */
@@ -158,13 +164,6 @@ public final class ClusterState {
   public ClusterState withHead(ChainHead newHead) {
     ClusterState copy = new ClusterState(this);
     copy.head = newHead;
-    return copy;
-  }
-
-  /** Starts the task ids of a new epoch. */
-  public ClusterState withLastTaskId(long taskId) {
-    ClusterState copy = new ClusterState(this);
-    copy.lastTaskId = taskId;
     return copy;
   }
 

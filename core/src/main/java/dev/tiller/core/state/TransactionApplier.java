@@ -53,6 +53,9 @@ public final class TransactionApplier {
       state.digest +=
           Digests.hashRecord(Digests.CLUSTER_SEED, transaction.getClusterInfo())
               - Digests.hashRecord(Digests.CLUSTER_SEED, state.clusterInfo);
+      if (transaction.getClusterInfo().getEpochSequence() != state.clusterInfo.getEpochSequence()) {
+        beginEpoch(transaction.getClusterInfo().getEpochSequence());
+      }
       state.clusterInfo = transaction.getClusterInfo();
     }
     for (Worker worker : transaction.getPutWorkersList()) {
@@ -85,6 +88,14 @@ public final class TransactionApplier {
     }
     if (transaction.getIncidentsCount() > 0) {
       appendIncidents();
+    }
+  }
+
+  /** Raises task ids and assignment versions above those that a lost part of the log gave out. */
+  private void beginEpoch(long epochSequence) {
+    state.lastTaskId = Math.max(state.lastTaskId, epochSequence);
+    for (WorkerState worker : state.workers.toList()) {
+      state.workers = state.workers.with(worker.id(), worker.withWorker(worker.worker(), sequence));
     }
   }
 
@@ -170,6 +181,7 @@ public final class TransactionApplier {
     if (write.getDeleteJob()) {
       state.digest -= Digests.hashJob(updated);
       state.jobs = state.jobs.remove(old.name());
+      state.jobLinks = state.jobLinks.replaceJob(old, null);
       return;
     }
     // A job that is already damaged must still take its workers' reports.
@@ -183,6 +195,9 @@ public final class TransactionApplier {
           "job=%s lacks its record or the spec of version=%d", old.name(), job.getVersion());
     }
     state.jobs = state.jobs.put(old.name(), updated);
+    if (write.hasJob() || write.getPutVersionsCount() + write.getDeletedVersionsCount() > 0) {
+      state.jobLinks = state.jobLinks.replaceJob(old, updated);
+    }
   }
 
   private List<JobVersion> writeVersions(List<JobVersion> old, JobWrite write, long nameHash) {

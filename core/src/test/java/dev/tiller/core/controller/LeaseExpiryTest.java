@@ -4,8 +4,11 @@ import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.core.model.Attestation;
+import dev.tiller.core.model.Command;
 import dev.tiller.core.model.Incident;
+import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.Leases;
+import dev.tiller.core.model.RemoveWorker;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.Worker;
@@ -97,6 +100,30 @@ class LeaseExpiryTest {
 
     attestElapsedTime(2, renewalSequence, EXPIRY_MILLIS);
     assertThat(fixture.getTasks("job")).extracting(Task::getIncarnation).containsExactly(2L);
+  }
+
+  @Test
+  void taskWithALongLeaseOutlastsItsWorkerUntilThatIsDeclaredOff() {
+    fixture.registerWorker("large", 32_000, 32_000, 2);
+    JobSpec.Builder spec = createSpec("long", 300, 100);
+    spec.getTaskBuilder().setLeaseMs(3_600_000);
+    fixture.putJob(spec);
+    Command.Builder removal =
+        Command.newBuilder()
+            .setRemoveWorker(RemoveWorker.newBuilder().setName("large").setForce(true));
+    assertThat(fixture.decideCommand(removal).getMessage()).contains("still renews");
+    attestElapsedTime(3, fixture.getState().getSequence(), Leases.getExpiryMillis(3_599_000));
+    attestElapsedTime(3, fixture.getState().getSequence(), Leases.getExpiryMillis(3_599_000));
+    assertThat(fixture.getState().findWorker("large").status()).isEqualTo(Worker.Status.DOWN);
+    assertThat(fixture.getTasks("long")).hasSize(300);
+    assertThat(fixture.controller.getRequestedElapsedMillis().getLast())
+        .isBetween(Leases.getExpiryMillis(3_600_000), Leases.getExpiryMillis(3_636_000));
+
+    fixture.decideCommand(removal);
+    attestElapsedTime(0, 0, 0);
+
+    assertThat(fixture.getState().findWorker("large")).isNull();
+    assertThat(fixture.getTasks("long").size()).isLessThanOrEqualTo(10);
   }
 
   @Test

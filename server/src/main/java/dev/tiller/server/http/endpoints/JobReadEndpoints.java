@@ -12,7 +12,9 @@ import dev.tiller.client.model.JobSummary;
 import dev.tiller.client.model.JobType;
 import dev.tiller.client.model.Page;
 import dev.tiller.core.controller.JobPreview;
+import dev.tiller.core.controller.Submissions;
 import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.PutJob;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.server.http.routing.Exchange;
@@ -22,7 +24,6 @@ import dev.tiller.server.http.routing.ProblemException;
 import dev.tiller.server.http.routing.Route;
 import dev.tiller.server.http.views.JobViews;
 import dev.tiller.server.jobspec.JobSpecFormatter;
-import dev.tiller.server.jobspec.JobSpecParser;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -104,9 +105,12 @@ public final class JobReadEndpoints {
   }
 
   private static CompletableFuture<JobPlan> planJob(Exchange exchange) {
-    JobSpec spec =
-        JobSpecParser.parseJob(exchange.getPathName(), exchange.parseBody(JobDefinition.class));
+    PutJob command =
+        JobSubmissions.parseSubmission(
+                exchange.getPathName(), exchange.parseBody(JobDefinition.class))
+            .build();
     return exchange.scanState(state -> {
+      JobSpec spec = Submissions.getEffectiveSpec(state, command);
       JobPreview preview = JobPreview.previewJob(state, spec, System.currentTimeMillis());
       ProblemException.requireSuccess(preview.result());
       return JobViews.renderPlan(state.findVisibleJob(spec.getName()), spec, preview);

@@ -98,10 +98,8 @@ public final class JobWriteEndpoints {
 
   private static CompletableFuture<JobChange> putJob(Exchange exchange) {
     PutJob.Builder command =
-        PutJob.newBuilder()
-            .setSpec(
-                JobSpecParser.parseJob(
-                    exchange.getPathName(), exchange.parseBody(JobDefinition.class)));
+        JobSubmissions.parseSubmission(
+            exchange.getPathName(), exchange.parseBody(JobDefinition.class));
     copyExpectedVersion(exchange, command::setExpectedVersion);
     return submitChange(exchange, Command.newBuilder().setPutJob(command));
   }
@@ -164,9 +162,7 @@ public final class JobWriteEndpoints {
         "jobs",
         exchange.parseBody(BatchSubmitRequest.class).jobs(),
         job -> Objects.requireNonNullElse(job.name(), ""),
-        job ->
-            Command.newBuilder()
-                .setPutJob(PutJob.newBuilder().setSpec(JobSpecParser.parseJob(job.name(), job))));
+        job -> Command.newBuilder().setPutJob(JobSubmissions.parseSubmission(job.name(), job)));
   }
 
   private static CompletableFuture<BatchResponse> stopJobs(Exchange exchange) {

@@ -1,0 +1,165 @@
+package dev.tiller.core.controller;
+
+import static dev.tiller.core.controller.ControllerFixture.createSpec;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.core.model.Command;
+import dev.tiller.core.model.CommandResult.Code;
+import dev.tiller.core.model.DispatchJob;
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.RevertJob;
+import dev.tiller.core.model.Schedule;
+import dev.tiller.core.model.Schedule.Overlap;
+import dev.tiller.core.model.StopReason;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class DependencyTest {
+  private final ControllerFixture fixture = new ControllerFixture();
+
+  @BeforeEach
+  void registerWorker() {
+    fixture.registerWorker("a", 1000, 1);
+  }
+
+  private static JobSpec.Builder createBatchSpec(String name) {
+    return createSpec(name, 1, 100).setType(JobType.BATCH);
+  }
+
+  private static JobSpec.Builder createScheduledSpec(String name, Overlap overlap) {
+    return createBatchSpec(name)
+        .setSchedule(
+            Schedule.newBuilder().setCron("* * * * *").setTimeZone("UTC").setOverlap(overlap));
+  }
+
+  private String getLastChild(String templateName) {
+    return fixture.getJob(templateName).job().getLastChild();
+  }
+
+  private void completeJob(String name) {
+    fixture.reportTask(fixture.getTasks(name).getFirst(), StopReason.COMPLETED);
+  }
+
+  private String dispatchChild(String name) {
+    return fixture
+        .decideCommand(Command.newBuilder().setDispatchJob(DispatchJob.newBuilder().setName(name)))
+        .getJobName();
+  }
+
+  @Test
+  void eachDependentFollowsTheUpstreamRunOfItsOwnTime() {
+    fixture.putJob(createScheduledSpec("report", Overlap.ALLOW).addDependsOn("import"));
+    fixture.putJob(createScheduledSpec("import", Overlap.ALLOW));
+    fixture.advanceBy(60_000);
+    String firstImport = getLastChild("import");
+    String firstReport = getLastChild("report");
+    fixture.advanceBy(60_000);
+    fixture.changeLeader();
+
+    completeJob(getLastChild("import"));
+    assertThat(fixture.getTasks(getLastChild("report"))).hasSize(1);
+    assertThat(fixture.getTasks(firstReport)).isEmpty();
+
+    completeJob(firstImport);
+    assertThat(fixture.getTasks(firstReport)).hasSize(1);
+  }
+
+  @Test
+  void laterDispatchDoesNotReplaceTheChildThatAJobWaitsFor() {
+    fixture.putJob(createScheduledSpec("import", Overlap.ALLOW));
+    String firstChild = dispatchChild("import");
+    fixture.putJob(createBatchSpec("report").addDependsOn("import"));
+
+    completeJob(dispatchChild("import"));
+    assertThat(fixture.getTasks("report")).isEmpty();
+
+    completeJob(firstChild);
+    assertThat(fixture.getTasks("report")).hasSize(1);
+  }
+
+  @Test
+  void launchIsSkippedWhileAChildOtherThanTheLastIsUnfinished() {
+    fixture.putJob(createScheduledSpec("import", Overlap.SKIP));
+    fixture.advanceBy(60_000);
+    String firstChild = getLastChild("import");
+    completeJob(dispatchChild("import"));
+
+    fixture.advanceBy(60_000);
+    assertThat(fixture.getState().getJobCount()).isEqualTo(3);
+
+    completeJob(firstChild);
+    fixture.advanceBy(60_000);
+    assertThat(fixture.getState().getJobCount()).isEqualTo(4);
+  }
+
+  @Test
+  void oneOffDependencyIsKeptAsLongAsAScheduleNeedsIt() {
+    fixture.putJob(createBatchSpec("setup"));
+    completeJob("setup");
+    JobSpec.Builder spec = createScheduledSpec("report", Overlap.SKIP).addDependsOn("setup");
+    spec.getScheduleBuilder().setCron("0 0 1 2 *");
+    fixture.putJob(spec);
+    fixture.advanceBy(FinishedJobs.RETENTION_MILLIS);
+
+    fixture.advanceBy(30 * FinishedJobs.RETENTION_MILLIS);
+    assertThat(fixture.getTasks(getLastChild("report"))).hasSize(1);
+
+    fixture.stopJob("report", false);
+    fixture.advanceBy(FinishedJobs.RETENTION_MILLIS);
+    assertThat(fixture.getJob("setup")).isNull();
+  }
+
+  @Test
+  void revertThatWouldCloseACycleIsRefused() {
+    fixture.putJob(createBatchSpec("first").addDependsOn("second"));
+    fixture.putJob(createBatchSpec("first"));
+    fixture.putJob(createBatchSpec("second").addDependsOn("first"));
+
+    var revert = RevertJob.newBuilder().setName("first").setVersion(1);
+
+    assertThat(fixture.decideCommand(Command.newBuilder().setRevertJob(revert)).getMessage())
+        .contains("would depend on itself");
+  }
+
+  @Test
+  void cycleCheckAgreesWithAFullSearchOnRandomGraphs() {
+    var random = new Random(7);
+    Map<String, List<String>> graph = new HashMap<>();
+    int refusedCount = 0;
+    for (int step = 0; step < 1_500; step++) {
+      String name = "job-" + random.nextInt(20);
+      if (random.nextInt(8) == 0) {
+        fixture.stopJob(name, true);
+        graph.remove(name);
+        continue;
+      }
+      List<String> names =
+          random.ints(random.nextInt(3), 0, 20).distinct().mapToObj(n -> "job-" + n).toList();
+      boolean hasCycle = isReachable(graph, names, name);
+      Code code =
+          fixture.putJob(createBatchSpec(name).setCount(0).addAllDependsOn(names)).getCode();
+      assertThat(code == Code.INVALID).as("step %d", step).isEqualTo(hasCycle);
+      if (hasCycle) {
+        refusedCount++;
+      } else {
+        graph.put(name, names);
+      }
+    }
+    assertThat(refusedCount).isGreaterThan(50);
+  }
+
+  private static boolean isReachable(
+      Map<String, List<String>> graph, List<String> firstNames, String targetName) {
+    List<String> names = new ArrayList<>(firstNames);
+    for (int index = 0; index < names.size(); index++) {
+      names.addAll(graph.getOrDefault(names.get(index), List.of()));
+    }
+    return names.contains(targetName);
+  }
+}

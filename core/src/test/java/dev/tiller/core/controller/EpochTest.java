@@ -1,0 +1,83 @@
+package dev.tiller.core.controller;
+
+import static dev.tiller.core.controller.ControllerFixture.createSpec;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.core.model.Command;
+import dev.tiller.core.model.HistoryPosition;
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.ReleaseHold;
+import dev.tiller.core.model.Task;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.Histories;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class EpochTest {
+  private final ControllerFixture fixture = new ControllerFixture();
+
+  @BeforeEach
+  void runTask() {
+    recordHistory(fixture, 0);
+    fixture.registerWorker("a", 1000, 1);
+    fixture.putJob(createSpec("old", 1, 100));
+    fixture.reportAssignedChanges();
+  }
+
+  private static void recordHistory(ControllerFixture cluster, long epoch) {
+    cluster.controller.recordHistory(epoch, 60_000);
+    cluster.runUntilSettled();
+  }
+
+  @Test
+  void newEpochKeepsRunningTasksAndHoldsNewOnesUntilItIsReleased() {
+    var survivor = new ControllerFixture(fixture.getState());
+    fixture.putJob(createSpec("new", 1, 100));
+    Task lostTask = fixture.getTasks("new").getFirst();
+
+    recordHistory(survivor, 1);
+    assertThat(survivor.getState().findWorker("a").assignmentVersion())
+        .isGreaterThan(fixture.getState().getSequence());
+    survivor.putJob(createSpec("new", 1, 100));
+    assertThat(survivor.getTasks("old")).isEqualTo(fixture.getTasks("old"));
+    assertThat(survivor.getTasks("new")).isEmpty();
+
+    survivor.decideCommand(Command.newBuilder().setReleaseHold(ReleaseHold.getDefaultInstance()));
+    survivor.advanceBy(1_000);
+    assertThat(survivor.getTasks("new").getFirst().getId()).isGreaterThan(lostTask.getId());
+  }
+
+  @Test
+  void holdCoversALeaseThatExceedsALoweredMaxLease() {
+    JobSpec.Builder spec = createSpec("long", 1, 100);
+    spec.getTaskBuilder().setLeaseMs(200_000);
+    fixture.putJob(spec);
+
+    recordHistory(fixture, 1);
+
+    assertThat(fixture.getState().getClusterInfo().getHoldMs()).isEqualTo(200_000);
+  }
+
+  @Test
+  void historyContainsItsOwnPastButNotThatOfAFork() {
+    ClusterState image = fixture.getState();
+    fixture.putJob(createSpec("new", 1, 100));
+    fixture.reportAssignedChanges();
+    HistoryPosition position = Histories.getPosition(fixture.getState());
+    assertThat(Histories.containsPosition(image, position)).isFalse();
+
+    var fork = new ControllerFixture(image);
+    fork.changeLeader();
+    recordHistory(fork, 0);
+    while (fork.getState().getSequence() <= position.getSequence()) {
+      fork.advanceBy(1);
+    }
+    assertThat(Histories.containsPosition(fork.getState(), position)).isFalse();
+
+    for (int termCount = 0; termCount < 2 * Histories.MAX_TERM_MARK_COUNT; termCount++) {
+      fixture.changeLeader();
+      recordHistory(fixture, 0);
+      assertThat(Histories.containsPosition(fixture.getState(), position)).isTrue();
+    }
+  }
+}

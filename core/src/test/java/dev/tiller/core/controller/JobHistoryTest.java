@@ -1,0 +1,81 @@
+package dev.tiller.core.controller;
+
+import static dev.tiller.core.controller.ControllerFixture.createSpec;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.core.model.Command;
+import dev.tiller.core.model.CommandResult.Code;
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.PutJob;
+import dev.tiller.core.model.RevertJob;
+import dev.tiller.core.model.ScaleJob;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class JobHistoryTest {
+  private final ControllerFixture fixture = new ControllerFixture();
+
+  @BeforeEach
+  void registerWorker() {
+    fixture.registerWorker("a", 1000, 1);
+  }
+
+  private static JobSpec.Builder createRelease(int number) {
+    JobSpec.Builder spec = createSpec("job", 1, 10);
+    spec.getTaskBuilder().setCommand(0, "v" + number);
+    return spec;
+  }
+
+  private Code submitWithoutCount(JobSpec.Builder spec) {
+    var command = PutJob.newBuilder().setSpec(spec).setKeepCount(true);
+    Code code = fixture.decideCommand(Command.newBuilder().setPutJob(command)).getCode();
+    fixture.reportAssignedChanges();
+    return code;
+  }
+
+  private void scaleJob(int count) {
+    fixture.decideCommand(
+        Command.newBuilder().setScaleJob(ScaleJob.newBuilder().setName("job").setCount(count)));
+    fixture.reportAssignedChanges();
+  }
+
+  @Test
+  void submissionWithoutACountKeepsThatOfARunningJob() {
+    submitWithoutCount(createRelease(1));
+    scaleJob(5);
+
+    assertThat(submitWithoutCount(createRelease(1))).isEqualTo(Code.UNCHANGED);
+    assertThat(submitWithoutCount(createRelease(2))).isEqualTo(Code.APPLIED);
+    assertThat(fixture.getTasks("job")).hasSize(5);
+
+    fixture.stopJob("job", false);
+    submitWithoutCount(createRelease(2));
+    assertThat(fixture.getJob("job").getSpec().getCount()).isEqualTo(1);
+  }
+
+  @Test
+  void scalingsDoNotPushThePreviousReleaseOutOfTheHistory() {
+    submitWithoutCount(createRelease(1));
+    submitWithoutCount(createRelease(2));
+    for (int count = 2; count < 30; count++) {
+      scaleJob(count);
+    }
+    assertThat(fixture.getJob("job").versions()).hasSize(7);
+
+    fixture.decideCommand(
+        Command.newBuilder().setRevertJob(RevertJob.newBuilder().setName("job").setVersion(1)));
+
+    assertThat(fixture.getJob("job").getSpec().getTask().getCommand(0)).isEqualTo("v1");
+  }
+
+  @Test
+  void historyKeepsSixReleases() {
+    for (int number = 1; number <= 20; number++) {
+      submitWithoutCount(createRelease(number));
+      scaleJob(number + 1);
+    }
+
+    assertThat(fixture.getJob("job").versions().stream().map(v -> v.getRevision()).distinct())
+        .hasSize(6);
+  }
+}
