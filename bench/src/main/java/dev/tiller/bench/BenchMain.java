@@ -109,7 +109,7 @@ public final class BenchMain {
         run.markPassed();
       }
     }
-    ObjectNode result = report.buildResult(trace.getConfiguration().scenario());
+    ObjectNode result = report.buildResult(trace.getConfiguration());
     if (scenario != null) {
       result.put("scale", scenario.scale).put("seed", scenario.seed);
     }

@@ -1,10 +1,18 @@
 package dev.tiller.bench;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.sun.management.OperatingSystemMXBean;
+import dev.tiller.bench.scenario.Condition;
 import dev.tiller.bench.scenario.Scenario;
 import dev.tiller.bench.trace.Trace;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -12,6 +20,8 @@ import picocli.CommandLine.TypeConversionException;
 
 /** Selects a generated trace. */
 final class ScenarioOptions {
+  private static final String ALL_CONDITIONS = "all";
+
   @Parameters(
       paramLabel = "SCENARIO",
       converter = ScenarioConverter.class,
@@ -28,8 +38,31 @@ final class ScenarioOptions {
   @Option(names = "--seed", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   long seed = 1;
 
+  @Option(
+      names = "--with",
+      paramLabel = "CONDITION",
+      split = ",",
+      completionCandidates = ConditionNames.class,
+      description = "Add work beside the scenario's: ${COMPLETION-CANDIDATES}.")
+  List<String> conditionNames = new ArrayList<>();
+
   Trace generateTrace() {
-    return scenario.generateTrace(scale, seed);
+    return scenario.generateTrace(
+        scale,
+        seed,
+        conditionNames.stream().flatMap(name -> parseConditions(name).stream()).collect(toSet()));
+  }
+
+  private static Set<Condition> parseConditions(String name) {
+    if (name.equals(ALL_CONDITIONS)) {
+      return Condition.ALL;
+    }
+    return Set.of(
+        Condition.findByName(name)
+            .orElseThrow(() ->
+                new IllegalArgumentException(
+                    "--with: '%s' is not one of %s"
+                        .formatted(name, String.join(", ", new ConditionNames())))));
   }
 
   /**
@@ -40,6 +73,15 @@ final class ScenarioOptions {
     double byCores = (coreCount - 2) / 30.0;
     double byMemory = (memoryBytes / (double) (1L << 30) - 4) / 28;
     return Math.clamp(Math.floor(100 * Math.min(byCores, byMemory)) / 100, 0.01, 1);
+  }
+
+  static final class ConditionNames implements Iterable<String> {
+    @Override
+    public Iterator<String> iterator() {
+      return Stream.concat(
+              Arrays.stream(Condition.values()).map(Condition::toString), Stream.of(ALL_CONDITIONS))
+          .iterator();
+    }
   }
 
   static final class ScenarioConverter implements ITypeConverter<Scenario> {

@@ -1,5 +1,6 @@
 package dev.tiller.bench;
 
+import static dev.tiller.bench.trace.TraceEvent.Phase.SETUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.bench.trace.TraceJson;
@@ -46,18 +47,25 @@ class BenchMainTest {
         {"at_ms":6000,"phase":"measure","op":"fault","kind":"wipe","target":"follower","duration_ms":0}
         {"at_ms":7000,"phase":"measure","op":"fault","kind":"drain","target":"workers:w-b","duration_ms":2000}
         {"at_ms":9000,"phase":"measure","op":"fault","kind":"isolate","target":"leader","duration_ms":2000}
+        {"at_ms":300,"phase":"measure","op":"fault","kind":"transfer_leader","target":"leader"}
+        {"at_ms":0,"phase":"measure","op":"submit","job":{"id":"far","datacenters":["dc9"],"count":1,"cpu":100,"memory_mb":64,"condition":"remote"}}
+        {"at_ms":0,"phase":"measure","op":"await_reason","job_id":"far"}
+        {"at_ms":0,"phase":"measure","op":"readers","kind":"list","loops":1,"duration_ms":200}
         """;
 
     JsonNode result = replayTrace(SETUP + faults + createLoad(120), "--records=" + records);
 
-    assertThat(result.get("changes").asInt()).isEqualTo(122);
+    assertThat(result.get("changes").asInt()).isEqualTo(123);
+    assertThat(result.get("blocked").asInt()).isEqualTo(1);
+    assertThat(result.at("/conditions/remote/reason_ms/max").asDouble()).isBetween(1.0, 120_000.0);
+    assertThat(result.at("/readers/responses").asInt()).isPositive();
     assertThat(result.get("plans_by_server")).hasSize(5);
     assertThat(result.get("server_rss_mib").asDouble()).isPositive();
     assertThat(result.get("serving_after_start_ms").asDouble()).isPositive();
     assertThat(Files.readAllLines(records))
         .anyMatch(line -> line.contains("\"job\":\"j2\"") && line.contains("\"completed\""))
         .filteredOn(line -> line.contains("\"type\":\"fault\""))
-        .hasSize(7);
+        .hasSize(8);
     assertThat(directory.resolve("work")).isEmptyDirectory();
   }
 

@@ -8,12 +8,15 @@ import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.StopReason;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A change's requirement that one slot runs a new task, until a later change supersedes it. */
 public final class Expectation {
   public final TraceJob job;
   public final int slot;
   public final RequestRecord change;
+
+  /** When the change was due or, if later, the first eligible worker or the dependencies were. */
   public final long scheduledUs;
 
   /** Whether the slot had a task of another revision. */
@@ -27,6 +30,17 @@ public final class Expectation {
 
   /** When the superseding change was first sent. */
   public long supersededUs = History.NEVER;
+
+  /** The superseding change, and what it expects of the slot unless it removed the slot. */
+  public @Nullable RequestRecord supersedingChange;
+
+  public @Nullable Expectation successor;
+
+  /** When the last of the job's dependencies completed. */
+  public long dependenciesMetUs = Long.MIN_VALUE;
+
+  /** No worker is eligible or, once the history is checked, has capacity even by preemption. */
+  public boolean blocked;
 
   /** An identical task of an earlier expectation was never stopped, and fulfils this one. */
   public boolean inherited;
@@ -50,7 +64,12 @@ public final class Expectation {
   /** Whether the slot must have a task but has none. A task that exits may stay ended. */
   public boolean lacksTask() {
     return !isSuperseded()
+        && !awaitsDependency()
         && (tasks.isEmpty() || !(tasks.getLast().isRunning() || tasks.getLast().hasExited()));
+  }
+
+  public boolean awaitsDependency() {
+    return dependenciesMetUs == History.NEVER;
   }
 
   /** Whether a task is running although a later change has removed or replaced it. */
@@ -60,7 +79,7 @@ public final class Expectation {
 
   /** Whether the slot needed a task and had none at some time in the interval. */
   boolean wasWaiting(long fromUs, long toUs) {
-    long sinceUs = change.sendUs;
+    long sinceUs = Math.max(change.sendUs, dependenciesMetUs);
     for (TaskRecord task : tasks) {
       if (sinceUs <= toUs && task.startUs >= fromUs) {
         return true;

@@ -26,12 +26,14 @@ final class FreeCapacity {
       String distinctJobId) {}
 
   private final Map<Shape, Optional<WorkerRecord>> hostsByShape = new ConcurrentHashMap<>();
+  private final History history;
   private final List<WorkerRecord> workers;
   private final List<List<Run>> runsByWorker;
   private final List<Usage> peakUsages;
   private final BitSet unavailableWorkers = new BitSet();
 
   FreeCapacity(History history, List<List<Run>> allRunsByWorker, long fromUs, long toUs) {
+    this.history = history;
     workers = List.copyOf(history.workers);
     runsByWorker =
         allRunsByWorker.parallelStream()
@@ -60,13 +62,17 @@ final class FreeCapacity {
             job.constraints(),
             job.requiresDistinctHosts() ? job.id() : "");
     return hostsByShape.computeIfAbsent(
-        shape, _ -> workers.stream().filter(worker -> canHost(worker, job)).findFirst());
+        shape,
+        _ ->
+            history.findEligibleWorkers(job).stream()
+                .mapToObj(workers::get)
+                .filter(worker -> canHost(worker, job))
+                .findFirst());
   }
 
   private boolean canHost(WorkerRecord worker, TraceJob job) {
     return peakUsages.get(worker.index()).addTasks(job, 1).fitsWorker(worker)
         && !unavailableWorkers.get(worker.index())
-        && worker.isEligibleFor(job)
         && !(job.requiresDistinctHosts()
             && runsByWorker.get(worker.index()).stream()
                 .anyMatch(run -> run.task().jobId.equals(job.id())));

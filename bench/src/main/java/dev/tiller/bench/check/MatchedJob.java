@@ -7,6 +7,7 @@ import dev.tiller.bench.history.WorkerRecord;
 import dev.tiller.bench.trace.TraceJob;
 import dev.tiller.core.model.JobType;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -25,11 +26,14 @@ public record MatchedJob(
 
   /** Matches every job, and sorts each job's tasks by start time. */
   public static List<MatchedJob> matchAll(History history) {
-    return history.jobs.values().parallelStream().map(job -> matchJob(history, job)).toList();
+    var completions = new Completions(history);
+    return history.jobs.values().parallelStream()
+        .map(job -> matchJob(history, completions, job))
+        .toList();
   }
 
-  private static MatchedJob matchJob(History history, JobHistory job) {
-    List<Expectation> expectations = listExpectations(history, job);
+  private static MatchedJob matchJob(History history, Completions completions, JobHistory job) {
+    List<Expectation> expectations = listExpectations(history, completions, job);
     Map<Integer, List<Expectation>> bySlot = new HashMap<>();
     for (Expectation expectation : expectations) {
       bySlot.computeIfAbsent(expectation.slot, _ -> new ArrayList<>()).add(expectation);
@@ -46,7 +50,8 @@ public record MatchedJob(
     return new MatchedJob(job, expectations, unexpectedTasks);
   }
 
-  private static List<Expectation> listExpectations(History history, JobHistory jobHistory) {
+  private static List<Expectation> listExpectations(
+      History history, Completions completions, JobHistory jobHistory) {
     List<Expectation> expectations = new ArrayList<>();
     Map<Integer, Expectation> current = new HashMap<>();
     int deletionCount = 0;
@@ -57,37 +62,41 @@ public record MatchedJob(
       TraceJob job = state.findActiveJob();
       Map<Integer, Expectation> next = new HashMap<>();
       if (job != null) {
-        for (int slot : listSlots(history, job)) {
+        BitSet eligible = history.findEligibleWorkers(job);
+        long dependenciesMetUs = completions.findDependenciesMetUs(job);
+        boolean system = job.type() == JobType.SYSTEM;
+        for (int slot : (system ? eligible.stream() : IntStream.range(0, job.count())).toArray()) {
           Expectation expectation = current.get(slot);
           if (expectation != null && job.keepsTasksOf(expectation.job)) {
             current.remove(slot);
           } else {
             long scheduledUs = state.change().scheduledUs;
-            if (job.type() == JobType.SYSTEM) {
-              scheduledUs = Math.max(scheduledUs, history.workers.get(slot).addedUs());
+            if (!eligible.isEmpty()) {
+              WorkerRecord firstWorker =
+                  history.workers.get(system ? slot : eligible.nextSetBit(0));
+              scheduledUs = Math.max(scheduledUs, firstWorker.addedUs());
+            }
+            if (dependenciesMetUs != History.NEVER) {
+              scheduledUs = Math.max(scheduledUs, dependenciesMetUs);
             }
             expectation =
                 new Expectation(job, slot, state.change(), scheduledUs, expectation != null);
             expectation.deletionCount = deletionCount;
+            expectation.dependenciesMetUs = dependenciesMetUs;
+            expectation.blocked = eligible.isEmpty();
             expectations.add(expectation);
           }
           next.put(slot, expectation);
         }
       }
-      current.values().forEach(removed -> removed.supersededUs = state.change().sendUs);
+      for (Expectation removed : current.values()) {
+        removed.supersededUs = state.change().sendUs;
+        removed.supersedingChange = state.change();
+        removed.successor = next.get(removed.slot);
+      }
       current = next;
     }
     return expectations;
-  }
-
-  private static int[] listSlots(History history, TraceJob job) {
-    if (job.type() != JobType.SYSTEM) {
-      return IntStream.range(0, job.count()).toArray();
-    }
-    return history.workers.stream()
-        .filter(worker -> worker.isEligibleFor(job))
-        .mapToInt(WorkerRecord::index)
-        .toArray();
   }
 
   /**

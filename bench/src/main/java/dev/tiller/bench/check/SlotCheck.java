@@ -83,7 +83,10 @@ final class SlotCheck {
     }
     TaskRecord previous = null;
     for (TaskRecord task : expectation.tasks) {
-      if (!task.worker.isEligibleFor(expectation.job)) {
+      if (task.startUs + 2 * history.clockErrorUs < expectation.dependenciesMetUs) {
+        reportViolation(Violation.Kind.DEPENDENCY_VIOLATED, task.toString());
+      }
+      if (!history.findEligibleWorkers(expectation.job).get(task.worker.index())) {
         reportViolation(CONSTRAINT_VIOLATED, "ineligible worker: " + task);
       }
       if (previous != null

@@ -17,14 +17,14 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /** Checks what depends on all tasks of a worker: capacity, causes of stops, and unused capacity. */
 final class WorkerCheck {
-  /** Checking one missing task takes a pass over all workers. */
-  private static final int MAX_CHECKED_MISSING_COUNT = 1_000;
+  private static final int MAX_REPORTED_MISSING_COUNT = 1_000;
 
   private static final long SECOND_US = 1_000_000;
 
@@ -68,11 +68,7 @@ final class WorkerCheck {
       checkCapacity(worker, runs);
       runs.forEach(this::checkStop);
     }
-    var finalCapacity = new FreeCapacity(history, runsByWorker, History.NEVER, History.NEVER);
-    expectations.stream()
-        .filter(Expectation::lacksTask)
-        .limit(MAX_CHECKED_MISSING_COUNT)
-        .forEach(expectation -> checkFitsNowhere(expectation, finalCapacity));
+    checkMissingTasks();
   }
 
   long getPreemptedCount() {
@@ -156,7 +152,7 @@ final class WorkerCheck {
       }
     }
     return usage.fitsWorker(victim.worker)
-        && victim.worker.isEligibleFor(job)
+        && history.findEligibleWorkers(job).get(victim.worker.index())
         && (job.type() != JobType.SYSTEM || blocked.slot == victim.worker.index());
   }
 
@@ -171,14 +167,40 @@ final class WorkerCheck {
         .toList();
   }
 
-  private void checkFitsNowhere(Expectation expectation, FreeCapacity capacity) {
-    capacity
-        .findHost(expectation)
-        .ifPresent(worker ->
-            violations.accept(
-                new Violation(
-                    TASK_MISSING,
-                    "%s has no task, but fits on worker=%s"
-                        .formatted(expectation, worker.name()))));
+  /**
+   * Reports each missing task that fits somewhere, and marks those that no preemption would help.
+   */
+  private void checkMissingTasks() {
+    var capacity = new FreeCapacity(history, runsByWorker, History.NEVER, History.NEVER);
+    Map<Integer, FreeCapacity> capacityByPriority = new HashMap<>();
+    int reportedCount = 0;
+    for (Expectation expectation : expectations) {
+      if (!expectation.lacksTask()) {
+        continue;
+      }
+      Optional<WorkerRecord> host = capacity.findHost(expectation);
+      if (host.isEmpty()) {
+        expectation.blocked =
+            capacityByPriority
+                .computeIfAbsent(expectation.job.priority(), this::findPreemptibleCapacity)
+                .findHost(expectation)
+                .isEmpty();
+      } else if (reportedCount++ < MAX_REPORTED_MISSING_COUNT) {
+        violations.accept(
+            new Violation(
+                TASK_MISSING,
+                "%s has no task, but fits on worker=%s".formatted(expectation, host.get().name())));
+      }
+    }
+  }
+
+  /** Returns the final capacity without the tasks that one of {@code priority} may preempt. */
+  private FreeCapacity findPreemptibleCapacity(int priority) {
+    List<List<Run>> keptRuns =
+        runsByWorker.stream()
+            .map(runs ->
+                runs.stream().filter(run -> run.cause().job.priority() >= priority).toList())
+            .toList();
+    return new FreeCapacity(history, keptRuns, History.NEVER, History.NEVER);
   }
 }

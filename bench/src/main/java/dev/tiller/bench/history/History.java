@@ -1,9 +1,12 @@
 package dev.tiller.bench.history;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
 import dev.tiller.bench.trace.TraceEvent;
 import dev.tiller.bench.trace.TraceEvent.AddWorkers;
+import dev.tiller.bench.trace.TraceJob;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -40,6 +43,8 @@ public final class History {
   /** Fingerprints of the servers' states after the run, by log index and server id. */
   public final Table<Long, Integer, String> fingerprints = HashBasedTable.create();
 
+  private volatile EligibleWorkers eligibleWorkers = new EligibleWorkers(List.of());
+
   public History(int voterCount) {
     this.voterCount = voterCount;
   }
@@ -50,7 +55,15 @@ public final class History {
       added.add(new WorkerRecord(workers.size() + i, group.prefix() + "-" + i, group, nowUs));
     }
     workers.addAll(added);
+    eligibleWorkers = new EligibleWorkers(workers);
     return added;
+  }
+
+  /**
+   * Returns the indexes of the workers that may run {@code job}. The caller must not change them.
+   */
+  public BitSet findEligibleWorkers(TraceJob job) {
+    return eligibleWorkers.findIndexes(job);
   }
 
   /** Selects the workers that were added with {@code prefix}, or else by the start of the name. */
@@ -72,6 +85,9 @@ public final class History {
   public RequestRecord addRequest(int line, TraceEvent.JobEvent event, long scheduledUs) {
     var request = new RequestRecord(line, event, scheduledUs);
     JobHistory job = getJob(event.jobId());
+    if (event instanceof TraceEvent.Submit submit) {
+      job.condition = requireNonNullElse(submit.job().condition(), JobHistory.NO_CONDITION);
+    }
     (event instanceof TraceEvent.Read ? job.reads : job.changes).add(request);
     requests.add(request);
     return request;

@@ -17,10 +17,15 @@ public final class JobHistory {
     }
   }
 
+  public static final String NO_CONDITION = "";
+
   public final String id;
   public final List<RequestRecord> changes = new ArrayList<>(2);
   public final List<RequestRecord> reads = new ArrayList<>(0);
   public final List<TaskRecord> tasks = new ArrayList<>();
+
+  /** The condition that the latest submission named. */
+  public String condition = NO_CONDITION;
 
   JobHistory(String id) {
     this.id = id;

@@ -1,5 +1,7 @@
 package dev.tiller.bench.history;
 
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+
 import dev.tiller.bench.trace.TraceEvent.JobEvent;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,11 @@ public final class RequestRecord {
 
   public boolean isAcknowledged() {
     return ackUs != History.NEVER;
+  }
+
+  /** Whether the final response is an error other than that the job does not exist. */
+  public boolean isRefused() {
+    return isAcknowledged() && !isSuccessful() && status != HTTP_NOT_FOUND;
   }
 
   public boolean isSuccessful() {

@@ -7,6 +7,7 @@ import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.tiller.bench.history.History;
 import dev.tiller.bench.report.Measurements;
 import dev.tiller.bench.trace.Trace;
+import dev.tiller.bench.trace.TraceEvent;
 import dev.tiller.bench.trace.TraceEvent.Fault;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -26,6 +27,8 @@ public final class BenchmarkRun implements AutoCloseable {
 
   /** Twice the live size of the wave's history while it is checked. */
   private static final long HEAP_BYTES_PER_EVENT = 2_500;
+
+  private static final long HEAP_BYTES_PER_TASK = 1_000;
 
   private final ReplayOptions options;
   private final Path directory;
@@ -54,7 +57,13 @@ public final class BenchmarkRun implements AutoCloseable {
         options.clusterDirectory == null
             || trace.lines().stream().noneMatch(BenchmarkRun::isServerFault),
         "the trace has faults that need local servers; with --cluster, pass --no-server-faults");
-    raiseSoftHeapLimit(trace.lines().size() * HEAP_BYTES_PER_EVENT);
+    raiseSoftHeapLimit(
+        trace.lines().size() * HEAP_BYTES_PER_EVENT
+            + trace
+                    .selectEvents(TraceEvent.Submit.class)
+                    .mapToLong(submit -> submit.job().count())
+                    .sum()
+                * HEAP_BYTES_PER_TASK);
     logger.info("starting in {}", directory);
     try (Closer closer = Closer.create()) {
       Testbed testbed = Testbed.start(trace, options, directory, processes, clock, closer);

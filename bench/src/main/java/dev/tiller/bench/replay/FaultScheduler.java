@@ -10,6 +10,8 @@ import dev.tiller.bench.trace.FaultKind;
 import dev.tiller.bench.trace.FaultTarget;
 import dev.tiller.bench.trace.Trace;
 import dev.tiller.bench.trace.TraceEvent.Fault;
+import dev.tiller.client.Api;
+import dev.tiller.client.TillerException;
 import dev.tiller.client.model.ClusterStatus;
 import java.io.IOException;
 import java.time.Duration;
@@ -71,8 +73,9 @@ final class FaultScheduler implements AutoCloseable {
   }
 
   static boolean requiresLocalServers(Fault fault) {
-    return fault.target().getScope() != FaultTarget.Scope.WORKERS
-        || fault.kind() == FaultKind.CORRUPT;
+    return fault.kind() != FaultKind.TRANSFER_LEADER
+        && (fault.target().getScope() != FaultTarget.Scope.WORKERS
+            || fault.kind() == FaultKind.CORRUPT);
   }
 
   /** Schedules the faults among {@code lines}, at their offsets from {@code originUs}. */
@@ -106,11 +109,16 @@ final class FaultScheduler implements AutoCloseable {
   /** Looks up the leader once, so that simultaneous faults do not wait for an election. */
   void startFaults(List<Trace.Line> lines) {
     boolean needsLeader =
-        lines.stream().anyMatch(line -> requiresLocalServers((Fault) line.event()));
+        lines.stream()
+            .anyMatch(
+                line -> ((Fault) line.event()).target().getScope() == FaultTarget.Scope.SERVER);
     int leaderId = needsLeader ? observer.readStatus().map(ClusterStatus::leaderId).orElse(0) : 0;
     for (Trace.Line line : lines) {
       var fault = (Fault) line.event();
-      if (!requiresLocalServers(fault)) {
+      if (fault.kind() == FaultKind.TRANSFER_LEADER) {
+        int serverId = selectServer(fault.target(), leaderId);
+        startStep(() -> transferLeader(recordFault(line, serverId), leaderId));
+      } else if (!requiresLocalServers(fault)) {
         startStep(() -> workerFaults.runFault(recordFault(line, 0)));
       } else if (fault.target().getScope() != FaultTarget.Scope.SERVER) {
         startStep(() -> injectOnce(line, 0, listUnfaultedServerIds()));
@@ -161,6 +169,20 @@ final class FaultScheduler implements AutoCloseable {
     } finally {
       limit.release();
     }
+  }
+
+  /** Other faults may make a transfer fail, which is no violation. */
+  private void transferLeader(FaultRecord fault, int leaderId) {
+    try {
+      observer
+          .getClient()
+          .execute(Api.transferLeader(fault.serverId == leaderId ? null : fault.serverId));
+    } catch (TillerException e) {
+      logger.warn("line={}: the leadership was not transferred: {}", fault.line, e.getMessage());
+    }
+    fault.effectiveUs = clock.readMicros();
+    fault.endUs = fault.effectiveUs;
+    fault.recoveredUs = fault.effectiveUs;
   }
 
   private void injectOnce(Trace.Line line, int serverId, List<Integer> serverIds)

@@ -223,6 +223,8 @@ final class Fleets implements AutoCloseable {
             .setName(worker.name())
             .setDatacenter(worker.group().datacenter())
             .setAddress("127.0.0.1")
+            .setFirstPort(20_000)
+            .setPortCount(10_000)
             .setCpuMillis(worker.group().cpu())
             .setMemoryMib(worker.group().memoryMb());
     new TreeMap<>(worker.group().meta())

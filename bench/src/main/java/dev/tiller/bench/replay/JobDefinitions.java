@@ -20,6 +20,8 @@ import java.util.Map;
 final class JobDefinitions {
   private static final List<String> COMMAND = List.of("./simulated-task");
 
+  private static final long DEFAULT_RESTART_DELAY_MS = 1_000;
+
   private JobDefinitions() {}
 
   static JobDefinition defineJob(TraceJob job) {
@@ -35,8 +37,21 @@ final class JobDefinitions {
         .count(type == JobType.SYSTEM ? null : job.count())
         .command(COMMAND)
         .env(env)
-        .resources(new JobDefinition.Resources(job.cpu() + "m", job.memoryMb() + "MiB", null))
+        .resources(
+            new JobDefinition.Resources(
+                job.cpu() + "m",
+                job.memoryMb() + "MiB",
+                job.ports().isEmpty() ? null : job.ports()))
         .priority(job.priority())
+        .dependsOn(job.dependsOn().isEmpty() ? null : job.dependsOn())
+        .restart(
+            job.maxRestartDelayMs() == null
+                ? null
+                : new JobDefinition.Restart(
+                    null,
+                    Math.min(DEFAULT_RESTART_DELAY_MS, job.maxRestartDelayMs()) + "ms",
+                    job.maxRestartDelayMs() + "ms",
+                    null))
         .datacenters(job.datacenters())
         .constraints(job.constraints().stream().map(JobDefinitions::defineConstraint).toList())
         .spread(job.spread() == null ? null : TraceConstraint.parseAttribute(job.spread()))

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import dev.tiller.bench.check.Expectation;
 import dev.tiller.bench.check.MatchedJob;
 import dev.tiller.bench.history.History;
+import dev.tiller.bench.history.RequestRecord;
 import dev.tiller.bench.report.ClientCounts;
 import dev.tiller.bench.report.Measurements;
 import dev.tiller.bench.trace.Trace;
@@ -43,7 +44,8 @@ final class Replayer implements AutoCloseable {
   private final Fleets fleets;
   private final RunClock clock;
   private final List<Trace.Line> measureLines;
-  private final RequestSender sender;
+  private final RequestRouter sender;
+  private final ReasonPoller reasons;
   private final FaultScheduler faults;
   private final Measurements measurements = new Measurements();
   private final Thread progressPrinter = Thread.ofVirtual().unstarted(this::printProgress);
@@ -59,12 +61,18 @@ final class Replayer implements AutoCloseable {
     measurements.traceUs = measureLines.isEmpty() ? 0 : getOffsetUs(measureLines.getLast());
     long perSecond = measureLines.size() * 1_000_000L / Math.max(1_000_000, measurements.traceUs);
     int maxInFlight = trace.getConfiguration().maxInFlight();
-    sender =
+    var mainSender =
         new RequestSender(
             testbed.clientConfig(),
             Math.clamp(1 + perSecond / REQUESTS_PER_SECOND_PER_CLIENT, 1, MAX_CLIENT_COUNT),
             maxInFlight == 0 ? DEFAULT_MAX_IN_FLIGHT : maxInFlight,
             clock);
+    sender =
+        new RequestRouter(
+            trace,
+            mainSender,
+            windowSize -> new RequestSender(testbed.clientConfig(), 1, windowSize, clock));
+    reasons = new ReasonPoller(testbed.clientConfig(), clock);
     Set<String> systemJobIds =
         trace
             .selectEvents(TraceEvent.Submit.class)
@@ -106,6 +114,7 @@ final class Replayer implements AutoCloseable {
     progressPrinter.interrupt();
     faults.close();
     sender.close();
+    reasons.close();
   }
 
   private void runSetup() throws IOException, InterruptedException {
@@ -120,13 +129,15 @@ final class Replayer implements AutoCloseable {
       workersJoining = addsWorkers;
       switch (line.event()) {
         case TraceEvent.AddWorkers group -> addWorkers(group);
-        case TraceEvent.JobEvent event ->
-            sender.submitRequest(history.addRequest(line.index(), event, clock.readMicros()));
+        case TraceEvent.JobEvent event -> submitRequest(line.index(), event, clock.readMicros());
         case TraceEvent.Fault _ -> {
           faults.startFaults(List.of(line));
           faults.awaitFaults();
         }
-        case TraceEvent.Configure _, TraceEvent.Wait _ -> {}
+        case TraceEvent.Configure _,
+            TraceEvent.Wait _,
+            TraceEvent.AwaitReason _,
+            TraceEvent.Readers _ -> {}
       }
     }
     if (workersJoining) {
@@ -144,25 +155,43 @@ final class Replayer implements AutoCloseable {
     history.measureStartUs = originUs;
     sampler.start();
     logger.info("measuring from time_us={}", originUs);
-    List<FutureTask<?>> additions = new ArrayList<>();
+    var readerLoops =
+        new ReaderLoops(testbed.clientConfig(), clock, measurements.readerSamples::add);
+    List<FutureTask<?>> actions = new ArrayList<>();
     for (Trace.Line line : measureLines) {
       long scheduledUs = originUs + getOffsetUs(line);
       clock.sleepUntil(scheduledUs);
-      if (line.event() instanceof TraceEvent.JobEvent event) {
-        sender.submitRequest(history.addRequest(line.index(), event, scheduledUs));
-      } else if (line.event() instanceof TraceEvent.AddWorkers group) {
-        var workers = history.addWorkers(group, scheduledUs);
-        additions.add(Concurrently.start(workers, fleets::addWorkers));
+      switch (line.event()) {
+        case TraceEvent.JobEvent event -> submitRequest(line.index(), event, scheduledUs);
+        case TraceEvent.AddWorkers group ->
+            actions.add(
+                Concurrently.start(history.addWorkers(group, scheduledUs), fleets::addWorkers));
+        case TraceEvent.AwaitReason await ->
+            actions.add(
+                Concurrently.start(
+                    await.jobId(),
+                    jobId ->
+                        measurements.reasonSamples.add(reasons.awaitReason(jobId, scheduledUs))));
+        case TraceEvent.Readers readers ->
+            actions.add(
+                Concurrently.start(readers, loops -> readerLoops.runLoops(loops, scheduledUs)));
+        case TraceEvent.Configure _, TraceEvent.Wait _, TraceEvent.Fault _ -> {}
       }
     }
     loadFinished = true;
-    for (FutureTask<?> addition : additions) {
-      Concurrently.awaitResult(addition);
+    for (FutureTask<?> action : actions) {
+      Concurrently.awaitResult(action);
     }
     sender.awaitResponses();
     faults.awaitFaults();
     awaitSettled(true);
     measurements.elapsedUs = clock.readMicros() - originUs;
+  }
+
+  private void submitRequest(int lineIndex, TraceEvent.JobEvent event, long scheduledUs)
+      throws InterruptedException {
+    RequestRecord request = history.addRequest(lineIndex, event, scheduledUs);
+    sender.submitRequest(request, history.getJob(event.jobId()).condition);
   }
 
   private void addWorkers(TraceEvent.AddWorkers group) throws IOException, InterruptedException {
@@ -184,7 +213,7 @@ final class Replayer implements AutoCloseable {
           fleets.readTasks(() -> MatchedJob.matchAll(history)).stream()
               .flatMap(job -> job.expectations().stream())
               .filter(expectation ->
-                  expectation.lacksTask()
+                  (expectation.lacksTask() && !expectation.blocked)
                       || expectation.hasObsoleteTask()
                       || (awaitBatchTasks && isFinishingSoon(expectation)))
               .toList();

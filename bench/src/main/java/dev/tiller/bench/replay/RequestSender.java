@@ -42,6 +42,7 @@ import org.slf4j.LoggerFactory;
 final class RequestSender implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(RequestSender.class);
   private static final int HTTP_TOO_MANY_REQUESTS = 429;
+  private static final int HTTP_INSUFFICIENT_STORAGE = 507;
   private static final int MAX_LOGGED_COUNT = 5;
   private static final Executor RETRY_EXECUTOR =
       CompletableFuture.delayedExecutor(50, MILLISECONDS);
@@ -168,7 +169,9 @@ final class RequestSender implements AutoCloseable {
       Throwable cause = Throwables.getRootCause(error);
       status = cause instanceof TillerException failure ? failure.getStatus() : 0;
       boolean retryable =
-          status == 0 || status == HTTP_TOO_MANY_REQUESTS || status >= HTTP_INTERNAL_ERROR;
+          status == 0
+              || status == HTTP_TOO_MANY_REQUESTS
+              || (status >= HTTP_INTERNAL_ERROR && status != HTTP_INSUFFICIENT_STORAGE);
       if (status != HTTP_NOT_FOUND
           && (retryable ? failedCount : refusedCount).incrementAndGet() <= MAX_LOGGED_COUNT) {
         logger.warn("line={} status={}: {}", request.line, status, cause.getMessage());

@@ -14,7 +14,8 @@ import tools.jackson.databind.node.ObjectNode;
 final class CostFigures {
   private CostFigures() {}
 
-  static void addFigures(ObjectNode result, Measurements measurements, StartAccounting starts) {
+  static void addFigures(
+      ObjectNode result, Measurements measurements, long placementCount, Latencies latencies) {
     Map<String, ProcessSample> usage =
         computeUsage(measurements, 0, measurements.processSamples.size() - 1);
     ProcessSample servers =
@@ -25,9 +26,7 @@ final class CostFigures {
     putNumber(
         result,
         "server_cpu_s_per_1000",
-        starts.placementCount == 0
-            ? Double.NaN
-            : known * servers.cpuMillis() / starts.placementCount);
+        placementCount == 0 ? Double.NaN : known * servers.cpuMillis() / placementCount);
     putNumber(result, "server_rss_mib", known * servers.peakRssBytes() / MIB);
     putNumber(result, "server_live_heap_mib", known * measurements.liveHeapBytes / MIB);
     putNumber(result, "server_cores", known * servers.cpuMillis() / 1_000 / seconds);
@@ -36,7 +35,7 @@ final class CostFigures {
     ObjectNode cores = result.putObject("cores_by_process");
     usage.forEach((name, sample) -> putNumber(cores, name, sample.cpuMillis() / 1e3 / seconds));
     if (measurements.halfwayLiveHeapBytes > 0) {
-      addGrowth(result.putObject("growth_percent"), measurements, starts.latencies);
+      addGrowth(result.putObject("growth_percent"), measurements, latencies);
     }
   }
 

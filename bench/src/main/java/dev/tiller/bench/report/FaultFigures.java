@@ -1,6 +1,7 @@
 package dev.tiller.bench.report;
 
 import static dev.tiller.bench.report.Latencies.convertToMillis;
+import static java.util.stream.Collectors.groupingBy;
 
 import com.google.common.collect.Range;
 import dev.tiller.bench.check.Expectation;
@@ -10,15 +11,20 @@ import dev.tiller.bench.history.FaultRecord;
 import dev.tiller.bench.history.History;
 import dev.tiller.bench.history.TaskRecord;
 import dev.tiller.bench.trace.FaultKind;
+import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The figures that describe recovery. Each is the worst case, and absent without such a fault. */
 final class FaultFigures {
+  /** Allowed for each move that {@code max_unavailable} serializes: a stop and a start. */
+  private static final long MOVE_US = 20_000;
+
   private final History history;
   private final List<MatchedJob> jobs;
 
@@ -58,9 +64,46 @@ final class FaultFigures {
         "longest_outage_ms",
         Outages.findPossible(history).asRanges().stream()
             .mapToLong(outage -> computeDuration(outage.upperEndpoint(), outage.lowerEndpoint())));
+    addDrainFigures(result);
     history.faults.stream()
         .filter(fault -> fault.event.minEntriesBehind() > 0)
         .forEach(fault -> result.put("entries_behind", fault.entriesBehind));
+  }
+
+  /**
+   * A drain is done when the last task on its workers has stopped, unless it was cancelled before.
+   */
+  private void addDrainFigures(ObjectNode result) {
+    List<FaultRecord> drains =
+        history.faults.stream().filter(fault -> fault.event.kind() == FaultKind.DRAIN).toList();
+    var drainedWorkers = new BitSet();
+    drains.forEach(drain -> drainedWorkers.or(drain.workers));
+    List<TaskRecord> tasks =
+        jobs.stream()
+            .flatMap(job -> job.job().tasks.stream())
+            .filter(task -> drainedWorkers.get(task.worker.index()))
+            .toList();
+    LongStream.Builder durationsUs = LongStream.builder();
+    LongStream.Builder excessesUs = LongStream.builder();
+    for (FaultRecord drain : drains) {
+      long lastStopUs =
+          tasks.stream()
+              .filter(task -> drain.workers.get(task.worker.index()) && task.startUs < drain.endUs)
+              .mapToLong(task -> task.stopUs)
+              .reduce(drain.startUs, Math::max);
+      long doneUs = lastStopUs < drain.endUs ? lastStopUs : History.NEVER;
+      long maxMoveCount =
+          tasks.stream()
+              .filter(task -> !task.system && task.stopUs >= drain.startUs && task.stopUs <= doneUs)
+              .collect(groupingBy(task -> task.jobId, Collectors.counting()))
+              .values()
+              .stream()
+              .reduce(0L, Math::max);
+      durationsUs.add(computeDuration(doneUs, drain.startUs));
+      excessesUs.add(Math.max(0, computeDuration(doneUs, drain.startUs + maxMoveCount * MOVE_US)));
+    }
+    putMax(result, "drain_ms", durationsUs.build());
+    putMax(result, "drain_excess_ms", excessesUs.build());
   }
 
   private LongStream listRecoveryTimes(Predicate<FaultKind> filter) {

@@ -3,8 +3,10 @@ package dev.tiller.bench.report;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** What was measured beside the history, during the measure phase. */
 public final class Measurements {
@@ -15,6 +17,8 @@ public final class Measurements {
   public final List<Long> diskBytes = new ArrayList<>();
 
   public final Map<Integer, Long> plansByServer = new TreeMap<>();
+  public final Queue<ReasonSample> reasonSamples = new ConcurrentLinkedQueue<>();
+  public final Queue<ReaderSample> readerSamples = new ConcurrentLinkedQueue<>();
   public ClientCounts clientCounts = new ClientCounts(0, 0, 0, 0, 0);
   public long setupUs;
 

@@ -2,12 +2,14 @@ package dev.tiller.bench.report;
 
 import static dev.tiller.bench.report.Figures.putNumber;
 import static dev.tiller.bench.report.Figures.putSummary;
-import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.groupingBy;
 
 import dev.tiller.bench.check.HistoryChecker;
 import dev.tiller.bench.check.MatchedJob;
 import dev.tiller.bench.check.Violation;
 import dev.tiller.bench.history.History;
+import dev.tiller.bench.history.JobHistory;
 import dev.tiller.bench.history.RequestRecord;
 import dev.tiller.bench.scenario.Scenario;
 import dev.tiller.bench.scenario.Target;
@@ -16,9 +18,15 @@ import dev.tiller.bench.trace.TraceJson;
 import dev.tiller.core.model.StopReason;
 import java.io.PrintWriter;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Checks a run's history, and computes its figures. */
@@ -27,7 +35,11 @@ public final class Report {
   private final Measurements measurements;
   private final List<MatchedJob> jobs;
   private final HistoryChecker.Result checks;
+
+  /** Of the jobs that belong to no condition. */
   private final StartAccounting starts;
+
+  private final Map<String, ConditionFigures> conditions = new TreeMap<>();
   private final Latencies changeLatencies = new Latencies();
   private final Latencies readLatencies = new Latencies();
   private final Latencies sendDelays = new Latencies();
@@ -40,7 +52,15 @@ public final class Report {
     this.measurements = measurements;
     jobs = MatchedJob.matchAll(history);
     checks = HistoryChecker.checkHistory(history, jobs);
-    starts = new StartAccounting(history, jobs);
+    Map<String, List<MatchedJob>> jobsByCondition =
+        jobs.stream()
+            .collect(groupingBy(job -> job.job().condition, HashMap::new, Collectors.toList()));
+    starts =
+        new StartAccounting(
+            history,
+            requireNonNullElse(jobsByCondition.remove(JobHistory.NO_CONDITION), List.of()));
+    jobsByCondition.forEach(
+        (name, ownJobs) -> conditions.put(name, new ConditionFigures(history, ownJobs)));
     lastAckUs = history.measureStartUs;
     history.requests.forEach(this::accountRequest);
   }
@@ -49,20 +69,30 @@ public final class Report {
     return checks.examples();
   }
 
-  public ObjectNode buildResult(String scenarioName) {
+  public ObjectNode buildResult(TraceEvent.Configure configuration) {
+    String scenarioName = configuration.scenario();
+    long placementCount = listCounts(group -> group.placementCount).sum();
     ObjectNode result = TraceJson.MAPPER.createObjectNode().put("scenario", scenarioName);
     putNumber(result, "changes_per_s", computeRate(changeCount, lastAckUs));
-    putNumber(result, "placements_per_s", computeRate(starts.placementCount, starts.lastStartUs));
+    putNumber(
+        result,
+        "placements_per_s",
+        computeRate(placementCount, listCounts(group -> group.lastStartUs).max().orElseThrow()));
     putSummary(result, "start_ms", starts.latencies.createSummary());
     putNumber(result, "worst_window_p99_ms", starts.latencies.findWorstWindowP99());
     result.put("violations", checks.counts().size());
-    result.put("never_started", starts.neverStartedCount);
+    result.put("never_started", listCounts(group -> group.neverStartedCount).sum());
+    result.put("blocked", listCounts(group -> group.blockedCount).sum());
     result.put("healthy_tasks_stopped", checks.counts().count(Violation.Kind.HEALTHY_TASK_STOPPED));
     addPlans(result);
-    CostFigures.addFigures(result, measurements, starts);
+    CostFigures.addFigures(result, measurements, placementCount, starts.latencies);
     addTaskCounts(result);
     addRequestFigures(result);
     new FaultFigures(history, jobs).addFigures(result);
+    conditions.forEach((name, condition) ->
+        condition.addFigures(
+            result.withObjectProperty("conditions").putObject(name), measurements.reasonSamples));
+    ReaderFigures.addFigures(result, measurements.readerSamples, history.measureStartUs);
     result.put("snapshotted_servers", measurements.snapshottedServerCount);
     result.put("snapshot_ms", measurements.snapshotMillis);
     putNumber(result, "setup_s", measurements.setupUs / 1e6);
@@ -73,7 +103,9 @@ public final class Report {
         .forEachEntry((kind, count) -> violations.put(kind.name().toLowerCase(Locale.ROOT), count));
     ObjectNode targets = TraceJson.MAPPER.createObjectNode();
     for (Target target :
-        Scenario.findByName(scenarioName).map(Scenario::listTargets).orElse(List.of())) {
+        Scenario.findByName(scenarioName)
+            .map(scenario -> scenario.listTargets(configuration.conditions()))
+            .orElse(List.of())) {
       targets.put(target.toString(), target.isMetBy(result));
     }
     return result.set("targets_met", targets);
@@ -116,15 +148,17 @@ public final class Report {
   }
 
   private void accountRequest(RequestRecord request) {
-    if (request.isAcknowledged() && !request.isSuccessful() && request.status != HTTP_NOT_FOUND) {
+    if (request.isRefused()) {
       refusedCount++;
     }
     if (request.event.phase() != TraceEvent.Phase.MEASURE) {
       return;
     }
     boolean read = request.event instanceof TraceEvent.Read;
-    (read ? readLatencies : changeLatencies)
-        .addSample(history.measureStartUs, request.scheduledUs, request.ackUs);
+    if (history.getJob(request.event.jobId()).condition.equals(JobHistory.NO_CONDITION)) {
+      (read ? readLatencies : changeLatencies)
+          .addSample(history.measureStartUs, request.scheduledUs, request.ackUs);
+    }
     if (read) {
       // A read waits for no other request, so its delay is the replayer's own.
       sendDelays.addSample(history.measureStartUs, request.scheduledUs, request.sendUs);
@@ -132,6 +166,13 @@ public final class Report {
       changeCount++;
       lastAckUs = Math.max(lastAckUs, request.ackUs);
     }
+  }
+
+  /** Returns a count of the other jobs, and that of each condition. */
+  private LongStream listCounts(ToLongFunction<StartAccounting> getCount) {
+    return Stream.concat(
+            Stream.of(starts), conditions.values().stream().map(condition -> condition.starts))
+        .mapToLong(getCount);
   }
 
   /** Divides by the trace's duration, or by the time until {@code lastUs} if that is longer. */
@@ -154,11 +195,11 @@ public final class Report {
 
   private void addTaskCounts(ObjectNode result) {
     result.put("changes", changeCount);
-    result.put("placements", starts.placementCount);
-    result.put("superseded", starts.supersededCount);
+    result.put("placements", listCounts(group -> group.placementCount).sum());
+    result.put("superseded", listCounts(group -> group.supersededCount).sum());
     putNumber(result, "superseded_max_wait_ms", starts.maxSupersededWaitUs / 1e3);
-    result.put("held_back", starts.heldBackCount);
-    result.put("worker_faulted", starts.workerFaultedCount);
+    result.put("held_back", listCounts(group -> group.heldBackCount).sum());
+    result.put("worker_faulted", listCounts(group -> group.workerFaultedCount).sum());
     result.put("preempted", checks.preemptedCount());
     result.put(
         "lease_expired_tasks",

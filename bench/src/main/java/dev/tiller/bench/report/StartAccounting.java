@@ -1,5 +1,6 @@
 package dev.tiller.bench.report;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.tiller.bench.check.Expectation;
@@ -8,8 +9,10 @@ import dev.tiller.bench.history.FaultRecord;
 import dev.tiller.bench.history.History;
 import dev.tiller.bench.trace.TraceEvent.Phase;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Assigns each task that a change asked for a start latency, or a reason for leaving it out. */
@@ -17,11 +20,12 @@ final class StartAccounting {
   final Latencies latencies = new Latencies();
   long placementCount;
   long neverStartedCount;
+  long blockedCount;
   long supersededCount;
   long heldBackCount;
   long workerFaultedCount;
 
-  /** The longest that a task which is left out as superseded had waited by then. */
+  /** The longest that a task had waited when the change that superseded it was sent. */
   long maxSupersededWaitUs;
 
   long lastStartUs;
@@ -33,15 +37,26 @@ final class StartAccounting {
     lastStartUs = history.measureStartUs;
     for (MatchedJob job : jobs) {
       Set<Expectation> heldBack = findHeldBack(job);
-      job.expectations().forEach(expectation -> accountExpectation(expectation, heldBack));
+      Map<Expectation, Long> sampleEndsUs = new HashMap<>();
+      job.expectations()
+          .reversed()
+          .forEach(expectation -> accountExpectation(expectation, heldBack, sampleEndsUs));
     }
   }
 
-  private void accountExpectation(Expectation expectation, Set<Expectation> heldBack) {
+  /** {@code sampleEndsUs} has the end of the sample of each later expectation that has one. */
+  private void accountExpectation(
+      Expectation expectation, Set<Expectation> heldBack, Map<Expectation, Long> sampleEndsUs) {
     boolean measured =
         expectation.change.event.phase() == Phase.MEASURE
             || expectation.scheduledUs >= history.measureStartUs;
     boolean unstarted = expectation.tasks.isEmpty();
+    if (unstarted && (expectation.awaitsDependency() || expectation.blocked)) {
+      if (!expectation.awaitsDependency() && !expectation.isSuperseded()) {
+        blockedCount++;
+      }
+      return;
+    }
     if (unstarted && !expectation.isSuperseded()) {
       neverStartedCount++;
       if (measured) {
@@ -60,13 +75,21 @@ final class StartAccounting {
       workerFaultedCount++;
     } else if (heldBack.contains(expectation)) {
       heldBackCount++;
-    } else if (unstarted) {
-      supersededCount++;
-      maxSupersededWaitUs =
-          Math.max(maxSupersededWaitUs, expectation.supersededUs - expectation.scheduledUs);
     } else {
-      latencies.addSample(
-          history.measureStartUs, expectation.scheduledUs, expectation.getFirstStartUs());
+      long endUs = expectation.getFirstStartUs();
+      if (unstarted) {
+        supersededCount++;
+        maxSupersededWaitUs =
+            Math.max(maxSupersededWaitUs, expectation.supersededUs - expectation.scheduledUs);
+        // The slot stays empty until its successor starts, however often it is superseded.
+        endUs =
+            sampleEndsUs.getOrDefault(
+                expectation.successor, requireNonNull(expectation.supersedingChange).ackUs);
+      }
+      if (endUs >= expectation.scheduledUs || !unstarted) {
+        sampleEndsUs.put(expectation, endUs);
+        latencies.addSample(history.measureStartUs, expectation.scheduledUs, endUs);
+      }
     }
   }
 

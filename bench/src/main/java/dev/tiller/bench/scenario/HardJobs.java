@@ -5,7 +5,6 @@ import static dev.tiller.bench.trace.TraceEvent.Phase.MEASURE;
 import dev.tiller.bench.trace.TraceEvent;
 import dev.tiller.bench.trace.TraceJob;
 import dev.tiller.core.model.JobType;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Jobs of a size or churn that the wave does not have. */
@@ -47,10 +46,14 @@ final class HardJobs {
       @Nullable Long runForMs) {
     // A system task must also start on a worker that is full.
     int priority = type == JobType.SYSTEM ? 100 : 50;
-    var job =
-        new TraceJob(
-            id, type, priority, List.of(), count, 20, 32, revision, List.of(), null, 0, runForMs,
-            0);
+    TraceJob job =
+        TraceJob.builder(id, 20, 32)
+            .type(type)
+            .priority(priority)
+            .count(count)
+            .revision(revision)
+            .runForMs(runForMs)
+            .build();
     trace.addEvent(new TraceEvent.Submit(atMs, MEASURE, job));
   }
 }

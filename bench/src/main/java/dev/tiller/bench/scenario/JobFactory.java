@@ -20,7 +20,7 @@ final class JobFactory {
   private static final int MAX_LARGE_JOB_CPU_MILLIS = 1_000;
   private static final int[] MEMORY_MIB_PER_CORE = {1_024, 2_048, 2_048, 4_096, 6_144};
   private static final int[] PRIORITIES = {20, 50, 50, 50, 70, 90};
-  private static final List<String> ALL_DATACENTERS = List.of("dc1", "dc2", "dc3");
+  static final List<String> ALL_DATACENTERS = List.of("dc1", "dc2", "dc3");
   private static final List<List<String>> DATACENTER_SUBSETS =
       List.of(
           List.of("dc1"),
@@ -107,37 +107,24 @@ final class JobFactory {
       datacenters = DATACENTER_SUBSETS.get(random.nextInt(DATACENTER_SUBSETS.size()));
     }
     int memoryMib = cpu * chooseValue(MEMORY_MIB_PER_CORE) / 1_000;
-    return new TraceJob(
-        id,
-        JobType.SERVICE,
-        chooseValue(PRIORITIES),
-        datacenters,
-        count,
-        cpu,
-        memoryMib,
-        revision,
-        constraints,
-        spread,
-        0,
-        null,
-        0);
+    return TraceJob.builder(id, cpu, memoryMib)
+        .priority(chooseValue(PRIORITIES))
+        .datacenters(datacenters)
+        .count(count)
+        .revision(revision)
+        .constraints(constraints)
+        .spread(spread)
+        .build();
   }
 
   TraceJob createBatchJob(String id) {
-    return new TraceJob(
-        id,
-        JobType.BATCH,
-        30,
-        ALL_DATACENTERS,
-        random.nextInt(1, 5),
-        100,
-        128,
-        1,
-        List.of(),
-        null,
-        0,
-        random.nextLong(200, 5_000),
-        0);
+    return TraceJob.builder(id, 100, 128)
+        .type(JobType.BATCH)
+        .priority(30)
+        .datacenters(ALL_DATACENTERS)
+        .count(random.nextInt(1, 5))
+        .runForMs(random.nextLong(200, 5_000))
+        .build();
   }
 
   static long sumCpu(TraceJob job) {

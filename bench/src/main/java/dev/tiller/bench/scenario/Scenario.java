@@ -8,6 +8,7 @@ import static dev.tiller.bench.trace.FaultTarget.LEADER;
 import static dev.tiller.bench.trace.TraceEvent.Phase.MEASURE;
 import static dev.tiller.bench.trace.TraceEvent.Phase.SETUP;
 
+import com.google.common.collect.Sets;
 import dev.tiller.bench.trace.FaultKind;
 import dev.tiller.bench.trace.Trace;
 import dev.tiller.bench.trace.TraceEvent;
@@ -17,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 
 /** The benchmark scenarios. docs/benchmarks.md describes each one. */
 public enum Scenario {
@@ -59,15 +61,24 @@ public enum Scenario {
 
   /** Equal arguments give equal traces. {@code scale} multiplies counts and rates, not times. */
   public Trace generateTrace(double scale, long seed) {
+    return generateTrace(scale, seed, Set.of());
+  }
+
+  /** The scenario's own events do not depend on {@code conditions}. */
+  public Trace generateTrace(double scale, long seed, Set<Condition> conditions) {
     checkArgument(scale > 0 && scale <= 10, "scale=%s is not above 0 and at most 10", scale);
     ClusterSize size =
         this == LARGE_FLEET
             ? ClusterSize.scaleLargeFleet(scale)
             : ClusterSize.scaleReference(scale);
     var trace = new TraceBuilder(toString(), size, scale, seed);
-    trace.addCluster(this == FLEET_START ? MEASURE : SETUP, this == OVERLOAD ? 100_000 : 0);
+    trace.addCluster(
+        this == FLEET_START ? MEASURE : SETUP,
+        this == OVERLOAD ? 100_000 : 0,
+        Sets.immutableEnumSet(conditions));
     addLoad(trace);
     addFaults(trace);
+    Sets.immutableEnumSet(conditions).forEach(condition -> condition.addEvents(trace));
     return trace.build();
   }
 
@@ -127,52 +138,65 @@ public enum Scenario {
   }
 
   /** Returns the targets at full size, on one 32-core machine. */
-  public List<Target> listTargets() {
+  public List<Target> listTargets(List<String> conditionNames) {
     List<Target> targets = new ArrayList<>();
     targets.add(atMost("violations", 0));
     targets.add(atMost("never_started", 0));
     targets.add(atMost("healthy_tasks_stopped", 0));
-    targets.addAll(
-        switch (this) {
-          case WAVE ->
-              List.of(
-                  atMost(P99, 25),
-                  atMost(MAX, 250),
-                  atLeast("min_plan_percent", 10),
-                  atLeast("snapshotted_servers", 1),
-                  atMost("server_cpu_s_per_1000", 1),
-                  atMost("server_live_heap_mib", 500),
-                  atMost("server_rss_mib", 2_048));
-          case FOLLOWER_RESTART ->
-              List.of(atMost(P99, 25), atMost(MAX, 500), atMost("serving_after_start_ms", 5_000));
-          case FOLLOWER_LAG, FOLLOWER_PAUSE -> List.of(atMost(P99, 25), atMost(MAX, 500));
-          case FOLLOWER_WIPE ->
-              List.of(
-                  atMost(P99, 50), atMost(MAX, 1_000), atMost("serving_after_start_ms", 10_000));
-          case LEADER_KILL, LEADER_PAUSE, LEADER_ISOLATE -> List.of(atMost(MAX, 1_000));
-          case LEADER_STALL -> List.of(atMost(MAX, 3_000));
-          case ROLLING_RESTART -> List.of(atMost(MAX, 500), atMost("failed_requests", 0));
-          case DAMAGED_STATE -> List.of(atMost("repair_ms", 5_000), atMost(P99, 25));
-          case FALSE_REPORTS -> List.of(atMost("lease_expired_tasks", 0), atMost(MAX, 3_000));
-          case WORKER_LOSS ->
-              List.of(atMost("worker_loss_recovery_ms", Leases.DEFAULT_LEASE_MILLIS + 3_000));
-          case QUORUM_LOSS ->
-              List.of(atMost("acks_without_quorum", 0), atMost("quorum_loss_recovery_ms", 15_000));
-          case FLEET_START -> List.of(atMost(MAX, 5_000));
-          case THROUGHPUT -> List.of(atMost(P99, 100));
-          case LARGE_FLEET -> List.of(atMost(P99, 50), atMost(MAX, 1_500));
-          case SOAK ->
-              List.of(
-                  atMost("growth_percent.live_heap", 20),
-                  atMost("growth_percent.disk", 20),
-                  atMost("growth_percent.p99", 20));
-          case OVERLOAD ->
-              List.of(atLeast("overloaded_responses", 1), atMost("lease_expired_tasks", 0));
-          case RECONNECT_STORM -> List.of(atMost("lease_expired_tasks", 0));
-          case LARGE_JOB -> List.of(atMost(MAX, 2_000));
-          case IDLE, CHAOS, HARD_JOBS -> List.<Target>of();
-        });
+    if (conditionNames.isEmpty() || (this != WAVE && this != LEADER_KILL)) {
+      targets.addAll(listOwnTargets());
+    } else if (this == LEADER_KILL) {
+      targets.add(atMost(MAX, Condition.MAX_START_MS));
+    } else {
+      targets.add(atMost(P99, Condition.P99_START_MS));
+      targets.add(atMost(MAX, Condition.MAX_START_MS));
+      if (conditionNames.size() == 1) {
+        Condition.findByName(conditionNames.getFirst())
+            .ifPresent(condition -> targets.addAll(condition.listTargets()));
+      }
+    }
     return targets;
+  }
+
+  private List<Target> listOwnTargets() {
+    return switch (this) {
+      case WAVE ->
+          List.of(
+              atMost(P99, 25),
+              atMost(MAX, 250),
+              atLeast("min_plan_percent", 10),
+              atLeast("snapshotted_servers", 1),
+              atMost("server_cpu_s_per_1000", 1),
+              atMost("server_live_heap_mib", 500),
+              atMost("server_rss_mib", 2_048));
+      case FOLLOWER_RESTART ->
+          List.of(atMost(P99, 25), atMost(MAX, 500), atMost("serving_after_start_ms", 5_000));
+      case FOLLOWER_LAG, FOLLOWER_PAUSE -> List.of(atMost(P99, 25), atMost(MAX, 500));
+      case FOLLOWER_WIPE ->
+          List.of(atMost(P99, 50), atMost(MAX, 1_000), atMost("serving_after_start_ms", 10_000));
+      case LEADER_KILL, LEADER_PAUSE, LEADER_ISOLATE -> List.of(atMost(MAX, 1_000));
+      case LEADER_STALL -> List.of(atMost(MAX, 3_000));
+      case ROLLING_RESTART -> List.of(atMost(MAX, 500), atMost("failed_requests", 0));
+      case DAMAGED_STATE -> List.of(atMost("repair_ms", 5_000), atMost(P99, 25));
+      case FALSE_REPORTS -> List.of(atMost("lease_expired_tasks", 0), atMost(MAX, 3_000));
+      case WORKER_LOSS ->
+          List.of(atMost("worker_loss_recovery_ms", Leases.DEFAULT_LEASE_MILLIS + 3_000));
+      case QUORUM_LOSS ->
+          List.of(atMost("acks_without_quorum", 0), atMost("quorum_loss_recovery_ms", 15_000));
+      case FLEET_START -> List.of(atMost(MAX, 5_000));
+      case THROUGHPUT -> List.of(atMost(P99, 100));
+      case LARGE_FLEET -> List.of(atMost(P99, 50), atMost(MAX, 1_500));
+      case SOAK ->
+          List.of(
+              atMost("growth_percent.live_heap", 20),
+              atMost("growth_percent.disk", 20),
+              atMost("growth_percent.p99", 20));
+      case OVERLOAD ->
+          List.of(atLeast("overloaded_responses", 1), atMost("lease_expired_tasks", 0));
+      case RECONNECT_STORM -> List.of(atMost("lease_expired_tasks", 0));
+      case LARGE_JOB -> List.of(atMost(MAX, 2_000));
+      case IDLE, CHAOS, HARD_JOBS -> List.of();
+    };
   }
 
   @Override

@@ -9,12 +9,12 @@ import dev.tiller.bench.trace.Trace;
 import dev.tiller.bench.trace.TraceEvent;
 import dev.tiller.bench.trace.TraceEvent.Phase;
 import dev.tiller.bench.trace.TraceJob;
-import dev.tiller.core.model.JobType;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Assembles a scenario's trace from a cluster, load and faults. */
@@ -58,15 +58,35 @@ final class TraceBuilder {
     return new FaultTarget("workers:w-z" + zone);
   }
 
+  ClusterSize getSize() {
+    return size;
+  }
+
+  /** Returns the name prefix of each rack's workers. */
+  List<String> listRacks() {
+    return Trace.of(events)
+        .selectEvents(TraceEvent.AddWorkers.class)
+        .filter(group -> group.phase() == SETUP)
+        .map(TraceEvent.AddWorkers::prefix)
+        .toList();
+  }
+
   Random getRandom() {
     return random;
   }
 
   /** Adds the workers, and submits the initial jobs in {@code jobPhase}. */
-  TraceBuilder addCluster(Phase jobPhase, int maxInFlight) {
+  TraceBuilder addCluster(Phase jobPhase, int maxInFlight, Set<Condition> conditions) {
     int nonVoterCount =
         Math.max(0, Math.ceilDiv(size.workerCount(), WORKERS_PER_SERVER) - VOTER_COUNT);
-    events.add(new TraceEvent.Configure(0, SETUP, scenarioName, nonVoterCount, maxInFlight));
+    events.add(
+        new TraceEvent.Configure(
+            0,
+            SETUP,
+            scenarioName,
+            conditions.stream().map(Condition::toString).toList(),
+            nonVoterCount,
+            maxInFlight));
     int rackCount = Math.max(ClusterSize.MIN_WORKER_COUNT, size.workerCount() / WORKERS_PER_RACK);
     for (int rack = 0; rack < rackCount; rack++) {
       String zone = "z" + rack % ZONE_COUNT;
@@ -113,9 +133,7 @@ final class TraceBuilder {
 
   /** Adds a small job that the wave never changes, as a target for damage. */
   TraceJob addFixedJob(String id) {
-    var job =
-        new TraceJob(
-            id, JobType.SERVICE, 50, List.of(), 3, 100, 128, 1, List.of(), null, 0, null, 0);
+    TraceJob job = TraceJob.builder(id, 100, 128).count(3).build();
     events.add(new TraceEvent.Submit(0, SETUP, job));
     return job;
   }
@@ -131,6 +149,11 @@ final class TraceBuilder {
   TraceBuilder addEvent(TraceEvent event) {
     events.add(event);
     return this;
+  }
+
+  /** Submits {@code job} before the initial jobs, while every worker has capacity for it. */
+  void addFirstJob(TraceJob job) {
+    events.add(1 + listRacks().size(), new TraceEvent.Submit(0, SETUP, job));
   }
 
   int scaleCount(int count) {

@@ -37,6 +37,8 @@ public enum FaultKind {
   FAST_CLOCK(SERVER),
   /** Not a failure: the server takes a snapshot. */
   SNAPSHOT(SERVER),
+  /** Not a failure: the server becomes the leader or, if it leads, names a successor. */
+  TRANSFER_LEADER(SERVER),
   /** Closes every connection at once. */
   DISCONNECT(WORKERS),
   /** Moves the workers' tasks away, then makes the workers eligible again. */
@@ -73,7 +75,7 @@ public enum FaultKind {
 
   /** Whether a server with this fault may be unable to be part of a quorum. */
   public boolean impairsServer() {
-    return this != SNAPSHOT && !damagesState();
+    return this != SNAPSHOT && this != TRANSFER_LEADER && !damagesState();
   }
 
   public boolean damagesState() {

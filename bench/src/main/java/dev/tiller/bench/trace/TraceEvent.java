@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = TraceEvent.Scale.class, name = "scale"),
   @JsonSubTypes.Type(value = TraceEvent.Stop.class, name = "stop"),
   @JsonSubTypes.Type(value = TraceEvent.Read.class, name = "read"),
+  @JsonSubTypes.Type(value = TraceEvent.AwaitReason.class, name = "await_reason"),
+  @JsonSubTypes.Type(value = TraceEvent.Readers.class, name = "readers"),
   @JsonSubTypes.Type(value = TraceEvent.Wait.class, name = "wait"),
   @JsonSubTypes.Type(value = TraceEvent.Fault.class, name = "fault")
 })
@@ -41,6 +44,7 @@ public sealed interface TraceEvent {
   /**
    * Names the scenario whose targets apply.
    *
+   * @param conditions select the targets, together with {@code scenario}
    * @param nonVoters servers in addition to the five voters
    * @param maxInFlight the most unanswered requests of the measure phase; 0 for the default
    */
@@ -48,11 +52,13 @@ public sealed interface TraceEvent {
       double atMs,
       Phase phase,
       String scenario,
+      List<String> conditions,
       @JsonInclude(Include.NON_DEFAULT) int nonVoters,
       @JsonInclude(Include.NON_DEFAULT) int maxInFlight)
       implements TraceEvent {
     public Configure {
       checkArgument(scenario != null, "scenario is required");
+      conditions = List.copyOf(requireNonNullElse(conditions, List.of()));
       checkArgument(nonVoters >= 0 && maxInFlight >= 0, "non_voters or max_in_flight is negative");
     }
   }
@@ -107,6 +113,35 @@ public sealed interface TraceEvent {
     public Read {
       checkArgument(jobId != null, "job_id is required");
     }
+  }
+
+  /** Reads a job until it says why it is blocked. */
+  record AwaitReason(double atMs, Phase phase, String jobId) implements TraceEvent {
+    public AwaitReason {
+      checkArgument(jobId != null, "job_id is required");
+      checkArgument(phase != Phase.SETUP, "await_reason requires phase=measure");
+    }
+  }
+
+  /** Runs {@code loops} closed loops of one expensive read against each server. */
+  record Readers(double atMs, Phase phase, ReaderKind kind, int loops, long durationMs)
+      implements TraceEvent {
+    public Readers {
+      checkArgument(kind != null, "kind is required");
+      checkArgument(loops > 0 && durationMs > 0, "loops and duration_ms must be positive");
+      checkArgument(phase != Phase.SETUP, "readers requires phase=measure");
+    }
+  }
+
+  /** What a loop of {@link Readers} requests. */
+  enum ReaderKind {
+    /** All tasks, all jobs or all workers, in one page. */
+    LIST,
+    /** The plan of a job with as many tasks as a job may have. */
+    PLAN,
+    DISCOVERY,
+    /** {@code /metrics}, once a second. */
+    METRICS
   }
 
   /** Extends the measure phase to {@code atMs}. */

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param cpu millicores
  * @param maxParallel 0 replaces all tasks at once
  * @param runForMs absent if the tasks run until they are stopped
+ * @param maxRestartDelayMs absent for the default
+ * @param condition names the separate figures in which the job counts; absent for the main figures
  */
 public record TraceJob(
     String id,
@@ -30,11 +32,15 @@ public record TraceJob(
     @Nullable String spread,
     @JsonInclude(Include.NON_DEFAULT) int maxParallel,
     @Nullable Long runForMs,
-    @JsonInclude(Include.NON_DEFAULT) int exitCode) {
+    @JsonInclude(Include.NON_DEFAULT) int exitCode,
+    List<String> ports,
+    List<String> dependsOn,
+    @Nullable Long maxRestartDelayMs,
+    @Nullable String condition) {
   /** Carries the revision to the tasks, whose workers report it. */
   public static final String REVISION_VARIABLE = "TILLER_BENCH_REVISION";
 
-  private static final int DEFAULT_PRIORITY = 50;
+  static final int DEFAULT_PRIORITY = 50;
 
   public TraceJob {
     checkArgument(id != null, "job.id is required");
@@ -43,14 +49,39 @@ public record TraceJob(
     priority = requireNonNullElse(priority, DEFAULT_PRIORITY);
     datacenters = List.copyOf(requireNonNullElse(datacenters, List.of()));
     constraints = List.copyOf(requireNonNullElse(constraints, List.of()));
+    ports = List.copyOf(requireNonNullElse(ports, List.of()));
+    dependsOn = List.copyOf(requireNonNullElse(dependsOn, List.of()));
+  }
+
+  /** Starts with a service of one task at revision 1, which any worker may run. */
+  public static TraceJobBuilder builder(String id, int cpu, int memoryMb) {
+    return new TraceJobBuilder(id, cpu, memoryMb);
+  }
+
+  public TraceJobBuilder toBuilder() {
+    return builder(id, cpu, memoryMb)
+        .type(type)
+        .priority(priority)
+        .datacenters(datacenters)
+        .count(count)
+        .revision(revision)
+        .constraints(constraints)
+        .spread(spread)
+        .maxParallel(maxParallel)
+        .runForMs(runForMs)
+        .exitCode(exitCode)
+        .ports(ports)
+        .dependsOn(dependsOn)
+        .maxRestartDelayMs(maxRestartDelayMs)
+        .condition(condition);
   }
 
   public TraceJob withCount(int newCount) {
-    return createCopy(newCount, revision);
+    return toBuilder().count(newCount).build();
   }
 
   public TraceJob withRevision(long newRevision) {
-    return createCopy(count, newRevision);
+    return toBuilder().revision(newRevision).build();
   }
 
   /** Whether a change from {@code other} to this job keeps the running tasks. */
@@ -62,28 +93,12 @@ public record TraceJob(
         && exitCode == other.exitCode
         && datacenters.equals(other.datacenters)
         && constraints.equals(other.constraints)
+        && ports.equals(other.ports)
         && Objects.equals(spread, other.spread)
         && Objects.equals(runForMs, other.runForMs);
   }
 
   public boolean requiresDistinctHosts() {
     return constraints.stream().anyMatch(TraceConstraint::requiresDistinctHosts);
-  }
-
-  private TraceJob createCopy(int newCount, long newRevision) {
-    return new TraceJob(
-        id,
-        type,
-        priority,
-        datacenters,
-        newCount,
-        cpu,
-        memoryMb,
-        newRevision,
-        constraints,
-        spread,
-        maxParallel,
-        runForMs,
-        exitCode);
   }
 }

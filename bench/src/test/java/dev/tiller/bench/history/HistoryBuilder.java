@@ -25,10 +25,15 @@ public final class HistoryBuilder {
   public HistoryBuilder() {
     history.measureStartUs = 0;
     for (String rack : List.of("a", "b")) {
-      history.addWorkers(
-          new TraceEvent.AddWorkers(0, MEASURE, 1, rack, "dc1", 1_000, 1_000, Map.of("rack", rack)),
-          0);
+      addWorker(0, rack, "dc1");
     }
+  }
+
+  public void addWorker(long atMs, String rack, String datacenter) {
+    history.addWorkers(
+        new TraceEvent.AddWorkers(
+            atMs, MEASURE, 1, rack, datacenter, 1_000, 1_000, Map.of("rack", rack)),
+        atMs * 1_000);
   }
 
   /**

@@ -1,14 +1,20 @@
 package dev.tiller.bench.report;
 
 import static dev.tiller.bench.history.HistoryBuilder.stopTask;
+import static dev.tiller.bench.trace.TraceEvent.Phase.MEASURE;
+import static dev.tiller.bench.trace.TraceEvent.Phase.SETUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.bench.history.FaultRecord;
 import dev.tiller.bench.history.HistoryBuilder;
 import dev.tiller.bench.history.RequestRecord;
+import dev.tiller.bench.history.TaskRecord;
 import dev.tiller.bench.trace.FaultKind;
+import dev.tiller.bench.trace.TraceEvent;
 import dev.tiller.bench.trace.TraceJson;
 import dev.tiller.core.model.StopReason;
+import java.net.URI;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -16,6 +22,7 @@ import tools.jackson.databind.JsonNode;
 
 class ReportTest {
   private final HistoryBuilder builder = new HistoryBuilder();
+  private final Measurements measurements = new Measurements();
 
   @Test
   void latencyCountsFromTheScheduledTime() {
@@ -43,7 +50,7 @@ class ReportTest {
   }
 
   @Test
-  void supersededTaskIsLeftOutOnlyIfItNeverStarted() {
+  void supersededTaskWaitsUntilItsSuccessorStarts() {
     builder.submitJob(0, "j", "");
     builder.submitJob(10, "j", "'revision':2");
     builder.submitJob(40, "j", "'revision':3");
@@ -54,7 +61,111 @@ class ReportTest {
     assertThat(result.get("superseded").asInt()).isEqualTo(1);
     assertThat(result.get("superseded_max_wait_ms").asDouble()).isEqualTo(30);
     assertThat(result.get("placements").asInt()).isEqualTo(2);
-    assertThat(result.at("/start_ms/max").asDouble()).isEqualTo(20);
+    assertThat(result.at("/start_ms/max").asDouble()).isEqualTo(33);
+  }
+
+  @Test
+  void taskOfRemovedSlotWaitsUntilTheRemovalIsAcknowledged() {
+    builder.submitJob(0, "j", "");
+    builder.stopJob(1, "j", false).ackUs = 700_000;
+
+    assertThat(buildResult().at("/start_ms/max").asDouble()).isEqualTo(700);
+  }
+
+  @Test
+  void taskThatFitsNowhereIsBlockedUnlessItCouldPreempt() {
+    builder.submitJob(0, "full", "'count':2,'cpu':1000");
+    builder.startTask(5, "full", 0, 1, 0);
+    builder.startTask(5, "full", 1, 1, 1);
+    builder.submitJob(10, "equal", "'count':3");
+    builder.submitJob(10, "ineligible", "'priority':60,'datacenters':['dc9']");
+    assertThat(buildResult().at("/start_ms/max").asDouble()).isEqualTo(5);
+
+    builder.submitJob(10, "higher", "'priority':60");
+    JsonNode result = buildResult();
+
+    assertThat(result.get("blocked").asInt()).isEqualTo(4);
+    assertThat(result.get("never_started").asInt()).isEqualTo(1);
+  }
+
+  @Test
+  void conditionHasItsOwnFiguresAndTargets() {
+    builder.submitJob(0, "other", "");
+    builder.startTask(5, "other", 0, 1, 0);
+    builder.submitJob(0, "pinned", "'condition':'blocked-jobs','datacenters':['dc2']");
+    measurements.reasonSamples.add(new ReasonSample("pinned", 0, 1_200_000));
+    builder.addWorker(30_000, "c", "dc2");
+    builder.startTask(30_080, "pinned", 0, 1, 2);
+
+    JsonNode result = buildResult("blocked-jobs");
+
+    assertThat(result.at("/start_ms/max").asDouble()).isEqualTo(5);
+    assertThat(result.get("placements").asInt()).isEqualTo(2);
+    assertThat(result.at("/conditions/blocked-jobs/start_ms/max").asDouble()).isEqualTo(80);
+    assertThat(result.get("targets_met").toString())
+        .contains(
+            "\"start_ms.p99 <= 30\":true",
+            "blocked-jobs.start_ms.max <= 100\":true",
+            "blocked-jobs.reason_ms.max <= 1000\":false");
+  }
+
+  @Test
+  void dependentJobWaitsFromTheCompletionOfItsDependency() {
+    builder.submitJob(0, "first", "'type':'batch'");
+    builder.submitJob(0, "second", "'type':'batch','depends_on':['first']");
+    builder.submitJob(0, "third", "'type':'batch','depends_on':['second']");
+    stopTask(builder.startTask(5, "first", 0, 1, 0), 900, StopReason.COMPLETED);
+    builder.startTask(907, "second", 0, 1, 0);
+
+    JsonNode result = buildResult();
+    assertThat(result.at("/start_ms/max").asDouble()).isEqualTo(7);
+    assertThat(result.get("violations").asInt()).isZero();
+
+    builder.startTask(950, "third", 0, 1, 0);
+    assertThat(buildResult().at("/violations_by_kind/dependency_violated").asInt()).isEqualTo(1);
+  }
+
+  @Test
+  void restartsCountUntilTheConditionIsStopped() {
+    builder.submitJob(0, "crash", "'condition':'crash-loop'");
+    builder.stopJob(2_000, "crash", true);
+    for (int atMs = 0; atMs <= 2_000; atMs += 400) {
+      stopTask(builder.startTask(atMs, "crash", 0, 1, 0), atMs + 1, StopReason.FAILED);
+    }
+
+    assertThat(buildResult().at("/conditions/crash-loop/restarts_per_s").asDouble()).isEqualTo(2);
+  }
+
+  @Test
+  void drainLastsUntilItsLastTaskHasStopped() {
+    builder.addFault(FaultKind.DRAIN, "workers:a", 1_000, 9_000);
+    builder.submitJob(0, "j", "'count':2");
+    stopTask(builder.startTask(5, "j", 0, 1, 0), 1_100);
+    builder.startTask(1_110, "j", 0, 1, 1);
+    TaskRecord last = builder.startTask(5, "j", 1, 1, 0);
+    assertThat(Double.parseDouble(buildResult().get("drain_excess_ms").toString())).isInfinite();
+
+    stopTask(last, 1_500);
+    builder.startTask(1_510, "j", 1, 1, 1);
+    JsonNode result = buildResult();
+
+    assertThat(result.get("drain_ms").asDouble()).isEqualTo(500);
+    assertThat(result.get("drain_excess_ms").asDouble()).isEqualTo(460);
+  }
+
+  @Test
+  void serverThatOnlyRefusesReadersMissesTheirTarget() {
+    var loop = new TraceEvent.Readers(0, MEASURE, TraceEvent.ReaderKind.LIST, 1, 100);
+    measurements.readerSamples.add(
+        new ReaderSample(loop, URI.create("http://one/"), 200, 0, 3_000, 90_000));
+    assertThat(buildResult().at("/readers/min_server_responses_per_s").asDouble()).isEqualTo(10);
+
+    measurements.readerSamples.add(
+        new ReaderSample(loop, URI.create("http://two/"), 429, 0, 4_000, 4_000));
+    JsonNode result = buildResult();
+
+    assertThat(result.at("/readers/min_server_responses_per_s").asDouble()).isZero();
+    assertThat(result.at("/readers/first_byte_ms/max").asDouble()).isEqualTo(4);
   }
 
   @Test
@@ -113,8 +224,7 @@ class ReportTest {
     assertThat(result.get("server_rss_mib").asDouble()).isEqualTo(3);
   }
 
-  private JsonNode buildResult() {
-    var measurements = new Measurements();
+  private JsonNode buildResult(String... conditions) {
     measurements.traceUs = 60_000_000;
     measurements.elapsedUs = 60_000_000;
     measurements.processSamples.add(
@@ -125,7 +235,9 @@ class ReportTest {
                 "server-1", new ProcessSample(103, 0, 2 << 20),
                 "server-2", new ProcessSample(4, 0, 3 << 20),
                 "fleet-1", new ProcessSample(50, 0, 9 << 20))));
-    JsonNode result = new Report(builder.build(), measurements).buildResult("wave");
+    JsonNode result =
+        new Report(builder.build(), measurements)
+            .buildResult(new TraceEvent.Configure(0, SETUP, "wave", List.of(conditions), 0, 0));
     assertThat(TraceJson.MAPPER.writeValueAsString(result)).doesNotContain("\n", "Infinity", "NaN");
     return result;
   }

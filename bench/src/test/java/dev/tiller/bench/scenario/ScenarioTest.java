@@ -13,8 +13,10 @@ import dev.tiller.bench.trace.TraceEvent;
 import dev.tiller.bench.trace.TraceJob;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -99,6 +101,29 @@ class ScenarioTest {
     assertThat(trace).isEqualTo(scenario.generateTrace(0.002, 3));
     assertThat(trace).isNotEqualTo(scenario.generateTrace(0.002, 4));
     assertThat(Scenario.findByName(trace.getConfiguration().scenario())).contains(scenario);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void conditionScalesAndLeavesTheWaveUnchanged(Condition condition) {
+    List<TraceEvent> wave = listEvents(0.01, Set.of());
+    List<TraceEvent> events = listEvents(0.01, Set.of(condition));
+    Set<TraceEvent> waveEvents = new HashSet<>(wave);
+
+    assertThat(events.stream().filter(waveEvents::contains).toList()).isEqualTo(wave);
+    assertThat(events)
+        .anyMatch(event ->
+            event instanceof TraceEvent.Submit submit
+                && condition.toString().equals(submit.job().condition()));
+    assertThat(events.size() - wave.size()).isBetween(1, 500);
+  }
+
+  private static List<TraceEvent> listEvents(double scale, Set<Condition> conditions) {
+    return Scenario.WAVE
+        .generateTrace(scale, 3, conditions)
+        .selectEvents(TraceEvent.class)
+        .skip(1)
+        .toList();
   }
 
   @Test

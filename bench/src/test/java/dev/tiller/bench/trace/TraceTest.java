@@ -3,11 +3,13 @@ package dev.tiller.bench.trace;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import dev.tiller.bench.scenario.Condition;
 import dev.tiller.bench.scenario.Scenario;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,7 +22,7 @@ class TraceTest {
 
   @Test
   void writtenTraceIsReadBackUnchanged() throws IOException {
-    Trace trace = Scenario.CHAOS.generateTrace(0.01, 1);
+    Trace trace = Scenario.CHAOS.generateTrace(0.01, 1, EnumSet.allOf(Condition.class));
     var text = new StringWriter();
     trace.writeTrace(text);
 

@@ -1,0 +1,216 @@
+package dev.tiller.bench.scenario;
+
+import static dev.tiller.bench.trace.TraceEvent.Phase.MEASURE;
+import static dev.tiller.bench.trace.TraceEvent.Phase.SETUP;
+
+import dev.tiller.bench.trace.FaultKind;
+import dev.tiller.bench.trace.FaultTarget;
+import dev.tiller.bench.trace.TraceConstraint;
+import dev.tiller.bench.trace.TraceEvent;
+import dev.tiller.bench.trace.TraceJob;
+import dev.tiller.bench.trace.TraceJobBuilder;
+import dev.tiller.core.model.JobType;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+
+/** Adds the events of one {@link Condition} to a trace. Each is active 20 s into the wave. */
+final class ConditionEvents {
+  private static final int START_MS = 10_000;
+  private static final int END_MS = 50_000;
+
+  /** Jobs that would never settle are purged during this time, from {@link #END_MS} on. */
+  private static final int PURGE_MS = 8_000;
+
+  /** Below that of every job of the wave. */
+  private static final int LOW_PRIORITY = 10;
+
+  private final TraceBuilder trace;
+  private final String conditionName;
+  private final Random random;
+
+  ConditionEvents(TraceBuilder trace, String conditionName) {
+    this.trace = trace;
+    this.conditionName = conditionName;
+    random = trace.getRandom();
+  }
+
+  /** Each job is pinned to another site without workers. Later, some sites get a worker. */
+  void addPinnedJobs() {
+    int jobCount = trace.scaleCount(8_000);
+    for (int index = 0; index < jobCount; index++) {
+      var constraint = new TraceConstraint("${meta.site}", "=", "site-" + index);
+      submitBlockedJob(START_MS + 10_000 * index / jobCount, "pinned-" + index, constraint);
+    }
+    int siteCount = trace.scaleCount(100);
+    for (int index = 0; index < siteCount; index++) {
+      String site = "site-" + index * jobCount / siteCount;
+      trace.addEvent(
+          new TraceEvent.AddWorkers(
+              30_000 + 20_000.0 * index / siteCount,
+              MEASURE,
+              1,
+              site,
+              "dc1",
+              ClusterSize.WORKER_CPU_MILLIS,
+              ClusterSize.WORKER_MEMORY_MIB,
+              Map.of("site", site)));
+    }
+  }
+
+  /** Every worker runs five system tasks, and one rack in 25 is drained. */
+  void addDrains() {
+    for (int index = 0; index < 5; index++) {
+      trace.addFirstJob(
+          createJob("agent-" + index, 10, 64).type(JobType.SYSTEM).priority(95).build());
+    }
+    List<String> racks = trace.listRacks();
+    for (int index = 0; 25 * index < racks.size(); index++) {
+      trace.addFault(
+          START_MS + 1_000 * index,
+          FaultKind.DRAIN,
+          new FaultTarget("workers:" + racks.get(25 * index)),
+          35_000);
+    }
+  }
+
+  /** Each expression matches most of every worker's name, and then fails. */
+  void addRegexpJobs() {
+    int jobCount = trace.scaleCount(3_000);
+    for (int index = 0; index < jobCount; index++) {
+      var constraint =
+          new TraceConstraint(
+              "${node.unique.name}", "regexp", "^w-z[0-9]+-r[0-9]+-.*gpu%d$".formatted(index));
+      submitBlockedJob(START_MS + 3_000 * index / jobCount, "regexp-" + index, constraint);
+    }
+    trace.addFault(30_000, FaultKind.TRANSFER_LEADER, FaultTarget.LEADER, 0);
+  }
+
+  /** Together the tasks take 1.2% of the CPU, so all of them fit. */
+  void addLargeJobs() {
+    for (int index = 0; index < 30; index++) {
+      submitJob(START_MS, createJob("large-" + index, 1, 4).count(trace.scaleCount(100_000)));
+    }
+  }
+
+  /** The first job runs for 20 s, and each other one for 10 ms after its predecessor. */
+  void addChain() {
+    int jobCount = trace.scaleCount(10_000);
+    for (int index = 0; index < jobCount; index++) {
+      submitJob(
+          START_MS,
+          createJob("chain-" + index, 100, 64)
+              .type(JobType.BATCH)
+              .runForMs(index == 0 ? 20_000L : 10L)
+              .dependsOn(index == 0 ? List.of() : List.of("chain-" + (index - 1))));
+    }
+    purgeJobs("chain-", jobCount);
+  }
+
+  void addCrashLoops() {
+    int jobCount = trace.scaleCount(10_000);
+    for (int index = 0; index < jobCount; index++) {
+      submitJob(
+          START_MS,
+          createJob("crash-" + index, 100, 64)
+              .priority(80)
+              .runForMs(1L)
+              .exitCode(1)
+              .maxRestartDelayMs(1_000L));
+    }
+    purgeJobs("crash-", jobCount);
+  }
+
+  /** Each change gives the job another count from 1 to 20. */
+  void addHotJob() {
+    trace.addFirstJob(createJob("hot", 100, 64).build());
+    int changeCount = trace.scaleCount(END_MS - START_MS);
+    int count = 1;
+    for (int index = 0; index < changeCount; index++) {
+      count = (count + random.nextInt(19)) % 20 + 1;
+      trace.addEvent(
+          new TraceEvent.Scale(
+              START_MS + (double) (END_MS - START_MS) * index / changeCount,
+              MEASURE,
+              "hot",
+              count));
+    }
+  }
+
+  /** The jobs with ports are what discovery returns. */
+  void addReaders() {
+    for (int index = 0; index < trace.scaleCount(1_000); index++) {
+      trace.addFirstJob(
+          createJob("exporter-" + index, 5, 8).count(20).ports(List.of("metrics")).build());
+    }
+    addReaderLoops(TraceEvent.ReaderKind.LIST, 90);
+    addReaderLoops(TraceEvent.ReaderKind.PLAN, 30);
+    addReaderLoops(TraceEvent.ReaderKind.DISCOVERY, 50);
+    addReaderLoops(TraceEvent.ReaderKind.METRICS, 1);
+  }
+
+  /**
+   * Raises the allocation to 95%, and adds a queue. Half of it are batch jobs that take turns in
+   * one zone. The others need a whole worker, which a system task prevents.
+   */
+  void addFullCluster() {
+    trace.addFirstJob(createJob("monitor", 10, 64).type(JobType.SYSTEM).priority(95).build());
+    ClusterSize size = trace.getSize();
+    long missingCpuMillis = size.getCapacityCpuMillis() * 95 / 100 - size.getTargetCpuMillis();
+    for (int index = 0; missingCpuMillis > 0; index++) {
+      int cpu = 250 << random.nextInt(3);
+      TraceJob job =
+          createJob("filler-" + index, cpu, cpu)
+              .priority(LOW_PRIORITY)
+              .count(random.nextInt(1, 20))
+              .build();
+      trace.addEvent(new TraceEvent.Submit(0, SETUP, job));
+      missingCpuMillis -= JobFactory.sumCpu(job);
+    }
+    int jobCount = trace.scaleCount(5_000);
+    for (int index = 0; index < jobCount; index++) {
+      boolean needsWorker = index % 2 == 0;
+      int cpu = needsWorker ? ClusterSize.WORKER_CPU_MILLIS : 100 * random.nextInt(5, 80);
+      submitJob(
+          5_000 * index / jobCount,
+          createJob("queued-" + index, cpu, random.nextInt(cpu, 2 * cpu))
+              .type(JobType.BATCH)
+              .priority(LOW_PRIORITY)
+              .runForMs(random.nextLong(5_000, 15_000))
+              .constraints(
+                  needsWorker
+                      ? List.of()
+                      : List.of(new TraceConstraint("${meta.zone}", "=", "z9"))));
+    }
+    purgeJobs("queued-", jobCount);
+  }
+
+  private void addReaderLoops(TraceEvent.ReaderKind kind, int loopCount) {
+    trace.addEvent(
+        new TraceEvent.Readers(
+            START_MS, MEASURE, kind, trace.scaleCount(loopCount), END_MS - START_MS));
+  }
+
+  private TraceJobBuilder createJob(String id, int cpu, int memoryMb) {
+    return TraceJob.builder(id, cpu, memoryMb)
+        .datacenters(JobFactory.ALL_DATACENTERS)
+        .condition(conditionName);
+  }
+
+  private void submitJob(int atMs, TraceJobBuilder job) {
+    trace.addEvent(new TraceEvent.Submit(atMs, MEASURE, job.build()));
+  }
+
+  private void submitBlockedJob(int atMs, String id, TraceConstraint constraint) {
+    submitJob(atMs, createJob(id, 100, 64).constraints(List.of(constraint)));
+    trace.addEvent(new TraceEvent.AwaitReason(atMs, MEASURE, id));
+  }
+
+  private void purgeJobs(String idPrefix, int jobCount) {
+    for (int index = 0; index < jobCount; index++) {
+      trace.addEvent(
+          new TraceEvent.Stop(
+              END_MS + (double) PURGE_MS * index / jobCount, MEASURE, idPrefix + index, true));
+    }
+  }
+}
