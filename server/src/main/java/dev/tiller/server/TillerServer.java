@@ -23,6 +23,7 @@ import dev.tiller.server.replica.NodeStatus;
 import dev.tiller.server.replica.ServerEnvironment;
 import dev.tiller.server.replica.ServerEnvironment.Component;
 import dev.tiller.server.replica.ServerNode;
+import dev.tiller.server.replica.TimelineFile;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -277,6 +278,23 @@ public final class TillerServer implements AutoCloseable {
   }
 
   private final class Environment implements ServerEnvironment {
+    private final TimelineFile timelineFile = new TimelineFile(config.dataDirectory());
+
+    @Override
+    public int getMaxLeaseMillis() {
+      return config.maxLeaseMillis();
+    }
+
+    @Override
+    public byte[] readTimeline() {
+      return timelineFile.readBytes();
+    }
+
+    @Override
+    public void writeTimeline(byte[] bytes) {
+      timelineFile.writeBytes(bytes);
+    }
+
     @Override
     public long readNanos() {
       return hooks.readNanos();

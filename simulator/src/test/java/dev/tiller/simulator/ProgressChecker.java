@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 
 /** Decides whether a cluster without faults has done everything that its jobs ask for. */
 final class ProgressChecker {
@@ -198,11 +199,11 @@ final class ProgressChecker {
 
   private String checkSchedule(JobState job) {
     JobSpec spec = job.getSpec();
-    JobState child = state.findJob(job.job().getLastChild());
     boolean waits =
         spec.getSchedule().getOverlap() == Schedule.Overlap.WAIT
-            && child != null
-            && !isFinished(child.name());
+            && StreamSupport.stream(state.getJobs().spliterator(), false)
+                .anyMatch(other ->
+                    other.name().startsWith(job.name() + "@") && !isFinished(other.name()));
     return spec.hasSchedule()
             && !waits
             && CronSchedule.findNextLaunchMillis(spec.getSchedule(), job.job().getLastLaunchAtMs())

@@ -2,6 +2,7 @@ package dev.tiller.simulator;
 
 import static dev.tiller.simulator.EventQueue.MILLISECOND;
 
+import dev.tiller.core.model.Leases;
 import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.server.replica.ServerEnvironment;
 import dev.tiller.server.replica.ServerEnvironment.Component;
@@ -31,6 +32,7 @@ final class Server {
   private final Cluster cluster;
   private final EventQueue events;
   private ModelLog.Disk disk = new ModelLog.Disk();
+  private byte[] timelineBytes = {};
   private ServerProcess process;
 
   Server(Cluster cluster, int id) {
@@ -66,6 +68,7 @@ final class Server {
     crashProcess(true);
     disk = new ModelLog.Disk();
     disk.recovering = true;
+    timelineBytes = new byte[0];
   }
 
   boolean isRecovering() {
@@ -191,6 +194,21 @@ final class Server {
     @Override
     public int getMinFetchLagEntryCount() {
       return cluster.options.minFetchLagEntryCount();
+    }
+
+    @Override
+    public int getMaxLeaseMillis() {
+      return Leases.DEFAULT_MAX_LEASE_MILLIS;
+    }
+
+    @Override
+    public byte[] readTimeline() {
+      return timelineBytes;
+    }
+
+    @Override
+    public void writeTimeline(byte[] bytes) {
+      timelineBytes = bytes;
     }
 
     @Override

@@ -86,11 +86,14 @@ public final class ClusterCommands {
   @Command(
       name = "init",
       description = "Write the CA, tokens and server directories of a new cluster.")
-  void initializeCluster(@Mixin NewClusterOptions options, @Mixin Output output)
+  void initializeCluster(
+      @Mixin NewClusterOptions options, @Mixin MaxLeaseOption maxLease, @Mixin Output output)
       throws IOException {
     List<Member> members = options.parseMembers();
     finishNewCluster(
-        ClusterInitializer.initializeCluster(options.directory, members), members, output);
+        ClusterInitializer.initializeCluster(options.directory, members, maxLease.parseMillis()),
+        members,
+        output);
   }
 
   @Command(
@@ -196,6 +199,7 @@ public final class ClusterCommands {
               names = "--non-voter",
               description = "The server plans and serves, but does not vote.")
           boolean nonVoter,
+      @Mixin MaxLeaseOption maxLease,
       @Mixin ClientOptions client,
       @Mixin Output output)
       throws IOException {
@@ -213,7 +217,8 @@ public final class ClusterCommands {
     Path serverDirectory =
         requireNonNullElse(
             directory, new ClusterFiles(clusterDirectory).getServerDirectory(serverId));
-    ClusterInitializer.initializeServer(serverDirectory, clusterDirectory, server, members);
+    ClusterInitializer.initializeServer(
+        serverDirectory, clusterDirectory, server, members, maxLease.parseMillis());
     String nextStep =
         members.contains(server)
             ? "; it is already a member"

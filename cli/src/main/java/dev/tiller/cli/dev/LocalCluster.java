@@ -8,6 +8,7 @@ import dev.tiller.client.ClientConfig;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.model.ClusterStatus;
+import dev.tiller.core.model.Leases;
 import dev.tiller.core.model.Member;
 import dev.tiller.server.admin.ClusterFiles;
 import dev.tiller.server.admin.ClusterInitializer;
@@ -68,7 +69,8 @@ public final class LocalCluster implements AutoCloseable {
                 ServerPorts.createVoter(
                     index + 1, LOOPBACK_ADDRESS, basePort + index * ServerPorts.PORTS_PER_SERVER))
             .toList();
-    ClusterInitializer.initializeCluster(getFiles(directory).directory(), members);
+    ClusterInitializer.initializeCluster(
+        getFiles(directory).directory(), members, Leases.MAX_LEASE_MILLIS);
     return openCluster(directory, launcher);
   }
 

@@ -1,13 +1,12 @@
 package dev.tiller.core.controller;
 
+import com.google.common.primitives.Ints;
 import dev.tiller.core.model.ClusterInfo;
 import dev.tiller.core.model.CommandResult;
-import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.TermMark;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.Histories;
-import dev.tiller.core.state.JobState;
 
 /**
  * Records which history the state belongs to. A history that was cut continues in a new epoch,
@@ -50,13 +49,12 @@ final class Epochs {
         Math.max(
             Math.max(state.getSequence(), state.getLastTaskId()) + MIN_EPOCH_STEP,
             wallMillis * 1000);
-    int holdMillis = Math.max(maxLeaseMillis, state.getClusterInfo().getHoldMs());
-    // max_lease may have been lowered since these versions were submitted.
-    for (JobState job : state.getJobs()) {
-      for (JobVersion version : job.versions()) {
-        holdMillis = Math.max(holdMillis, version.getSpec().getTask().getLeaseMs());
-      }
-    }
+    // max_lease may have been lowered since a job was submitted, or since an unfinished hold began.
+    int holdMillis =
+        Ints.max(
+            maxLeaseMillis,
+            state.getClusterInfo().getHoldMs(),
+            Restore.findLongestLeaseMillis(state));
     return state.getClusterInfo().toBuilder()
         .setEpochSequence(sequence)
         .setGeneration(sequence)

@@ -2,6 +2,7 @@ package dev.tiller.core.controller;
 
 import dev.tiller.core.model.ChainHead;
 import dev.tiller.core.model.ClusterInfo;
+import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Member;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Token;
@@ -58,5 +59,16 @@ public final class Restore {
     ClusterState restored =
         TransactionApplier.applyTransaction(state, transaction.build(), sequence);
     return new Snapshot(restored.withHead(ChainHead.newBuilder().setSequence(sequence).build()), 0);
+  }
+
+  /** Returns the longest lease of any version of any job, or 0. */
+  public static int findLongestLeaseMillis(ClusterState state) {
+    int leaseMillis = 0;
+    for (JobState job : state.getJobs()) {
+      for (JobVersion version : job.versions()) {
+        leaseMillis = Math.max(leaseMillis, version.getSpec().getTask().getLeaseMs());
+      }
+    }
+    return leaseMillis;
   }
 }

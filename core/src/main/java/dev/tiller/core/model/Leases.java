@@ -6,7 +6,7 @@ import java.util.List;
 public final class Leases {
   public static final int MIN_LEASE_MILLIS = 5_000;
   public static final int DEFAULT_LEASE_MILLIS = 20_000;
-  public static final int MAX_LEASE_MILLIS = 300_000;
+  public static final int MAX_LEASE_MILLIS = 7 * 24 * 3_600_000;
 
   /** The default of {@code max_lease}, a server's own bound. */
   public static final int DEFAULT_MAX_LEASE_MILLIS = 300_000;

@@ -43,23 +43,33 @@ public final class ClusterInitializer {
   /** Writes a new, empty cluster into {@code directory}, which must be empty or absent. */
   public static ClusterFiles initializeCluster(Path directory, List<Member> members)
       throws IOException {
-    return writeCluster(directory, members, tokens -> createEmptyState(members, tokens));
+    return initializeCluster(directory, members, Leases.DEFAULT_MAX_LEASE_MILLIS);
+  }
+
+  /** Like {@link #initializeCluster(Path, List)}, with the servers' {@code max_lease}. */
+  public static ClusterFiles initializeCluster(
+      Path directory, List<Member> members, int maxLeaseMillis) throws IOException {
+    return writeCluster(
+        directory, members, maxLeaseMillis, tokens -> createEmptyState(members, tokens));
   }
 
   /**
    * Like {@link #initializeCluster}, but the cluster starts with the jobs and workers of {@code
    * backupFile}. It has new tokens and a new CA, so no server or worker of the old cluster can
-   * connect to it.
+   * connect to it. Its {@code max_lease} admits every job of the backup.
    */
   public static ClusterFiles restoreCluster(Path directory, List<Member> members, Path backupFile)
       throws IOException {
     Snapshot backup = readBackup(backupFile);
+    int maxLeaseMillis =
+        Math.max(Leases.DEFAULT_MAX_LEASE_MILLIS, Restore.findLongestLeaseMillis(backup.state()));
     return writeCluster(
         directory,
         members,
+        maxLeaseMillis,
         tokens ->
             Restore.prepareSnapshot(
-                    backup, members, tokens, Leases.MAX_LEASE_MILLIS, System.currentTimeMillis())
+                    backup, members, tokens, maxLeaseMillis, System.currentTimeMillis())
                 .state());
   }
 
@@ -73,6 +83,20 @@ public final class ClusterInitializer {
   public static Path initializeServer(
       Path serverDirectory, Path caDirectory, Member server, List<Member> currentMembers)
       throws IOException {
+    return initializeServer(
+        serverDirectory, caDirectory, server, currentMembers, Leases.DEFAULT_MAX_LEASE_MILLIS);
+  }
+
+  /**
+   * Like {@link #initializeServer(Path, Path, Member, List)}, with the server's {@code max_lease}.
+   */
+  public static Path initializeServer(
+      Path serverDirectory,
+      Path caDirectory,
+      Member server,
+      List<Member> currentMembers,
+      int maxLeaseMillis)
+      throws IOException {
     List<Member> members =
         Stream.concat(
                 currentMembers.stream().filter(member -> member.getId() != server.getId()),
@@ -80,12 +104,20 @@ public final class ClusterInitializer {
             .toList();
     ServerConfig.validateMembers(members);
     requireEmptyDirectory(serverDirectory);
-    writeServer(serverDirectory, CertificateAuthority.readFrom(caDirectory), server, members);
+    writeServer(
+        serverDirectory,
+        CertificateAuthority.readFrom(caDirectory),
+        server,
+        members,
+        maxLeaseMillis);
     return serverDirectory.resolve(ServerConfig.FILE_NAME);
   }
 
   private static ClusterFiles writeCluster(
-      Path directory, List<Member> members, Function<List<Token>, ClusterState> createState)
+      Path directory,
+      List<Member> members,
+      int maxLeaseMillis,
+      Function<List<Token>, ClusterState> createState)
       throws IOException {
     ServerConfig.validateMembers(members);
     requireEmptyDirectory(directory);
@@ -100,7 +132,8 @@ public final class ClusterInitializer {
         .writeTo(snapshot);
     for (Member member : members) {
       ServerConfig config =
-          writeServer(files.getServerDirectory(member.getId()), authority, member, members);
+          writeServer(
+              files.getServerDirectory(member.getId()), authority, member, members, maxLeaseMillis);
       RaftAdmin.seedSnapshot(
           config.getRaftDirectory(),
           members,
@@ -157,10 +190,14 @@ public final class ClusterInitializer {
   }
 
   private static ServerConfig writeServer(
-      Path directory, CertificateAuthority authority, Member server, List<Member> members)
+      Path directory,
+      CertificateAuthority authority,
+      Member server,
+      List<Member> members,
+      int maxLeaseMillis)
       throws IOException {
     Path configFile = directory.resolve(ServerConfig.FILE_NAME);
-    ServerConfigFile.writeConfig(configFile, server.getId(), members);
+    ServerConfigFile.writeConfig(configFile, server.getId(), members, maxLeaseMillis);
     ServerConfig config = ServerConfig.loadConfig(configFile);
     authority.writeTo(config.tlsDirectory());
     authority

@@ -15,9 +15,15 @@ import java.util.regex.Pattern;
  *
  * @param bindAddress the local address of all four ports
  * @param members this server and the others to contact until the log holds the membership
+ * @param maxLeaseMillis the longest lease that a job may ask for, and the hold of a new epoch
  */
 public record ServerConfig(
-    int serverId, String bindAddress, Path dataDirectory, Path tlsDirectory, List<Member> members) {
+    int serverId,
+    String bindAddress,
+    Path dataDirectory,
+    Path tlsDirectory,
+    List<Member> members,
+    int maxLeaseMillis) {
   public static final String FILE_NAME = "server.yaml";
 
   private static final Pattern HOST_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,252}");

@@ -2,9 +2,12 @@ package dev.tiller.server.config;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.tiller.client.json.InvalidFieldException;
+import dev.tiller.core.model.Leases;
 import dev.tiller.core.model.Member;
 import dev.tiller.protocol.tls.PrivateFiles;
 import dev.tiller.protocol.transport.ServerAddresses;
+import dev.tiller.server.jobspec.Units;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,6 +47,7 @@ public final class ServerConfigFile {
       @Nullable String bindAddress,
       @Nullable String dataDirectory,
       @Nullable String tlsDirectory,
+      @Nullable String maxLease,
       @Nullable List<@Nullable Server> servers) {}
 
   record Server(
@@ -80,12 +84,13 @@ public final class ServerConfigFile {
     } catch (JacksonException e) {
       String line = e.getLocation() == null ? "" : ":" + e.getLocation().getLineNr();
       throw new IOException("%s%s: %s".formatted(file, line, e.getOriginalMessage()), e);
-    } catch (IllegalArgumentException e) {
+    } catch (IllegalArgumentException | InvalidFieldException e) {
       throw new IOException("%s: %s".formatted(file, e.getMessage()), e);
     }
   }
 
-  public static void writeConfig(Path file, int serverId, List<Member> members) throws IOException {
+  public static void writeConfig(Path file, int serverId, List<Member> members, int maxLeaseMillis)
+      throws IOException {
     var document =
         new Document(
             FORMAT_VERSION,
@@ -93,6 +98,7 @@ public final class ServerConfigFile {
             null,
             DEFAULT_DATA_DIRECTORY,
             DEFAULT_TLS_DIRECTORY,
+            Units.formatDuration(maxLeaseMillis),
             members.stream().map(ServerConfigFile::toServer).toList());
     PrivateFiles.writeString(file, MAPPER.writeValueAsString(document));
   }
@@ -113,7 +119,19 @@ public final class ServerConfigFile {
             Objects.requireNonNullElse(document.dataDirectory(), DEFAULT_DATA_DIRECTORY)),
         file.resolveSibling(
             Objects.requireNonNullElse(document.tlsDirectory(), DEFAULT_TLS_DIRECTORY)),
-        members);
+        members,
+        parseMaxLease(document.maxLease()));
+  }
+
+  /** Returns the default if {@code text} is null. */
+  public static int parseMaxLease(@Nullable String text) {
+    return (int)
+        Units.parseDuration(
+            "max_lease",
+            text,
+            Leases.DEFAULT_MAX_LEASE_MILLIS,
+            Leases.DEFAULT_LEASE_MILLIS,
+            Leases.MAX_LEASE_MILLIS);
   }
 
   private static Member toMember(Server server) {

@@ -63,7 +63,7 @@ public final class TaskTemplateParser {
                         job.lease(),
                         Leases.DEFAULT_LEASE_MILLIS,
                         Leases.MIN_LEASE_MILLIS,
-                        Leases.MAX_LEASE_MILLIS))
+                        Leases.DEFAULT_MAX_LEASE_MILLIS))
             .addAllFiles(parseFiles(job.files()))
             .setStopSignal(parseStopSignal(job.stopSignal()))
             .setStopTimeoutMs(

@@ -69,7 +69,7 @@ public final class Units {
     return roundUp(millis);
   }
 
-  static String formatDuration(long millis) {
+  public static String formatDuration(long millis) {
     for (String suffix : List.of("d", "h", "m", "s")) {
       long unit = DURATION_UNITS.getOrDefault(suffix, 1L);
       if (millis >= unit && millis % unit == 0) {

@@ -36,7 +36,7 @@ final class Replica {
   private final CommandForwarder forwarder;
   private final StatePublisher publisher;
   private final DivergenceDetector divergence = new DivergenceDetector();
-  private final ApplyTimeline timeline;
+  private final StoredTimeline timeline;
   private final StateSource stateSource;
   private final ScrubSchedule scrubSchedule;
   private final SnapshotGate snapshotGate;
@@ -59,7 +59,7 @@ final class Replica {
     this.peers = peers;
     this.forwarder = forwarder;
     this.publisher = publisher;
-    this.timeline = new ApplyTimeline(context.readNanos());
+    this.timeline = new StoredTimeline(context);
     this.snapshotGate = new SnapshotGate(context, peers, divergence);
     this.stateSource = new StateSource(context, snapshotGate);
     this.catchUpFetch = new CatchUpFetch(context, peers, this::skipToSnapshot);
@@ -85,7 +85,7 @@ final class Replica {
   }
 
   ApplyTimeline getTimeline() {
-    return timeline;
+    return timeline.getTimeline();
   }
 
   @Nullable Leadership getLeadership() {
@@ -234,7 +234,6 @@ final class Replica {
     stateSource.dropTransfers();
     divergence.clear();
     divergence.recordState(appliedIndex, applied);
-    timeline.clear();
     scrubSchedule.discardPass();
     if (checkFeatureLevel()) {
       publisher.replaceState(applied);
@@ -283,6 +282,7 @@ final class Replica {
     LOG.error("leaving service to reload the state from a peer: {}", reason);
     endLeadership();
     catchUpFetch.cancelTransfer();
+    getTimeline().clear();
     incidents.discardRejections();
     reload = new StateReload(context, peers, reason, appliedIndex, this::finishReload);
   }

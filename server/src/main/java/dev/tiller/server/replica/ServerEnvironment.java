@@ -62,6 +62,17 @@ public interface ServerEnvironment {
     return MIN_FETCH_LAG_ENTRY_COUNT;
   }
 
+  /** Returns this server's {@code max_lease}. */
+  int getMaxLeaseMillis();
+
+  /**
+   * Returns the bytes last passed to {@link #writeTimeline}, in any life of the server, or none.
+   */
+  byte[] readTimeline();
+
+  /** May block. */
+  void writeTimeline(byte[] bytes);
+
   /** Ends the server, which cannot continue. */
   void failServer(String reason);
 }
