@@ -119,7 +119,7 @@ public final class Controller {
       }
       case REPAIR_JOB -> repairJob(command.getRepairJob().getName());
       case READ_BARRIER -> Results.UNCHANGED;
-      case ADD_SERVER, REMOVE_SERVER, TRANSFER_LEADER, KIND_NOT_SET ->
+      case REVOKE_WORKER, ADD_SERVER, REMOVE_SERVER, TRANSFER_LEADER, KIND_NOT_SET ->
           Results.createError(
               Code.INVALID, "the leader does not know command=%s", command.getKindCase());
     };
