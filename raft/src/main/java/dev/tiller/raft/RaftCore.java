@@ -2,21 +2,52 @@ package dev.tiller.raft;
 
 import com.google.protobuf.ByteString;
 import dev.tiller.raft.model.Entry;
+import dev.tiller.raft.model.Epoch;
 import dev.tiller.raft.model.HardState;
+import dev.tiller.raft.model.Membership;
 import dev.tiller.raft.model.Peer;
+import dev.tiller.raft.model.Position;
 import dev.tiller.raft.model.RaftMessage;
 import dev.tiller.raft.model.SnapshotInfo;
+import java.util.Comparator;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
 /**
  * One server's part in consensus. A driver passes it inputs on one thread, and after each batch of
  * inputs executes the result of {@link #pollActions}.
  */
-@SuppressWarnings("DoNotCallSuggester")
 public final class RaftCore {
+  private static final int MAX_APPLY_BATCH_BYTES = 1 << 20;
+
+  private final Node node;
+  private final EntryLog log;
+  private final ElectionTimer timer;
+  private final Elections elections;
+  private final ForkDetector forks;
+  private final Admission admission;
+  private final MessageRouter router;
+  private final EntryReader applyReader;
+  private long lastNanos;
+  private long lastTimerMillis = -1;
+  private long appliedIndex;
+  private boolean isHalted;
+
   /** {@code random} must differ between starts, because it also yields the boot id. */
-  public RaftCore(RaftOptions options, StoredState stored, RandomGenerator random, long nowNanos) {}
+  public RaftCore(RaftOptions options, StoredState stored, RandomGenerator random, long nowNanos) {
+    node = new Node(options, stored, random.nextLong());
+    log = node.getLog();
+    timer = new ElectionTimer(node, random);
+    elections = new Elections(node, timer, random);
+    forks = new ForkDetector(node);
+    admission = new Admission(node, elections, timer, stored.status(), options.contacts());
+    router = new MessageRouter(node, elections, forks, admission);
+    applyReader = new EntryReader(node);
+    lastNanos = nowNanos;
+    appliedIndex = log.getCommitIndex();
+  }
 
   /**
    * Returns the hard state that starts a new epoch with {@code survivors} as its voters. Their
@@ -24,21 +55,58 @@ public final class RaftCore {
    * DiskStatus#UNVERIFIED}.
    */
   public static HardState forceMembership(StoredState stored, List<Peer> survivors) {
-    throw new UnsupportedOperationException();
+    List<Peer> voters =
+        survivors.stream()
+            .map(peer -> peer.toBuilder().clearIncarnation().build())
+            .sorted(Comparator.comparingInt(Peer::getId))
+            .toList();
+    long survivorsHash = 0;
+    for (Peer voter : voters) {
+      survivorsHash = new SplittableRandom(survivorsHash + voter.getId()).nextLong();
+    }
+    Epoch epoch =
+        Epoch.newBuilder()
+            .setNumber(stored.findEpoch().getNumber() + 1)
+            .setSurvivorsHash(survivorsHash)
+            .build();
+    return stored.hardState().toBuilder()
+        .setEpoch(epoch)
+        .setForcedMembership(Membership.newBuilder().addAllVoters(voters).setEpoch(epoch))
+        .build();
   }
 
   /** Runs the timers. A gap of more than two ticks is this server's pause, not a peer's silence. */
-  public void advanceTime(long nowNanos) {}
+  public void advanceTime(long nowNanos) {
+    long elapsedNanos = nowNanos - lastNanos;
+    long tickNanos = TimeUnit.MILLISECONDS.toNanos(node.getTiming().getTickMillis());
+    lastNanos = nowNanos;
+    node.addRunningTime(Math.min(elapsedNanos, 2 * tickNanos));
+    timer.recordDelay(TimeUnit.NANOSECONDS.toMillis(elapsedNanos - tickNanos));
+  }
 
-  public void onMessage(RaftMessage message) {}
+  public void onMessage(RaftMessage message) {
+    if (forks.getHaltReason() == null) {
+      router.routeMessage(message);
+    }
+  }
 
   /** Reports that {@code write} and all earlier writes are durable. */
-  public void onWriteCompleted(Action.Write write) {}
+  public void onWriteCompleted(Action.Write write) {
+    node.getOutbox().completeWrites(write.sequence());
+    log.completeWrites(write.sequence());
+  }
 
-  public void onEntriesRead(Action.ReadEntries read, List<Entry> entries) {}
+  public void onEntriesRead(Action.ReadEntries read, List<Entry> entries) {
+    node.completeRead(read.readId(), entries);
+  }
 
   /** Reports that the connection to {@code serverId} closed. If it leads, an election starts. */
-  public void onPeerDisconnected(int serverId) {}
+  public void onPeerDisconnected(int serverId) {
+    Follower follower = elections.getFollower();
+    if (follower != null && follower.getLeaderId() == serverId) {
+      timer.suspectLeader();
+    }
+  }
 
   /**
    * Reports a durable snapshot of committed entries, taken here or fetched from a peer.
@@ -47,33 +115,73 @@ public final class RaftCore {
    *     the state machine, before any later {@code Apply}.
    */
   public boolean onSnapshotStored(SnapshotInfo snapshot) {
-    throw new UnsupportedOperationException();
+    Position position = snapshot.getPosition();
+    elections.observeTerm(position.getTerm());
+    if (position.getIndex() > log.getCommitIndex() && !log.containsPosition(position)) {
+      // A leader or candidate whose log lacks a committed entry has been superseded.
+      elections.abandonLeadership();
+    }
+    log.adoptSnapshot(snapshot);
+    boolean isAhead = position.getIndex() > appliedIndex;
+    appliedIndex = Math.max(appliedIndex, position.getIndex());
+    return isAhead;
   }
 
   /** Describes a snapshot at {@code index}, which is applied and not before the last snapshot. */
   public SnapshotInfo describeSnapshot(long index) {
-    throw new UnsupportedOperationException();
+    return log.describeSnapshot(index);
   }
 
   /** Forgets the entries up to {@code index}, which a snapshot covers, so they may be deleted. */
-  public void compactLog(long index) {}
+  public void compactLog(long index) {
+    log.compactTo(index);
+  }
 
   /**
    * Appends {@code data} if this server leads {@code term}. The proposals of a term that commit are
    * a prefix of those that were made.
    */
-  public void proposeEntry(long term, ByteString data) {}
+  public void proposeEntry(long term, ByteString data) {
+    Leader leader = elections.getLeader();
+    if (leader != null && term == node.getTerm()) {
+      leader.proposeEntry(data);
+    }
+  }
 
-  public void submitOperation(long operationId, Operation operation) {}
+  public void submitOperation(long operationId, Operation operation) {
+    Completion completion =
+        (outcome, detail) ->
+            node.getOutbox().addAction(new Action.OperationFinished(operationId, outcome, detail));
+    Leader leader = elections.getLeader();
+    if (leader == null) {
+      completion.finish(Operation.Outcome.NOT_LEADER, "");
+      return;
+    }
+    switch (operation) {
+      case Operation.AddServer add -> leader.getChanges().addServer(add, completion);
+      case Operation.RemoveServer(int serverId) ->
+          leader.getChanges().removeServer(serverId, completion);
+      case Operation.TransferLeadership(int serverId) -> leader.startTransfer(serverId, completion);
+    }
+  }
 
   /**
    * Campaigns and grants pre-votes although the leader of {@code term} still sends heartbeats. It
    * succeeds only if a majority does so. That leader itself transfers leadership.
    */
-  public void replaceLeader(long term) {}
+  public void replaceLeader(long term) {
+    Leader leader = elections.getLeader();
+    if (term == node.getTerm() && leader != null) {
+      leader.startTransfer(0, Completion.NONE);
+    } else if (term == node.getTerm() && elections.getFollower() != null) {
+      timer.rejectLeader();
+    }
+  }
 
   /** A deprioritized server, such as a slow one, campaigns after the others. */
-  public void setDeprioritized(boolean isDeprioritized) {}
+  public void setDeprioritized(boolean isDeprioritized) {
+    elections.setDeprioritized(isDeprioritized);
+  }
 
   /**
    * Returns the pending actions, in order.
@@ -82,10 +190,73 @@ public final class RaftCore {
    *     is 0.
    */
   public List<Action> pollActions(long maxApplyBytes) {
-    throw new UnsupportedOperationException();
+    String haltReason = forks.getHaltReason();
+    if (haltReason != null) {
+      return haltCore(haltReason);
+    }
+    admission.advanceRecovery();
+    if (admission.isRecovered() && node.getMillis() > lastTimerMillis) {
+      lastTimerMillis = node.getMillis();
+      elections.runTimers();
+    }
+    Leader leader = elections.getLeader();
+    Follower follower = elections.getFollower();
+    if (leader != null) {
+      leader.flush();
+    } else if (follower != null) {
+      follower.sendAcknowledgement();
+    }
+    log.writeEntries();
+    applyEntries(maxApplyBytes);
+    if (leader != null) {
+      leader.announceLeadership(appliedIndex);
+    }
+    return node.getOutbox().takeActions();
   }
 
   public RaftStatus getStatus() {
-    throw new UnsupportedOperationException();
+    Leader leader = elections.getLeader();
+    List<RaftStatus.FollowerStatus> followers =
+        leader == null
+            ? List.of()
+            : leader.listReplications().stream().map(Replication::getStatus).toList();
+    return new RaftStatus(
+        node.getTerm(),
+        elections.getLeaderId(),
+        node.getEpoch(),
+        log.getCommitIndex(),
+        log.getDurableIndex(),
+        log.getLastIndex(),
+        node.getMembership(),
+        admission.describeRecovery(),
+        forks.listForkedPeers(),
+        followers);
+  }
+
+  private void applyEntries(long maxBytes) {
+    long remainingBytes = maxBytes;
+    while (appliedIndex < log.getCommitIndex() && remainingBytes > 0) {
+      List<Entry> entries =
+          applyReader.takeEntries(
+              appliedIndex + 1,
+              log.getCommitIndex(),
+              (int) Math.min(remainingBytes, MAX_APPLY_BATCH_BYTES));
+      if (entries.isEmpty()) {
+        return;
+      }
+      appliedIndex += entries.size();
+      remainingBytes -= EntryLog.countBytes(entries);
+      node.getOutbox().addAction(new Action.Apply(entries));
+    }
+  }
+
+  private List<Action> haltCore(String reason) {
+    if (isHalted) {
+      return List.of();
+    }
+    isHalted = true;
+    elections.resetRole();
+    node.getOutbox().addAction(new Action.Halt(reason));
+    return node.getOutbox().takeActions();
   }
 }

@@ -1,5 +1,6 @@
 package dev.tiller.raft;
 
+import dev.tiller.raft.model.Epoch;
 import dev.tiller.raft.model.HardState;
 import dev.tiller.raft.model.Membership;
 import dev.tiller.raft.model.Position;
@@ -25,4 +26,13 @@ public record StoredState(
     List<Membership> memberships) {
   /** Every entry that a leader has written has a larger index. */
   public static final long FOUNDING_INDEX = 1;
+
+  Epoch findEpoch() {
+    if (hardState.hasEpoch()) {
+      return hardState.getEpoch();
+    }
+    Membership last = memberships.isEmpty() ? snapshot.getMembership() : memberships.getLast();
+    boolean isCovered = last.getPosition().getIndex() <= snapshot.getPosition().getIndex();
+    return (isCovered ? snapshot.getMembership() : last).getEpoch();
+  }
 }

@@ -1,0 +1,160 @@
+package dev.tiller.raft;
+
+import dev.tiller.raft.model.Epoch;
+import dev.tiller.raft.model.HardState;
+import dev.tiller.raft.model.Peer;
+import dev.tiller.raft.model.Position;
+import dev.tiller.raft.model.RaftMessage;
+import dev.tiller.raft.model.RecoveryAnswer;
+import dev.tiller.raft.model.RecoveryQuery;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether this server may take part in consensus, and in which epoch. It runs this server's
+ * {@link Recovery}, and answers the queries of other servers.
+ */
+final class Admission {
+  private final Node node;
+  private final Elections elections;
+  private final ElectionTimer timer;
+  private final List<Peer> contacts;
+  private @Nullable Recovery recovery;
+  private boolean isVoteSpent;
+
+  Admission(
+      Node node, Elections elections, ElectionTimer timer, DiskStatus status, List<Peer> contacts) {
+    this.node = node;
+    this.elections = elections;
+    this.timer = timer;
+    this.contacts = contacts;
+    if (status != DiskStatus.INTACT) {
+      startRecovery(status);
+    }
+  }
+
+  boolean isRecovered() {
+    return recovery == null;
+  }
+
+  boolean isBlank() {
+    return recovery != null && recovery.isBlank();
+  }
+
+  /** Returns the oldest log that this server may vote for, or null if it may not yet take part. */
+  @Nullable Position getFloor() {
+    return recovery == null ? Positions.ZERO : recovery.getFloor();
+  }
+
+  RaftStatus.@Nullable RecoveryStatus describeRecovery() {
+    return recovery == null ? null : recovery.describeProgress();
+  }
+
+  void addContact(Peer peer) {
+    if (recovery != null) {
+      recovery.addContact(peer);
+    }
+  }
+
+  /** Moves to the later epoch of {@code message} if that is safe, and returns whether it did. */
+  boolean adoptEpoch(RaftMessage message) {
+    Epoch epoch = message.getEpoch();
+    if (recovery == null || epoch.getNumber() <= node.getEpoch().getNumber()) {
+      return false;
+    }
+    HardState.Builder state = node.getHardState().toBuilder().setEpoch(epoch);
+    if (node.isAwaitingSurvivors()
+        && epoch.getSurvivorsHash() == node.getEpoch().getSurvivorsHash()) {
+      // The survivors agree on the largest number that any of them has chosen.
+      state.getForcedMembershipBuilder().setEpoch(epoch);
+    } else if (recovery.isBlank() && isInvitation(message)) {
+      state.clearForcedMembership();
+    } else {
+      return false;
+    }
+    elections.resetRole();
+    node.saveHardState(state);
+    startRecovery(recovery.getDiskStatus());
+    addContact(message.getFrom());
+    return true;
+  }
+
+  void handleAnswer(RaftMessage message) {
+    if (recovery != null) {
+      recovery.handleAnswer(message);
+      spendVote(recovery);
+    }
+  }
+
+  /** A server that has merely rebooted answers, or no cluster could restart after a power loss. */
+  void answerQuery(RaftMessage message) {
+    DiskStatus status = recovery == null ? DiskStatus.INTACT : recovery.getDiskStatus();
+    boolean isFounding = status == DiskStatus.FOUNDING;
+    if (status == DiskStatus.DAMAGED
+        || (message.hasEpoch() ? isFounding : node.isAwaitingSurvivors())) {
+      return;
+    }
+    RecoveryQuery query = message.getRecoveryQuery();
+    elections.observeTerm(query.getRequiredTerm());
+    RecoveryAnswer.Builder answer =
+        RecoveryAnswer.newBuilder()
+            .setBootId(query.getBootId())
+            .setLastPosition(node.getLog().getLastPosition())
+            .addAllMemberships(node.isAwaitingSurvivors() ? List.of() : node.listMemberships())
+            .setHasLeader(elections.hasLeader())
+            .setIsFounding(isFounding);
+    Leader leader = elections.getLeader();
+    if (leader != null) {
+      Replication replication = leader.findReplication(message.getFrom());
+      if (replication != null) {
+        replication.discardAcknowledgements(query.getBootId());
+      }
+      answer.setLeaderFloor(leader.getFloor());
+    }
+    node.sendMessage(node.createMessage(message.getFrom()).setRecoveryAnswer(answer));
+  }
+
+  void advanceRecovery() {
+    if (recovery == null) {
+      return;
+    }
+    if (recovery.hasReachedFloor()) {
+      recovery = null;
+      node.getOutbox().addWrite(Action.CompleteRecovery::new);
+    } else if (recovery.getFloor() == null || !elections.hasLeader()) {
+      recovery.sendQueries();
+    }
+  }
+
+  private void startRecovery(DiskStatus status) {
+    isVoteSpent = false;
+    recovery = new Recovery(node, status, contacts);
+    recovery.evaluateAnswers();
+    spendVote(recovery);
+  }
+
+  /** This server may have voted in any term up to the bound. */
+  private void spendVote(Recovery current) {
+    if (isVoteSpent || current.getFloor() == null) {
+      return;
+    }
+    isVoteSpent = true;
+    HardState.Builder state = node.getHardState().toBuilder();
+    if (current.getTermBound() >= node.getTerm()) {
+      state.setTerm(current.getTermBound()).setVotedFor(node.getSelf());
+    }
+    node.saveHardState(state);
+    timer.restart();
+  }
+
+  /** Returns whether {@code message} shows that its epoch has, or is adding, this server. */
+  private boolean isInvitation(RaftMessage message) {
+    if (message.hasRecoveryAnswer()) {
+      return message.getRecoveryAnswer().getMembershipsList().stream()
+          .anyMatch(membership ->
+              Memberships.containsServer(Memberships.listServers(membership), node.getSelf()));
+    }
+    return node.isSelf(message.getTo())
+        && (message.hasAppendRequest() || message.hasSnapshotOffer() || message.hasVoteRequest());
+  }
+}

@@ -1,0 +1,159 @@
+package dev.tiller.raft;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * Decides when a server suspects its leader and when it campaigns. The timeout is a multiple of the
+ * worst recent delay, of the leader's messages or of this server itself. So it is short on a
+ * healthy machine and long on an overloaded one.
+ */
+final class ElectionTimer {
+  private static final int DELAY_MULTIPLE = 3;
+  private static final int MAX_BACKOFF_EXPONENT = 5;
+
+  private enum Phase {
+    /** No leader is known, and no election has been seen. */
+    STARTING,
+    FOLLOWING,
+    /** The leader is known to have failed, or is to be replaced. */
+    SUSPECTING,
+    /** The term has no known leader, and an election may be in progress. */
+    ELECTING
+  }
+
+  private final Node node;
+  private final RaftOptions.Timing timing;
+  private final RandomGenerator random;
+  private Phase phase = Phase.STARTING;
+  private long phaseStartMillis;
+  private long nextAttemptMillis;
+  private long leaderRejectedUntilMillis;
+  private int electionCount;
+  private boolean mayDefer = true;
+  private double worstDelayMillis;
+  private long worstDelayAtMillis;
+
+  ElectionTimer(Node node, RandomGenerator random) {
+    this.node = node;
+    this.timing = node.getTiming();
+    this.random = random;
+    // Covers class loading and interpreted code, before any delay has been observed.
+    recordDelay(timing.getMaxElectionTimeoutMillis() / 4);
+  }
+
+  void recordDelay(long delayMillis) {
+    if (delayMillis * DELAY_MULTIPLE > timing.getMinElectionTimeoutMillis()) {
+      double maxDelayMillis = (double) timing.getMaxElectionTimeoutMillis() / DELAY_MULTIPLE;
+      worstDelayMillis =
+          Math.max(computeWorstDelayMillis(), Math.min(maxDelayMillis, (double) delayMillis));
+      worstDelayAtMillis = node.getMillis();
+    }
+  }
+
+  /** Records a message from the leader, and returns false if that leader is being replaced. */
+  boolean recordLeaderContact() {
+    if (node.getMillis() < leaderRejectedUntilMillis) {
+      return false;
+    }
+    if (phase == Phase.FOLLOWING) {
+      recordDelay(getSilentMillis());
+    }
+    electionCount = 0;
+    enterPhase(Phase.FOLLOWING);
+    return true;
+  }
+
+  void suspectLeader() {
+    if (phase == Phase.FOLLOWING) {
+      enterPhase(Phase.SUSPECTING);
+    }
+  }
+
+  /** Suspects the leader, and disregards its messages for a while. */
+  void rejectLeader() {
+    leaderRejectedUntilMillis = node.getMillis() + timing.getMaxElectionTimeoutMillis();
+    suspectLeader();
+  }
+
+  /** Starts the wait for a leader anew, after a new term or this server's own leadership. */
+  void awaitLeader() {
+    leaderRejectedUntilMillis = 0;
+    enterPhase(Phase.ELECTING);
+  }
+
+  /** Records this server's vote. Each election that fails doubles the time for the next. */
+  void recordVote() {
+    electionCount++;
+    awaitLeader();
+  }
+
+  /** Gives a leader that may exist the time to contact a server that has just recovered. */
+  void restart() {
+    enterPhase(Phase.STARTING);
+  }
+
+  /**
+   * Gives another candidate the time to win, and returns whether it did so. It does so once in each
+   * phase, because that candidate may be unable to reach a quorum.
+   */
+  boolean deferCampaign() {
+    if (!mayDefer) {
+      return false;
+    }
+    mayDefer = false;
+    nextAttemptMillis = node.getMillis() + timing.getMinElectionTimeoutMillis() / 2;
+    return true;
+  }
+
+  /** Turns true before any voter with the same timeout campaigns. */
+  boolean mayGrantPreVote() {
+    return getSilentMillis() >= computeTimeoutMillis() * 2 / 3;
+  }
+
+  boolean isFollowingLeader() {
+    return phase == Phase.FOLLOWING && !mayGrantPreVote();
+  }
+
+  boolean isExpired() {
+    return getSilentMillis() >= computeTimeoutMillis() && node.getMillis() >= nextAttemptMillis;
+  }
+
+  /** Returns whether to start a pre-vote now. A voter with a lower {@code rank} starts earlier. */
+  boolean pollCampaign(int rank) {
+    if (getSilentMillis() < computeTimeoutMillis() + rank * timing.getCampaignIntervalMillis()) {
+      return false;
+    }
+    long retryMillis = Math.max(computeTimeoutMillis(), timing.getMinElectionTimeoutMillis());
+    nextAttemptMillis = node.getMillis() + random.nextLong(retryMillis, 2 * retryMillis);
+    return true;
+  }
+
+  private long getSilentMillis() {
+    return node.getMillis() - phaseStartMillis;
+  }
+
+  private long computeTimeoutMillis() {
+    long minMillis = timing.getMinElectionTimeoutMillis();
+    return switch (phase) {
+      case STARTING -> minMillis;
+      case SUSPECTING -> 0;
+      case FOLLOWING, ELECTING ->
+          Math.max(
+              minMillis << Math.clamp(electionCount - 1, 0, MAX_BACKOFF_EXPONENT),
+              (long) (DELAY_MULTIPLE * computeWorstDelayMillis()));
+    };
+  }
+
+  private double computeWorstDelayMillis() {
+    double halfLifeMillis = 2.0 * timing.getMaxElectionTimeoutMillis();
+    return worstDelayMillis
+        * StrictMath.pow(0.5, (node.getMillis() - worstDelayAtMillis) / halfLifeMillis);
+  }
+
+  private void enterPhase(Phase newPhase) {
+    phase = newPhase;
+    phaseStartMillis = node.getMillis();
+    nextAttemptMillis = 0;
+    mayDefer = true;
+  }
+}

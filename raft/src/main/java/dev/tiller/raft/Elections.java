@@ -1,0 +1,215 @@
+package dev.tiller.raft;
+
+import dev.tiller.raft.model.HardState;
+import dev.tiller.raft.model.Peer;
+import dev.tiller.raft.model.Position;
+import dev.tiller.raft.model.RaftMessage;
+import dev.tiller.raft.model.VoteRequest;
+import dev.tiller.raft.model.VoteResponse;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A server's role, and the elections that change it. */
+final class Elections {
+  private static final long MAX_FIRST_ROUND = 1L << 62;
+
+  private final Node node;
+  private final ElectionTimer timer;
+  private final RandomGenerator random;
+  private @Nullable Campaign campaign;
+  private @Nullable Leader leader;
+  private @Nullable Follower follower;
+  private boolean isDeprioritized;
+
+  Elections(Node node, ElectionTimer timer, RandomGenerator random) {
+    this.node = node;
+    this.timer = timer;
+    this.random = random;
+  }
+
+  /** Returns null unless this server leads. */
+  @Nullable Leader getLeader() {
+    return leader;
+  }
+
+  /** Returns null unless this server has heard from a leader of the current term. */
+  @Nullable Follower getFollower() {
+    return follower;
+  }
+
+  boolean hasLeader() {
+    return leader != null || timer.isFollowingLeader();
+  }
+
+  int getLeaderId() {
+    if (leader != null) {
+      return node.getSelf().getId();
+    }
+    return follower == null || campaign != null || timer.isExpired() ? 0 : follower.getLeaderId();
+  }
+
+  void setDeprioritized(boolean isDeprioritized) {
+    this.isDeprioritized = isDeprioritized;
+  }
+
+  /** Enters {@code term} if it is later than the current one. */
+  void observeTerm(long term) {
+    if (term > node.getTerm()) {
+      resetRole();
+      node.enterTerm(term);
+    }
+  }
+
+  /** Ends this server's leadership or campaign, if it has one. */
+  void abandonLeadership() {
+    if (leader != null || campaign != null) {
+      resetRole();
+    }
+  }
+
+  void resetRole() {
+    if (leader != null) {
+      leader.close();
+    }
+    leader = null;
+    follower = null;
+    campaign = null;
+    timer.awaitLeader();
+  }
+
+  /** Records a message from {@code sender}, which leads the current term. */
+  Follower followLeader(Peer sender) {
+    if (timer.recordLeaderContact()) {
+      campaign = null;
+    }
+    if (follower == null) {
+      follower = new Follower(node, sender);
+    }
+    return follower;
+  }
+
+  void runTimers() {
+    if (leader != null) {
+      if (leader.mustStepDown()) {
+        resetRole();
+      }
+      return;
+    }
+    if (campaign != null) {
+      campaign.repeatRequests();
+    }
+    boolean isSoleVoter = Memberships.isSoleVoter(node.getMembership(), node.getSelf());
+    if (node.getOutbox().isHardStateDurable()
+        && (isSoleVoter
+            || (timer.isExpired() && isEligible() && timer.pollCampaign(computeRank())))) {
+      startCampaign(true);
+    }
+  }
+
+  /** Skips the pre-vote, because the leader has asked for the election. */
+  void handleTimeoutNow() {
+    if (leader == null && isEligible()) {
+      startCampaign(false);
+    }
+  }
+
+  /** Grants no vote to a log older than {@code floor}. The candidate need not be a known member. */
+  void handleVoteRequest(RaftMessage message, Position floor) {
+    VoteRequest request = message.getVoteRequest();
+    Peer candidate = message.getFrom();
+    Position required = Positions.selectNewer(node.getLog().getLastPosition(), floor);
+    boolean isGranted =
+        !Positions.isOlder(request.getLastPosition(), required)
+            && (request.getIsPreVote() ? grantPreVote(message) : grantVote(message));
+    if (!request.getIsPreVote()) {
+      observeTerm(message.getTerm());
+    }
+    node.sendMessage(
+        node.createMessage(candidate)
+            .setVoteResponse(
+                VoteResponse.newBuilder()
+                    .setIsPreVote(request.getIsPreVote())
+                    .setRound(request.getRound())
+                    .setIsGranted(isGranted)
+                    .setBootId(node.getBootId())));
+  }
+
+  void handleVoteResponse(RaftMessage message) {
+    if (campaign != null) {
+      campaign.handleResponse(message.getFrom(), message.getVoteResponse());
+      advanceCampaign(campaign);
+    }
+  }
+
+  private boolean grantPreVote(RaftMessage message) {
+    if (message.getTerm() < node.getTerm() || leader != null || !timer.mayGrantPreVote()) {
+      return false;
+    }
+    // Of two servers that ask for pre-votes at once, one yields, so that votes are rarely split.
+    boolean isBetter =
+        message.getFrom().getId() < node.getSelf().getId()
+            || !message.getVoteRequest().getLastPosition().equals(node.getLog().getLastPosition());
+    if ((campaign == null || (campaign.isPreVote() && isBetter)) && timer.deferCampaign()) {
+      campaign = null;
+    }
+    return true;
+  }
+
+  private boolean grantVote(RaftMessage message) {
+    HardState state = node.getHardState();
+    if (message.getTerm() < state.getTerm()) {
+      return false;
+    }
+    if (message.getTerm() == state.getTerm() && state.hasVotedFor()) {
+      return Memberships.isSameServer(state.getVotedFor(), message.getFrom());
+    }
+    if (message.getTerm() == state.getTerm() && follower != null) {
+      return false;
+    }
+    castVote(message.getTerm(), message.getFrom());
+    return true;
+  }
+
+  private void castVote(long term, Peer candidate) {
+    resetRole();
+    timer.recordVote();
+    node.saveHardState(node.getHardState().toBuilder().setTerm(term).setVotedFor(candidate));
+  }
+
+  private void startCampaign(boolean isPreVote) {
+    if (!isPreVote) {
+      castVote(node.getTerm() + 1, node.getSelf());
+    }
+    campaign = new Campaign(node, isPreVote, random.nextLong(1, MAX_FIRST_ROUND));
+    advanceCampaign(campaign);
+  }
+
+  private void advanceCampaign(Campaign current) {
+    if (current.isWon() && current.isPreVote()) {
+      startCampaign(false);
+    } else if (current.isWon()) {
+      campaign = null;
+      timer.recordLeaderContact();
+      leader = new Leader(node);
+    }
+  }
+
+  /** A server that is being removed may hold the only log that can win, until that commits. */
+  private boolean isEligible() {
+    return Memberships.isVoter(node.getMembership(), node.getSelf())
+        || Memberships.isVoter(node.getCommittedMembership(), node.getSelf());
+  }
+
+  /** Ranks the voters by id, without the leader that has failed. */
+  private int computeRank() {
+    List<Peer> voters = node.getMembership().getVotersList();
+    int leaderId = follower == null ? 0 : follower.getLeaderId();
+    int selfId = node.getSelf().getId();
+    long rank =
+        voters.stream()
+            .filter(voter -> voter.getId() < selfId && voter.getId() != leaderId)
+            .count();
+    return (int) rank + (isDeprioritized ? voters.size() : 0);
+  }
+}

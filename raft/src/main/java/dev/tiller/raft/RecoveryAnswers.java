@@ -1,0 +1,112 @@
+package dev.tiller.raft;
+
+import dev.tiller.raft.model.Membership;
+import dev.tiller.raft.model.Peer;
+import dev.tiller.raft.model.RecoveryAnswer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** The latest answer of each server to this server's recovery queries, and what they establish. */
+final class RecoveryAnswers {
+  private static final int MAX_ANSWER_COUNT = 256;
+
+  /** The answer of {@code sender}, which was in {@code term}. */
+  record Answer(Peer sender, long term, RecoveryAnswer body) {}
+
+  /** A set of voters from which {@code missingCount} more answers are required. */
+  record Shortfall(List<Peer> voters, int missingCount) {}
+
+  private final Node node;
+  private final boolean isDamaged;
+  private final List<Answer> answers = new ArrayList<>();
+
+  RecoveryAnswers(Node node, boolean isDamaged) {
+    this.node = node;
+    this.isDamaged = isDamaged;
+  }
+
+  void addAnswer(Answer answer) {
+    answers.removeIf(earlier -> Memberships.isSameServer(earlier.sender(), answer.sender()));
+    if (answers.size() < MAX_ANSWER_COUNT) {
+      answers.add(answer);
+    }
+  }
+
+  List<Answer> listAll() {
+    return answers;
+  }
+
+  /** Returns the answers of the servers that hold what they have acknowledged. */
+  List<Answer> listUndamaged() {
+    return answers.stream().filter(answer -> !answer.body().getIsFounding()).toList();
+  }
+
+  /**
+   * Returns the least value such that the {@code candidates} up to that value are sufficient. Any
+   * sufficient subset would do, so no single server's higher value needs to be reached.
+   */
+  <T> Optional<T> findLeastBound(
+      List<Answer> candidates, Function<Answer, T> getValue, T zero, Comparator<T> order) {
+    List<Answer> sorted =
+        candidates.stream().sorted(Comparator.comparing(getValue, order)).toList();
+    for (int count = 0; count <= sorted.size(); count++) {
+      if (findShortfall(sorted.subList(0, count)).isEmpty()) {
+        return Optional.of(count == 0 ? zero : getValue.apply(sorted.get(count - 1)));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns nothing if {@code subset} has another member of every quorum that can matter. */
+  Optional<Shortfall> findShortfall(List<Answer> subset) {
+    List<List<Peer>> voterSets = listVoterSets(subset);
+    if (voterSets.isEmpty()) {
+      return Optional.of(new Shortfall(List.of(), 1));
+    }
+    List<Peer> senders = subset.stream().map(Answer::sender).toList();
+    for (List<Peer> voters : voterSets) {
+      // A sole voter has no one to ask, which is acceptable only if its files show no damage.
+      boolean isExempt = !isDamaged && voters.size() == 1 && node.isSelf(voters.getFirst());
+      int requiredCount = isExempt ? 0 : voters.size() - voters.size() / 2;
+      long count =
+          voters.stream().filter(voter -> Memberships.containsServer(senders, voter)).count();
+      if (count < requiredCount) {
+        return Optional.of(new Shortfall(voters, requiredCount - (int) count));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * Returns the voters of the newest committed membership that {@code subset} or this server names,
+   * and those of every later membership.
+   */
+  List<List<Peer>> listVoterSets(List<Answer> subset) {
+    List<List<Membership>> histories =
+        Stream.concat(
+                Stream.of(
+                    node.isAwaitingSurvivors() ? List.<Membership>of() : node.listMemberships()),
+                subset.stream().map(answer -> answer.body().getMembershipsList()))
+            .filter(history -> !history.isEmpty())
+            .toList();
+    if (histories.isEmpty()) {
+      return List.of();
+    }
+    Membership committed =
+        histories.stream()
+            .map(List::getFirst)
+            .max(Comparator.comparing(Membership::getPosition, Positions.ORDER))
+            .orElseThrow();
+    List<List<Peer>> voterSets = new ArrayList<>(List.of(committed.getVotersList()));
+    for (List<Membership> history : histories) {
+      if (Positions.isOlder(committed.getPosition(), history.getLast().getPosition())) {
+        voterSets.add(history.getLast().getVotersList());
+      }
+    }
+    return voterSets;
+  }
+}
