@@ -2,6 +2,7 @@ package dev.tiller.core.controller;
 
 import dev.tiller.core.model.EndedTask;
 import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
@@ -28,6 +29,37 @@ final class TaskEnds {
 
   static Slot orderStop(Slot slot, StopReason reason) {
     return slot.toBuilder().setTask(slot.getTask().toBuilder().setStopReason(reason)).build();
+  }
+
+  /** The job must be reconciled afterwards, which ends the task's {@code shutdown_delay}. */
+  static Slot orderStop(JobState job, Slot slot, StopReason reason, long wallMillis) {
+    Task.Builder task = slot.getTask().toBuilder().setStopReason(reason);
+    JobVersion version = task.getHealthy() ? job.findVersion(job.job().getVersion()) : null;
+    // A quarantined job is not reconciled.
+    if (version != null
+        && version.getSpec().getShutdownDelayMs() > 0
+        && job.job().getQuarantineReason().isEmpty()) {
+      task.setShutdownDelayMs(version.getSpec().getShutdownDelayMs()).setWithdrawnAtMs(wallMillis);
+    }
+    return recordInterruption(job, slot.getTask(), slot.toBuilder()).setTask(task).build();
+  }
+
+  /** A step back of the wall clock prolongs a {@code shutdown_delay} by at most its own length. */
+  static long getRemainingDelayMillis(Task task, long wallMillis) {
+    long elapsedMillis = wallMillis - task.getWithdrawnAtMs();
+    return elapsedMillis < -task.getShutdownDelayMs()
+        ? 0
+        : task.getShutdownDelayMs() - elapsedMillis;
+  }
+
+  /** Records in {@code slot} that {@code task}, which is its newest, no longer serves. */
+  static Slot.Builder recordInterruption(JobState job, Task task, Slot.Builder slot) {
+    boolean wasAvailable = task.getHealthy() && !Slots.isStopping(task);
+    return wasAvailable
+            && job.isVisible()
+            && JobStrategy.forType(job.getSpec().getType()).hasSlotPerWorker()
+        ? slot.setInterruptedVersion(job.job().getVersion())
+        : slot;
   }
 
   static TaskEnd.Builder createEnd(Task task, StopReason reason, long wallMillis) {
@@ -64,6 +96,9 @@ final class TaskEnds {
     List<Task> tasks = new ArrayList<>(Slots.getLiveTasks(slot));
     tasks.removeIf(task -> task.getId() == end.getTaskId());
     Slot.Builder builder = Slots.replaceLiveTasks(slot, tasks);
+    if (end.getTaskId() == slot.getTask().getId()) {
+      recordInterruption(job, slot.getTask(), builder);
+    }
     TaskEnd previous = slot.getLastEnd();
     JobType type = job.isVisible() ? job.getSpec().getType() : JobType.BATCH;
     long revision = job.isVisible() ? job.getCurrentVersion().getRevision() : end.getRevision();

@@ -20,12 +20,14 @@ public final class Tip {
   private static final int MAX_DECISION_BYTES = 3_500 * 1024;
 
   /** A point in the open entry to which a failed decision is rolled back. */
-  record Savepoint(ClusterState state, int transactionCount, int entryBytes) {}
+  record Savepoint(ClusterState state, int transactionCount, int undoCount, int entryBytes) {}
 
   private final int serverId;
   private final long term;
   private final List<Transaction> transactions = new ArrayList<>();
+  private final List<Runnable> undoActions = new ArrayList<>();
   private ClusterState state;
+  private long work;
   private long sequence;
   private int featureLevel;
   private int entryBytes;
@@ -76,12 +78,37 @@ public final class Tip {
     return entryBytes >= FULL_ENTRY_BYTES;
   }
 
+  int getEntryBytes() {
+    return entryBytes;
+  }
+
+  /** Returns the {@link Work} of this term so far. */
+  public long getWork() {
+    return work;
+  }
+
+  /** Accounts for reads. Transactions are accounted for when they are committed. */
+  void addWork(long amount) {
+    work += amount;
+  }
+
+  /** Runs {@code action} if the current decision is rolled back, after any later such action. */
+  void addUndoAction(Runnable action) {
+    undoActions.add(action);
+  }
+
+  /** Call it between decisions. */
+  void clearUndoActions() {
+    undoActions.clear();
+  }
+
   /** Applies {@code transaction} and adds it to the open entry. If that throws, nothing changes. */
   public void commitTransaction(Transaction transaction) {
     baseDigest = getBaseDigest();
     state = TransactionApplier.applyTransaction(state, transaction, sequence);
     transactions.add(transaction);
     entryBytes += transaction.getSerializedSize();
+    work += Work.estimateWrite(transaction);
   }
 
   void commitTransaction(JobWrite.Builder write) {
@@ -106,7 +133,7 @@ public final class Tip {
   }
 
   Savepoint createSavepoint() {
-    return new Savepoint(state, transactions.size(), entryBytes);
+    return new Savepoint(state, transactions.size(), undoActions.size(), entryBytes);
   }
 
   /** Throws if the transactions since {@code savepoint} are too large to be proposed. */
@@ -122,6 +149,9 @@ public final class Tip {
     state = savepoint.state();
     entryBytes = savepoint.entryBytes();
     transactions.subList(savepoint.transactionCount(), transactions.size()).clear();
+    while (undoActions.size() > savepoint.undoCount()) {
+      undoActions.removeLast().run();
+    }
   }
 
   /** Returns the open entry, and opens the next. */
@@ -148,6 +178,7 @@ public final class Tip {
     sequence = Math.max(sequence, base.getSequence()) + 1;
     featureLevel = getFeatureLevel(base);
     transactions.clear();
+    undoActions.clear();
     entryBytes = 0;
   }
 

@@ -1,0 +1,51 @@
+package dev.tiller.core.controller;
+
+import dev.tiller.core.model.Constraint;
+import dev.tiller.core.model.JobWrite;
+import dev.tiller.core.model.Placement;
+import dev.tiller.core.model.Transaction;
+
+/**
+ * Estimates of the leader's effort, by which steps are bounded and the thread is shared without a
+ * clock. One unit is the visit of one record, about 0.1 microseconds.
+ */
+public final class Work {
+  /** About a millisecond. */
+  public static final int MILLISECOND = 10_000;
+
+  static final int STEP = 20;
+  static final int SLOT_CLASSIFICATION = 2;
+  static final int PLACEMENT_CHECK = 10;
+
+  private static final int RECORD_WRITE = 30;
+  private static final int RENEWAL = 3;
+  private static final int REGEXP_MATCH = 30;
+  private static final int BYTES_PER_UNIT = 64;
+  private static final int COMPARISONS_PER_UNIT = 16;
+
+  private Work() {}
+
+  static int estimateWrite(Transaction transaction) {
+    int recordCount = 1 + transaction.getPutWorkersCount();
+    for (int index = 0; index < transaction.getJobWritesCount(); index++) {
+      JobWrite write = transaction.getJobWrites(index);
+      recordCount += 1 + write.getPutSlotsCount() + write.getDeletedSlotIndexesCount();
+    }
+    return recordCount * RECORD_WRITE
+        + transaction.getRenewedWorkerIdsCount() * RENEWAL
+        + transaction.getSerializedSize() / BYTES_PER_UNIT;
+  }
+
+  /** Returns the work of testing one worker against {@code placement}. */
+  static int estimateMatch(Placement placement) {
+    int work = placement.getDatacentersCount() / COMPARISONS_PER_UNIT;
+    for (int index = 0; index < placement.getConstraintsCount(); index++) {
+      Constraint constraint = placement.getConstraints(index);
+      work +=
+          constraint.getOperator() == Constraint.Operator.REGEXP
+              ? REGEXP_MATCH
+              : 1 + constraint.getValuesCount() / COMPARISONS_PER_UNIT;
+    }
+    return work;
+  }
+}
