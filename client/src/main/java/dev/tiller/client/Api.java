@@ -55,10 +55,14 @@ public final class Api {
   /** The most items of one page. */
   public static final int MAX_PAGE_SIZE = 250_000;
 
-  /** The most items of one page of events. A server streams a list page that is larger. */
+  /** The most items of one page of events, and of the first page that the client requests. */
   public static final int MAX_BUFFERED_PAGE_SIZE = 10_000;
 
   private static final Duration BATCH_TIME = Duration.ofMillis(500);
+
+  /** A second server would repeat the scan, and not answer sooner. */
+  private static final Duration SCAN_TIME = Duration.ofMillis(500);
+
   private static final Duration ADMINISTRATION_TIME = Duration.ofSeconds(60);
 
   private Api() {}
@@ -74,7 +78,7 @@ public final class Api {
         ApiJson.MAPPER.writeValueAsBytes(job),
         createDecoder(JobPlan.class),
         false,
-        Duration.ZERO,
+        SCAN_TIME,
         null);
   }
 
@@ -86,6 +90,7 @@ public final class Api {
   public static ApiRequest<Page<JobSummary>> listJobs(
       @Nullable String prefix, @Nullable JobType type, @Nullable JobStatus status) {
     return createList("/v1/jobs", JobSummary.class)
+        .withServerTime(SCAN_TIME)
         .withParameter("prefix", prefix)
         .withParameter("type", type)
         .withParameter("status", status);
@@ -144,6 +149,7 @@ public final class Api {
   public static ApiRequest<Page<TaskInfo>> listTasks(
       @Nullable String job, @Nullable String worker, @Nullable TaskState state) {
     return createList("/v1/tasks", TaskInfo.class)
+        .withServerTime(SCAN_TIME)
         .withParameter("job", job)
         .withParameter("worker", worker)
         .withParameter("state", state);
@@ -185,6 +191,7 @@ public final class Api {
     return createRead(
             "/v1/discovery/prometheus",
             createDecoder(PrometheusTargetGroup[].class).andThen(List::of))
+        .withServerTime(SCAN_TIME)
         .withParameter("job", job)
         .withParameter("port", port);
   }

@@ -38,7 +38,7 @@ final class Dispatcher {
   private final TokenBucket outageRetryTokens = new TokenBucket(OUTAGE_RETRIES_PER_SECOND, 0);
   private final Set<Call> activeCalls = new LinkedHashSet<>();
 
-  // Calls that back off after a 429, and the writes that began behind them, oldest first. Each
+  // Writes that back off after a 429, and those that began behind them, oldest first. Each
   // success sends one of them at once, and each tick at most one more.
   private final SequencedSet<Call> refusedCalls = new LinkedHashSet<>();
 
@@ -225,7 +225,8 @@ final class Dispatcher {
     }
 
     void backOffFromOverload() {
-      if (activeCalls.contains(this)) {
+      // A server refuses reads separately, so a refused read must not delay the writes.
+      if (request.write && activeCalls.contains(this)) {
         refusedCalls.add(this);
       }
       scheduleRetry(MAX_OVERLOAD_BACKOFF_NANOS);

@@ -235,6 +235,19 @@ class DispatcherTest {
   }
 
   @Test
+  void refusedReadDelaysNoWrite() {
+    servers.forEach(server -> server.status = 429);
+    dispatcher.start(Api.listJobs(null, null, null), null, new CompletableFuture<>());
+    runLoad(3500, 0);
+
+    servers.forEach(server -> server.status = 200);
+    runLoad(10, 1);
+    runLoad(2500, 0);
+
+    assertThat(getMaxLatencyMillis()).isEqualTo(3);
+  }
+
+  @Test
   void overloadedClusterGetsFewRetriesAndEveryCallEndsAsRefused() {
     servers.forEach(server -> server.status = 429);
     runLoad(1000, 5);

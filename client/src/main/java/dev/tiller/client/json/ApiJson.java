@@ -2,6 +2,8 @@ package dev.tiller.client.json;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Locale;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.json.JsonFactory;
@@ -18,6 +20,7 @@ import tools.jackson.databind.json.JsonMapper;
 /** Maps the API's records to JSON: snake-case names, lower-case enums, no null fields. */
 public final class ApiJson {
   public static final int MAX_NESTING_DEPTH = 16;
+  static final int MAX_INPUT_TOKEN_COUNT = 750_000;
 
   /** Ignores unknown fields, so that a client can read the responses of a newer server. */
   public static final JsonMapper MAPPER =
@@ -38,7 +41,23 @@ public final class ApiJson {
               config -> config.setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail))
           .build();
 
+  /** Users' input is bounded in tokens too, because a token of 2 bytes can parse to 100. */
+  private static final JsonFactory INPUT_FACTORY =
+      JsonFactory.builder()
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxNestingDepth(MAX_NESTING_DEPTH)
+                  .maxTokenCount(MAX_INPUT_TOKEN_COUNT)
+                  .build())
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .build();
+
   private ApiJson() {}
+
+  /** Returns a parser of a request's body, for a reader from {@link #createStrictReader}. */
+  public static JsonParser createInputParser(byte[] json) {
+    return INPUT_FACTORY.createParser(ObjectReadContext.empty(), json);
+  }
 
   /** Returns a reader of users' input, which rejects unknown and repeated fields. */
   public static ObjectReader createStrictReader(Class<?> type) {

@@ -14,6 +14,7 @@ import org.apache.commons.text.StringEscapeUtils;
 import org.apache.commons.text.similarity.LevenshteinDistance;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.databind.exc.InvalidFormatException;
 import tools.jackson.databind.exc.MismatchedInputException;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
@@ -94,6 +95,9 @@ public final class InvalidFieldException extends RuntimeException {
               .formatted(describeType(invalid.getTargetType()), quoteValue(invalid.getValue()));
       case MismatchedInputException mismatch when mismatch.getTargetType() != null ->
           "expected " + describeType(mismatch.getTargetType());
+      case StreamConstraintsException limit
+          when limit.getOriginalMessage().startsWith("Token count") ->
+          "the body has more than %d JSON tokens".formatted(ApiJson.MAX_INPUT_TOKEN_COUNT);
       default -> StringUtils.abbreviate(failure.getOriginalMessage(), 300);
     };
   }

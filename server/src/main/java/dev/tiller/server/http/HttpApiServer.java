@@ -75,7 +75,7 @@ public final class HttpApiServer implements AutoCloseable {
                   new FileSystemOptions()
                       .setClassPathResolvingEnabled(false)
                       .setFileCachingEnabled(false)));
-  private final RequestExecutors executors = new RequestExecutors(THREAD_COUNT + 1);
+  private final RequestExecutors executors = new RequestExecutors(THREAD_COUNT);
   private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
   private final EventEndpoints events;
   private final Router router;

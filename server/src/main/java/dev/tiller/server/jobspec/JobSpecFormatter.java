@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -82,13 +83,20 @@ public final class JobSpecFormatter {
     return values;
   }
 
-  /** Lists the fields that differ. If {@code oldSpec} is null, that is every field. */
-  public static List<FieldChange> listChanges(@Nullable JobSpec oldSpec, JobSpec newSpec) {
+  /**
+   * Lists the fields that differ, with their values in the specs that {@code filter} returns. If
+   * {@code oldSpec} is null, that is every field.
+   */
+  public static List<FieldChange> listChanges(
+      @Nullable JobSpec oldSpec, JobSpec newSpec, UnaryOperator<JobSpec> filter) {
     Map<String, String> oldValues = oldSpec == null ? Map.of() : flattenJob(oldSpec);
     Map<String, String> newValues = flattenJob(newSpec);
+    Map<String, String> oldFiltered =
+        oldSpec == null ? Map.of() : flattenJob(filter.apply(oldSpec));
+    Map<String, String> newFiltered = flattenJob(filter.apply(newSpec));
     return Sets.union(newValues.keySet(), oldValues.keySet()).stream()
-        .map(field -> new FieldChange(field, oldValues.get(field), newValues.get(field)))
-        .filter(change -> !Objects.equals(change.oldValue(), change.newValue()))
+        .filter(field -> !Objects.equals(oldValues.get(field), newValues.get(field)))
+        .map(field -> new FieldChange(field, oldFiltered.get(field), newFiltered.get(field)))
         .toList();
   }
 

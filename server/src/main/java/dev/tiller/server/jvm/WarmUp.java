@@ -9,6 +9,7 @@ import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.server.http.views.JobViews;
+import dev.tiller.server.http.views.Visibility;
 import dev.tiller.server.jobspec.JobSpecParser;
 import dev.tiller.server.replica.ServerNode;
 import java.util.ArrayList;
@@ -74,7 +75,9 @@ public final class WarmUp implements Runnable {
     for (JobSpec spec : specs) {
       JobState job = result.findVisibleJob(spec.getName());
       if (job != null) {
-        var _ = ApiJson.MAPPER.writeValueAsBytes(JobViews.renderDetail(result, job, wallMillis));
+        var _ =
+            ApiJson.MAPPER.writeValueAsBytes(
+                JobViews.renderDetail(result, job, Visibility.FULL, wallMillis));
       }
     }
     return result;

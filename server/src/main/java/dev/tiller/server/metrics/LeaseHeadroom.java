@@ -39,10 +39,14 @@ final class LeaseHeadroom {
     int atRiskWorkerCount = 0;
     for (WorkerState worker : state.getWorkers().toList()) {
       boolean isAtRisk = false;
+      long workerAgeMillis =
+          getAgeMillis(samples, state.getRenewalSequence(worker.id()), nowMillis);
       for (AssignedSlot assigned : worker.slots()) {
         for (Task task : Slots.getLiveTasks(assigned.slot())) {
-          Map.Entry<Long, Long> sample = samples.ceilingEntry(state.getRenewalSequence(task));
-          long ageMillis = sample == null ? 0 : nowMillis - sample.getValue();
+          long ageMillis =
+              task.getIncarnation() == worker.incarnation()
+                  ? workerAgeMillis
+                  : getAgeMillis(samples, state.getRenewalSequence(task), nowMillis);
           minMillis = Math.min(minMillis, Math.max(0.0, (double) task.getLeaseMs() - ageMillis));
           isAtRisk |= ageMillis * 2 > task.getLeaseMs();
         }
@@ -50,6 +54,12 @@ final class LeaseHeadroom {
       atRiskWorkerCount += isAtRisk ? 1 : 0;
     }
     return new Measurement(minMillis, atRiskWorkerCount);
+  }
+
+  private static long getAgeMillis(
+      NavigableMap<Long, Long> samples, long sequence, long nowMillis) {
+    Map.Entry<Long, Long> sample = samples.ceilingEntry(sequence);
+    return sample == null ? 0 : nowMillis - sample.getValue();
   }
 
   private synchronized NavigableMap<Long, Long> copySamples() {

@@ -42,6 +42,21 @@ public final class ChangeLog {
         Math.max(afterSequence, lastSequence));
   }
 
+  /** Returns the size of the entries that follow {@code afterSequence}. */
+  public synchronized long countBytesAfter(long afterSequence) {
+    if (afterSequence <= droppedSequence) {
+      return byteCount;
+    }
+    long count = 0;
+    for (EncodedEntry item : items.reversed()) {
+      if (item.getSequence() <= afterSequence) {
+        break;
+      }
+      count += item.getByteCount();
+    }
+    return count;
+  }
+
   public synchronized long getLastSequence() {
     return lastSequence;
   }

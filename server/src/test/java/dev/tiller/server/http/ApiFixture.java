@@ -63,7 +63,7 @@ final class ApiFixture implements AutoCloseable {
                     .setCpuMillis(32_000)
                     .setMemoryMib(65_536)
                     .setFirstPort(40_000)
-                    .setPortCount(100)
+                    .setPortCount(25_000)
                     .build())
             .toList());
     fleet.awaitReady(serverCount, TestCluster.TIMEOUT);

@@ -12,6 +12,7 @@ import dev.tiller.client.Api;
 import dev.tiller.client.ClientConfig;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.model.ClusterStatus;
+import dev.tiller.client.model.JobStatus;
 import dev.tiller.client.model.TokenRole;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
@@ -31,6 +32,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -38,6 +40,14 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ApiSecurityTest {
   private static final String JOB = "{\"command\":[\"run\"],\"count\":0}";
+
+  /** The simulated driver fails the start, with a detail that quotes the invalid duration. */
+  private static final String TEMPLATE_WITH_VALUES =
+      """
+      {"type": "batch", "command": ["run"], "parameters": {"optional": ["REGION"]},
+       "restart": {"attempts": 1}, "files": [{"path": "key", "content": "%1$s"}],
+       "env": {"PASSWORD": "%1$s", "TILLER_SIMULATED_RUN_MS": "%1$s"}}
+      """;
 
   private static ApiFixture api;
 
@@ -134,6 +144,53 @@ class ApiSecurityTest {
         .contains("hashed")
         .doesNotContain(secret, Secrets.hashSecret(secret));
     assertThat(getStatus(1, Secrets.hashSecret(secret), "GET", "/v1/jobs")).isEqualTo(401);
+  }
+
+  @Test
+  void readTokenSeesNoValueOfAVariableOrFile() {
+    String read = createToken("values-read", TokenRole.READ, null);
+    String deploy = createToken("values-deploy", TokenRole.DEPLOY, null);
+    api.sendRequest("PUT", "/v1/jobs/values", TEMPLATE_WITH_VALUES.formatted("hidden-1"));
+    api.sendRequest("PUT", "/v1/jobs/values", TEMPLATE_WITH_VALUES.formatted("hidden-2"));
+    String child =
+        api.cluster.execute(Api.dispatchJob("values", Map.of("REGION", "hidden-3"))).name();
+    api.awaitJob(child, job -> job.status() == JobStatus.FAILED);
+    long taskId = api.cluster.execute(Api.listJobTasks(child, null)).items().getFirst().id();
+
+    for (String target :
+        List.of(
+            "/v1/jobs/values",
+            "/v1/jobs/values/versions",
+            "/v1/jobs/" + child,
+            "/v1/jobs/" + child + "/tasks",
+            "/v1/tasks",
+            "/v1/tasks/" + taskId,
+            "/v1/events")) {
+      assertThat(api.sendTo(1, deploy, "GET", target, null).body()).as(target).contains("hidden-");
+      assertThat(api.sendTo(1, read, "GET", target, null).body())
+          .as(target)
+          .contains("<redacted>")
+          .doesNotContain("hidden-");
+    }
+    String correctGuess = planValues(read, "hidden-2");
+    assertThat(correctGuess).contains("env.PASSWORD").doesNotContain("hidden-");
+    assertThat(planValues(read, "incorrect")).isEqualTo(correctGuess);
+    assertThat(planValues(deploy, "incorrect")).contains("hidden-2");
+  }
+
+  @Test
+  void redactedDefinitionCannotOverwriteTheValues() {
+    var response =
+        api.sendRequest("PUT", "/v1/jobs/copied", TEMPLATE_WITH_VALUES.formatted("<redacted>"));
+
+    assertThat(response.statusCode()).isEqualTo(400);
+    assertThat(response.body()).contains("env.PASSWORD", "read token");
+  }
+
+  private static String planValues(String token, String value) {
+    return api.sendTo(
+            1, token, "POST", "/v1/jobs/values/plan", TEMPLATE_WITH_VALUES.formatted(value))
+        .body();
   }
 
   @Test

@@ -53,7 +53,7 @@ class RequestLimitsTest {
   @Test
   void rateLimitAppliesToEachTokenAndEnds() throws Exception {
     String otherToken = cluster.execute(Api.createToken("other", TokenRole.DEPLOY, null)).secret();
-    startListener(new RequestLimits(2, HIGH_LIMIT, HIGH_LIMIT, HIGH_LIMIT, LONG_TIMEOUT));
+    startListener(new RequestLimits(2, HIGH_LIMIT, HIGH_LIMIT, HIGH_LIMIT, 1 << 20, LONG_TIMEOUT));
 
     assertThat(awaitStatus(adminToken, 429)).contains("retry-after", "2 requests per second");
     assertThat(putJob(otherToken)).startsWith("HTTP/1.1 200");
@@ -62,7 +62,7 @@ class RequestLimitsTest {
 
   @Test
   void unknownTokensDoNotLimitAValidOne() throws Exception {
-    startListener(new RequestLimits(HIGH_LIMIT, 2, HIGH_LIMIT, HIGH_LIMIT, LONG_TIMEOUT));
+    startListener(new RequestLimits(HIGH_LIMIT, 2, HIGH_LIMIT, HIGH_LIMIT, 1 << 20, LONG_TIMEOUT));
 
     assertThat(putJob("unknown")).startsWith("HTTP/1.1 401");
     assertThat(awaitStatus("unknown", 429)).contains("unknown tokens");
@@ -71,7 +71,7 @@ class RequestLimitsTest {
 
   @Test
   void requestBeyondTheInFlightLimitIsRefused() throws Exception {
-    startListener(new RequestLimits(HIGH_LIMIT, HIGH_LIMIT, 1, HIGH_LIMIT, LONG_TIMEOUT));
+    startListener(new RequestLimits(HIGH_LIMIT, HIGH_LIMIT, 1, HIGH_LIMIT, 1 << 20, LONG_TIMEOUT));
 
     assertOneOfTwoRequestsIsRefused("in-flight-", "1 requests in flight");
   }
@@ -79,7 +79,8 @@ class RequestLimitsTest {
   @Test
   void bodyBeyondTheBufferLimitIsRefused() throws Exception {
     startListener(
-        new RequestLimits(HIGH_LIMIT, HIGH_LIMIT, HIGH_LIMIT, BODY.length(), LONG_TIMEOUT));
+        new RequestLimits(
+            HIGH_LIMIT, HIGH_LIMIT, HIGH_LIMIT, BODY.length(), 1 << 20, LONG_TIMEOUT));
 
     assertOneOfTwoRequestsIsRefused("buffered-", "exceed %d bytes".formatted(BODY.length()));
   }
@@ -87,7 +88,8 @@ class RequestLimitsTest {
   @Test
   void incompleteBodyTimesOutAndReleasesItsLimits() throws Exception {
     startListener(
-        new RequestLimits(HIGH_LIMIT, HIGH_LIMIT, 1, BODY.length(), Duration.ofMillis(200)));
+        new RequestLimits(
+            HIGH_LIMIT, HIGH_LIMIT, 1, BODY.length(), 1 << 20, Duration.ofMillis(200)));
 
     try (var request = new PartialRequest(adminToken, "slow")) {
       assertThat(request.readResponse()).startsWith("HTTP/1.1 408").contains("200 ms");

@@ -168,7 +168,9 @@ class JobSpecParserTest {
   void changesListOnlyTheFieldsThatDiffer() {
     assertThat(
             JobSpecFormatter.listChanges(
-                parseFields("env: {A: a}, count: 2"), parseFields("env: {B: b}, count: 3")))
+                parseFields("env: {A: a}, count: 2"),
+                parseFields("env: {B: b}, count: 3"),
+                spec -> spec))
         .containsExactlyInAnyOrder(
             new FieldChange("count", "2", "3"),
             new FieldChange("env.A", "a", null),

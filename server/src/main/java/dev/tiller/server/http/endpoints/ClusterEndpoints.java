@@ -56,6 +56,7 @@ public final class ClusterEndpoints {
                 READ,
                 "getCluster",
                 "Get the servers and totals, also without a quorum")
+            .forMonitoring()
             .buildJson(ClusterStatus.class, this::getCluster),
         Route.defineRoute(
                 "GET",
@@ -63,11 +64,9 @@ public final class ClusterEndpoints {
                 READ,
                 "getActivity",
                 "Get recent start latency and queue depth, also without a quorum")
+            .forMonitoring()
             .buildJson(
-                ClusterActivity.class,
-                exchange ->
-                    CompletableFuture.supplyAsync(
-                        sampler::getActivity, exchange.getScanExecutor())),
+                ClusterActivity.class, exchange -> exchange.runMonitoring(sampler::getActivity)),
         Route.defineRoute(
                 "GET",
                 "/v1/cluster/repairs",
@@ -100,28 +99,31 @@ public final class ClusterEndpoints {
     return node.readState()
         .copy()
         .orTimeout(STATUS_BARRIER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-        .handleAsync(
-            (_, failure) ->
+        .handle((_, failure) -> failure == null)
+        .thenCompose(linearizable ->
+            exchange.runMonitoring(() ->
                 ClusterViews.renderStatus(
-                    exchange.checkToken(node.getLocalState()), node.getStatus(), failure == null),
-            exchange.getScanExecutor());
+                    exchange.checkToken(node.getLocalState()), node.getStatus(), linearizable)));
   }
 
   private static CompletableFuture<Page<Repair>> listRepairs(Exchange exchange) {
     var paging = new Paging(exchange);
-    return exchange.scanState(state -> {
-      // Incidents have no id. Their time, made unique, does not change as older ones are dropped.
-      List<NumberedIncident> incidents = new ArrayList<>();
-      long number = 0;
-      for (Incident incident : state.getIncidents()) {
-        number = Math.max(number + 1, incident.getRecordedAtMs() * 1000);
-        incidents.add(new NumberedIncident(number, incident));
-      }
-      return paging.selectByNumber(
-          incidents.stream(),
-          numbered -> -numbered.number(),
-          numbered -> ClusterViews.renderRepair(numbered.incident()));
-    });
+    return exchange.readState(
+        state -> state.getIncidents().size(),
+        state -> {
+          // Incidents have no id. Their time, made unique, does not change as older ones are
+          // dropped.
+          List<NumberedIncident> incidents = new ArrayList<>();
+          long number = 0;
+          for (Incident incident : state.getIncidents()) {
+            number = Math.max(number + 1, incident.getRecordedAtMs() * 1000);
+            incidents.add(new NumberedIncident(number, incident));
+          }
+          return paging.selectByNumber(
+              incidents.stream(),
+              numbered -> -numbered.number(),
+              numbered -> ClusterViews.renderRepair(numbered.incident()));
+        });
   }
 
   private static StreamedContent createBackup(ClusterState state) {

@@ -2,6 +2,7 @@ package dev.tiller.server.http.endpoints;
 
 import static dev.tiller.core.model.Token.Role.READ;
 
+import com.google.common.collect.Streams;
 import com.google.common.net.HostAndPort;
 import dev.tiller.client.model.Page;
 import dev.tiller.client.model.PrometheusTargetGroup;
@@ -9,6 +10,7 @@ import dev.tiller.client.model.TaskAddress;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.Worker;
+import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
@@ -17,10 +19,12 @@ import dev.tiller.server.http.routing.Paging;
 import dev.tiller.server.http.routing.Parameter;
 import dev.tiller.server.http.routing.Route;
 import dev.tiller.server.http.views.TaskEntry;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The routes that give the addresses of healthy tasks. */
@@ -48,34 +52,46 @@ public final class DiscoveryEndpoints {
                 "listPrometheusTargets",
                 "List the ports of healthy tasks for Prometheus's HTTP service discovery")
             .withParameters(JOB, PORT)
-            .buildJson(PrometheusTargetGroup[].class, DiscoveryEndpoints::listPrometheusTargets));
+            .buildArray(PrometheusTargetGroup.class, DiscoveryEndpoints::listPrometheusTargets));
   }
 
   private static CompletableFuture<Page<TaskAddress>> listJobAddresses(Exchange exchange) {
     var paging = new Paging(exchange);
-    return exchange.scanState(state ->
-        paging.selectByNumber(
-            listAddresses(state, JobReadEndpoints.requireJob(state, exchange.getPathName()))
-                .stream(),
-            TaskAddress::slot,
-            address -> address));
+    return exchange.readState(
+        state -> countSlots(state, exchange.getPathName()),
+        state ->
+            paging.selectByNumber(
+                Stream.of(JobReadEndpoints.requireJob(state, exchange.getPathName()))
+                    .<TaskEntry.Live>mapMulti(
+                        (job, action) -> forEachDiscoverable(state, job, action)),
+                task -> task.slot().getIndex(),
+                task -> renderAddress(state, task)));
   }
 
   /** An absent job gives an empty list, because on an error Prometheus keeps its old targets. */
-  private static CompletableFuture<PrometheusTargetGroup[]> listPrometheusTargets(
+  private static CompletableFuture<Stream<PrometheusTargetGroup>> listPrometheusTargets(
       Exchange exchange) {
     String jobName = exchange.findParameter(JOB);
     String portName = exchange.findParameter(PORT);
-    return exchange.scanState(state -> {
-      List<PrometheusTargetGroup> groups = new ArrayList<>();
-      for (JobState job : state.getJobs()) {
-        if ((jobName == null || job.name().equals(jobName)) && job.isVisible() && hasPorts(job)) {
-          listAddresses(state, job)
-              .forEach(address -> addTargetGroups(job.name(), address, portName, groups));
-        }
-      }
-      return groups.toArray(PrometheusTargetGroup[]::new);
-    });
+    return exchange.readState(
+        state -> jobName == null ? Long.MAX_VALUE : countSlots(state, jobName),
+        state ->
+            (jobName == null
+                    ? Streams.stream(state.getJobs())
+                    : Stream.ofNullable(state.findJob(jobName)))
+                .filter(job -> job.isVisible() && hasPorts(job))
+                .<TaskEntry.Live>mapMulti((job, action) -> forEachDiscoverable(state, job, action))
+                .mapMulti((task, action) ->
+                    forEachTargetGroup(
+                        task.jobName(), renderAddress(state, task), portName, action)));
+  }
+
+  /** A slot is rendered once for each of its ports. */
+  private static long countSlots(ClusterState state, String jobName) {
+    JobState job = state.findVisibleJob(jobName);
+    return job == null
+        ? 0
+        : job.slots().size() * (1L + job.getSpec().getTask().getResources().getPortNamesCount());
   }
 
   private static boolean hasPorts(JobState job) {
@@ -83,16 +99,16 @@ public final class DiscoveryEndpoints {
         .anyMatch(version -> version.getSpec().getTask().getResources().getPortNamesCount() > 0);
   }
 
-  private static void addTargetGroups(
+  private static void forEachTargetGroup(
       String jobName,
       TaskAddress address,
       @Nullable String portName,
-      List<PrometheusTargetGroup> groups) {
+      Consumer<PrometheusTargetGroup> action) {
     address
         .ports()
         .forEach((name, port) -> {
           if (portName == null || name.equals(portName)) {
-            groups.add(
+            action.accept(
                 new PrometheusTargetGroup(
                     List.of(HostAndPort.fromParts(address.address(), port).toString()),
                     Map.of(
@@ -112,8 +128,8 @@ public final class DiscoveryEndpoints {
         });
   }
 
-  private static List<TaskAddress> listAddresses(ClusterState state, JobState job) {
-    List<TaskAddress> addresses = new ArrayList<>();
+  private static void forEachDiscoverable(
+      ClusterState state, JobState job, Consumer<TaskEntry.Live> action) {
     job.slots()
         .forEach(slot -> {
           Task task = slot.getTask();
@@ -124,16 +140,19 @@ public final class DiscoveryEndpoints {
           if (worker != null
               && worker.worker().getStatus() != Worker.Status.DOWN
               && worker.worker().getIncarnation() == task.getIncarnation()) {
-            addresses.add(
-                new TaskAddress(
-                    task.getId(),
-                    slot.getIndex(),
-                    worker.info().getName(),
-                    worker.info().getDatacenter(),
-                    worker.info().getAddress(),
-                    new TaskEntry.Live(job.name(), slot, task).getPorts(state)));
+            action.accept(new TaskEntry.Live(job.name(), slot, task));
           }
         });
-    return addresses;
+  }
+
+  private static TaskAddress renderAddress(ClusterState state, TaskEntry.Live task) {
+    WorkerInfo worker = Objects.requireNonNull(state.findWorker(task.getWorkerId())).info();
+    return new TaskAddress(
+        task.getId(),
+        task.slot().getIndex(),
+        worker.getName(),
+        worker.getDatacenter(),
+        worker.getAddress(),
+        task.getPorts(state));
   }
 }

@@ -15,6 +15,7 @@ import dev.tiller.server.http.routing.Parameter;
 import dev.tiller.server.http.routing.ProblemException;
 import dev.tiller.server.http.routing.Route;
 import dev.tiller.server.http.views.EventViews;
+import dev.tiller.server.http.views.Visibility;
 import dev.tiller.server.replica.ChangeLog;
 import dev.tiller.server.replica.EncodedEntry;
 import dev.tiller.server.replica.ServerNode;
@@ -52,15 +53,42 @@ public final class EventEndpoints {
   private static final long POLL_INTERVAL_MILLIS = 100;
   private static final int MAX_WAITING_REQUESTS = 128;
 
+  /** Estimates for the cost of a read. */
+  private static final int BYTES_PER_EVENT = 128;
+
+  private static final int MAX_EVENTS_PER_ENTRY = 1000;
+
+  /** The first {@code skipCount} events of the entry {@code sequence} are read; all if it is 0. */
+  private record Cursor(long sequence, int skipCount) {
+    static Cursor parse(String text) {
+      Matcher matcher = CURSOR.matcher(text);
+      if (!matcher.matches()) {
+        throw new InvalidFieldException(
+            AFTER.name(), "expected the cursor of an event or a page, found " + quoteValue(text));
+      }
+      return new Cursor(
+          Long.parseLong(matcher.group(1)),
+          matcher.group(2) == null ? 0 : Integer.parseInt(matcher.group(2)) + 1);
+    }
+
+    long getLastCompleteSequence() {
+      return skipCount == 0 ? sequence : sequence - 1;
+    }
+  }
+
   private record Query(
-      @Nullable String job, @Nullable String worker, int limit, long deadlineNanos) {
+      @Nullable String job,
+      @Nullable String worker,
+      int limit,
+      long deadlineNanos,
+      Visibility visibility) {
 
     /** Returns the matching events of {@code entry}, except for its first {@code skipCount}. */
     List<Event> selectEvents(ClusterState state, EncodedEntry entry, int skipCount) {
       if (!mayMatch(state, entry)) {
         return List.of();
       }
-      return EventViews.renderEvents(state, entry.parseEntry()).stream()
+      return EventViews.renderEvents(state, entry.parseEntry(), visibility).stream()
           .skip(skipCount)
           .filter(event -> job == null || job.equals(event.job()))
           .filter(event -> worker == null || worker.equals(event.worker()))
@@ -111,13 +139,15 @@ public final class EventEndpoints {
             job,
             worker,
             Paging.parseLimit(exchange, Api.MAX_BUFFERED_PAGE_SIZE),
-            System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMillis));
+            System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMillis),
+            exchange.getVisibility());
     if (waitMillis > 0 && !waitPermits.tryAcquire()) {
       throw new ProblemException(
           429, "%d requests are already waiting for events".formatted(MAX_WAITING_REQUESTS));
     }
     return exchange
-        .scanState(
+        .readState(
+            _ -> countRecords(query, after),
             state -> after == null ? readLatest(state, query) : readAfter(state, query, after))
         .thenCompose(page -> waitWhileEmpty(exchange, query, page))
         .whenComplete((_, _) -> waitPermits.release(waitMillis > 0 ? 1 : 0));
@@ -131,12 +161,22 @@ public final class EventEndpoints {
         || System.nanoTime() - query.deadlineNanos() >= 0) {
       return CompletableFuture.completedFuture(page);
     }
+    exchange.releasePermit();
     return new CompletableFuture<String>()
         .completeOnTimeout(page.cursor(), POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)
-        .thenApplyAsync(
-            cursor -> readAfter(exchange.checkToken(node.getLocalState()), query, cursor),
-            exchange.getScanExecutor())
+        .thenCompose(cursor ->
+            exchange.readLocalState(
+                _ -> countRecords(query, cursor), state -> readAfter(state, query, cursor)))
         .thenCompose(next -> waitWhileEmpty(exchange, query, next));
+  }
+
+  /** Without a filter, a read ends at its limit. With one, it may search every retained entry. */
+  private long countRecords(Query query, @Nullable String cursor) {
+    long afterSequence = cursor == null ? 0 : Cursor.parse(cursor).getLastCompleteSequence();
+    long eventCount = node.getChangeLog().countBytesAfter(afterSequence) / BYTES_PER_EVENT;
+    return query.job() == null && query.worker() == null
+        ? Math.min(eventCount, query.limit() + MAX_EVENTS_PER_ENTRY)
+        : eventCount;
   }
 
   private EventPage readLatest(ClusterState state, Query query) {
@@ -153,15 +193,10 @@ public final class EventEndpoints {
   }
 
   private EventPage readAfter(ClusterState state, Query query, String cursor) {
-    Matcher matcher = CURSOR.matcher(cursor);
-    if (!matcher.matches()) {
-      throw new InvalidFieldException(
-          AFTER.name(), "expected the cursor of an event or a page, found " + quoteValue(cursor));
-    }
-    long sequence = Long.parseLong(matcher.group(1));
-    int skipCount = matcher.group(2) == null ? 0 : Integer.parseInt(matcher.group(2)) + 1;
-    ChangeLog.Page changes =
-        node.getChangeLog().readEntries(skipCount == 0 ? sequence : sequence - 1);
+    Cursor position = Cursor.parse(cursor);
+    long sequence = position.sequence();
+    int skipCount = position.skipCount();
+    ChangeLog.Page changes = node.getChangeLog().readEntries(position.getLastCompleteSequence());
     if (!changes.complete() || sequence > node.getChangeLog().getLastSequence()) {
       throw new ProblemException(
           410,

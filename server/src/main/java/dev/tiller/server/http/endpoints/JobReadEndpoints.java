@@ -23,6 +23,7 @@ import dev.tiller.server.http.routing.Parameter;
 import dev.tiller.server.http.routing.ProblemException;
 import dev.tiller.server.http.routing.Route;
 import dev.tiller.server.http.views.JobViews;
+import dev.tiller.server.http.views.Visibility;
 import dev.tiller.server.jobspec.JobSpecFormatter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +37,9 @@ public final class JobReadEndpoints {
       new Parameter<>("type", JobType.class, "Only jobs of this type.");
   private static final Parameter<JobStatus> STATUS =
       new Parameter<>("status", JobStatus.class, "Only jobs with this status.");
+
+  /** In records. The diffs of a job's versions can take several milliseconds. */
+  private static final int VERSIONS_COST = 5000;
 
   private JobReadEndpoints() {}
 
@@ -88,20 +92,27 @@ public final class JobReadEndpoints {
   }
 
   private static CompletableFuture<JobDetail> getJob(Exchange exchange) {
-    return exchange.readState(state ->
-        JobViews.renderDetail(
-            state, requireJob(state, exchange.getPathName()), System.currentTimeMillis()));
+    return exchange.readState(
+        state -> JobViews.estimateDetailCost(requireJob(state, exchange.getPathName())),
+        state ->
+            JobViews.renderDetail(
+                state,
+                requireJob(state, exchange.getPathName()),
+                exchange.getVisibility(),
+                System.currentTimeMillis()));
   }
 
   private static CompletableFuture<Page<JobRevision>> listVersions(Exchange exchange) {
     var paging = new Paging(exchange);
-    return exchange.scanState(state -> {
-      JobState job = requireJob(state, exchange.getPathName());
-      return paging.selectByNumber(
-          job.versions().stream(),
-          version -> -version.getVersion(),
-          version -> JobViews.renderVersion(job, version));
-    });
+    return exchange.readState(
+        _ -> VERSIONS_COST,
+        state -> {
+          JobState job = requireJob(state, exchange.getPathName());
+          return paging.selectByNumber(
+              job.versions().stream(),
+              version -> -version.getVersion(),
+              version -> JobViews.renderVersion(job, version, exchange.getVisibility()));
+        });
   }
 
   private static CompletableFuture<JobPlan> planJob(Exchange exchange) {
@@ -110,10 +121,11 @@ public final class JobReadEndpoints {
                 exchange.getPathName(), exchange.parseBody(JobDefinition.class))
             .build();
     return exchange.scanState(state -> {
-      JobSpec spec = Submissions.getEffectiveSpec(state, command);
+      Visibility visibility = exchange.getVisibility();
+      JobSpec spec = visibility.filterPlannedSpec(Submissions.getEffectiveSpec(state, command));
       JobPreview preview = JobPreview.previewJob(state, spec, System.currentTimeMillis());
       ProblemException.requireSuccess(preview.result());
-      return JobViews.renderPlan(state.findVisibleJob(spec.getName()), spec, preview);
+      return JobViews.renderPlan(state.findVisibleJob(spec.getName()), spec, preview, visibility);
     });
   }
 }

@@ -3,7 +3,6 @@ package dev.tiller.server.http.endpoints;
 import static dev.tiller.core.model.Token.Role.READ;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import com.google.common.base.Suppliers;
 import dev.tiller.server.http.routing.Content;
@@ -37,15 +36,14 @@ public final class MonitoringEndpoints {
             .buildContent(Content.TEXT, _ -> completedFuture(checkReadiness(node))),
         Route.defineRoute(
                 "GET", "/metrics", READ, "getMetrics", "Get this server's Prometheus metrics")
+            .forMonitoring()
             .buildContent(
                 Content.TEXT,
                 exchange ->
-                    supplyAsync(
-                        () -> new Content(PROMETHEUS_TEXT, metrics.get().getBytes(UTF_8)),
-                        exchange.getScanExecutor())),
+                    exchange.runMonitoring(
+                        () -> new Content(PROMETHEUS_TEXT, metrics.get().getBytes(UTF_8)))),
         Route.defineRoute("GET", "/openapi.json", null, "getOpenApiDocument", "Get this document")
-            .buildContent(
-                Content.JSON, exchange -> supplyAsync(openApi, exchange.getScanExecutor())));
+            .buildContent(Content.JSON, exchange -> exchange.runMonitoring(openApi)));
   }
 
   private static Content checkReadiness(ServerNode node) {

@@ -4,6 +4,7 @@ import static dev.tiller.core.model.Token.Role.READ;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Streams;
 import dev.tiller.client.ApiHeaders;
 import dev.tiller.client.model.Page;
 import dev.tiller.client.model.TaskInfo;
@@ -21,17 +22,15 @@ import dev.tiller.server.http.routing.Parameter;
 import dev.tiller.server.http.routing.ProblemException;
 import dev.tiller.server.http.routing.Route;
 import dev.tiller.server.http.views.TaskEntry;
+import dev.tiller.server.http.views.Visibility;
 import dev.tiller.server.network.TaskLogSource;
 import dev.tiller.server.replica.EncodedEntry;
 import dev.tiller.server.replica.ServerNode;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ForkJoinPool;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /** The routes of tasks and their output. */
@@ -57,9 +56,8 @@ public final class TaskEndpoints {
           Long.class,
           "The first byte; negative counts from the end. Continue from the Tiller-Next-Offset header.");
 
-  /** A visit of every task waits for memory, so a few threads divide its duration. */
-  private static final ForkJoinPool SCAN_POOL =
-      new ForkJoinPool(Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4));
+  /** Searching this many bytes of the change log costs about as much as rendering a task. */
+  private static final int SEARCHED_BYTES_PER_RECORD = 4096;
 
   private final ServerNode node;
   private final TaskLogSource logs;
@@ -105,46 +103,53 @@ public final class TaskEndpoints {
     String workerName = exchange.findParameter(WORKER);
     TaskState taskState = exchange.findParameter(STATE);
     int sign = exchange.getParameter(NEWEST_FIRST, false) ? -1 : 1;
-    return exchange.scanState(state -> {
-      JobState job = jobName == null ? null : JobReadEndpoints.requireJob(state, jobName);
-      WorkerState worker =
-          workerName == null ? null : WorkerEndpoints.requireWorker(state, workerName);
-      Stream<TaskEntry> tasks =
-          streamTasks(
-              state,
-              job,
-              task ->
-                  (worker == null || task.isOnWorker(worker))
-                      && (taskState == null || task.getState() == taskState),
-              // Each part of a parallel stream allocates a buffer of two pages.
-              /* parallel= */ !paging.isStreamed());
-      return reduceTasks(
-          tasks,
-          all ->
-              paging.selectByNumber(
-                  all, task -> sign * task.getId(), task -> task.renderTask(state)));
-    });
+    Visibility visibility = exchange.getVisibility();
+    return exchange.readState(
+        state -> countRecords(state, jobName),
+        state -> {
+          JobState job = jobName == null ? null : JobReadEndpoints.requireJob(state, jobName);
+          WorkerState worker =
+              workerName == null ? null : WorkerEndpoints.requireWorker(state, workerName);
+          Stream<TaskEntry> tasks =
+              streamTasks(
+                  state,
+                  job,
+                  task ->
+                      (worker == null || task.isOnWorker(worker))
+                          && (taskState == null || task.getState() == taskState));
+          return paging.selectByNumber(
+              tasks, task -> sign * task.getId(), task -> task.renderTask(state, visibility));
+        });
   }
 
   private CompletableFuture<TaskInfo> getTask(Exchange exchange) {
     long taskId = exchange.getPathId();
     TaskInfo known = foundTasksById.getIfPresent(taskId);
-    return exchange.scanState(state -> {
-      TaskInfo found =
-          reduceTasks(
-                  streamTasks(
+    String jobName = known == null ? null : known.job();
+    return exchange.readState(
+        state -> countRecords(state, jobName),
+        state -> {
+          TaskInfo found =
+              streamTasks(
                       state,
-                      known == null ? null : state.findJob(known.job()),
-                      task -> task.getId() == taskId,
-                      /* parallel= */ true),
-                  Stream::findAny)
-              .orElseThrow(() ->
-                  new ProblemException(
-                      404, "task %d does not exist, or stopped too long ago".formatted(taskId)))
-              .renderTask(state);
-      foundTasksById.put(taskId, found);
-      return found;
-    });
+                      jobName == null ? null : state.findJob(jobName),
+                      task -> task.getId() == taskId)
+                  .findAny()
+                  .orElseThrow(() ->
+                      new ProblemException(
+                          404, "task %d does not exist, or stopped too long ago".formatted(taskId)))
+                  .renderTask(state, exchange.getVisibility());
+          foundTasksById.put(taskId, found);
+          return found;
+        });
+  }
+
+  /** Returns the cost of {@link #streamTasks}. */
+  private long countRecords(ClusterState state, @Nullable String jobName) {
+    JobState job = jobName == null ? null : state.findJob(jobName);
+    return job == null
+        ? Long.MAX_VALUE
+        : job.slots().size() + node.getChangeLog().countBytesAfter(0) / SEARCHED_BYTES_PER_RECORD;
   }
 
   private CompletableFuture<Content> readLog(Exchange exchange) {
@@ -156,7 +161,10 @@ public final class TaskEndpoints {
             .setOffset(exchange.getParameter(OFFSET, 0L));
     TaskInfo known = foundTasksById.getIfPresent(taskId);
     return (known == null ? getTask(exchange) : exchange.readState(_ -> known))
-        .thenCompose(task -> logs.readLog(request.setWorkerName(task.worker()).build()))
+        .thenCompose(task -> {
+          exchange.releasePermit();
+          return logs.readLog(request.setWorkerName(task.worker()).build());
+        })
         .thenApply(TaskEndpoints::renderLog);
   }
 
@@ -176,17 +184,12 @@ public final class TaskEndpoints {
 
   /** A slot remembers at most one ended task; the change log supplies other recent ones. */
   private Stream<TaskEntry> streamTasks(
-      ClusterState state,
-      @Nullable JobState onlyJob,
-      Predicate<TaskEntry> filter,
-      boolean parallel) {
+      ClusterState state, @Nullable JobState onlyJob, Predicate<TaskEntry> filter) {
     Iterable<JobState> jobs = onlyJob == null ? state.getJobs() : List.of(onlyJob);
-    List<EncodedEntry> entries = List.copyOf(node.getChangeLog().readEntries(0).entries());
+    List<EncodedEntry> entries = node.getChangeLog().readEntries(0).entries();
     return Stream.concat(
-        StreamSupport.stream(jobs.spliterator(), parallel)
-            .mapMulti(TaskEntry::forEachOfJob)
-            .filter(filter),
-        StreamSupport.stream(entries.spliterator(), parallel)
+        Streams.stream(jobs).mapMulti(TaskEntry::forEachOfJob).filter(filter),
+        entries.stream()
             .filter(entry -> entry.getSequence() <= state.getSequence())
             .<TaskEntry.Ended>mapMulti((entry, action) ->
                 entry.forEachEndedTask(
@@ -195,14 +198,6 @@ public final class TaskEndpoints {
                         action.accept(
                             new TaskEntry.Ended(jobName, ended.getSlotIndex(), ended.getEnd(), 0))))
             .filter(task -> filter.test(task) && !isLastOfSlot(state, task)));
-  }
-
-  /** Confines a parallel stream to {@link #SCAN_POOL}, instead of a thread for every core. */
-  private static <T> T reduceTasks(
-      Stream<TaskEntry> tasks, Function<Stream<TaskEntry>, T> reducer) {
-    return tasks.isParallel()
-        ? CompletableFuture.supplyAsync(() -> reducer.apply(tasks), SCAN_POOL).join()
-        : reducer.apply(tasks);
   }
 
   private static boolean isLastOfSlot(ClusterState state, TaskEntry.Ended task) {

@@ -88,21 +88,26 @@ public final class WorkerEndpoints {
     String prefix = exchange.getParameter(PREFIX, "");
     String datacenter = exchange.findParameter(DATACENTER);
     WorkerStatus status = exchange.findParameter(STATUS);
-    return exchange.scanState(state -> {
-      Stream<WorkerState> workers =
-          state.getWorkers().toList().stream()
-              .filter(worker -> worker.info().getName().startsWith(prefix))
-              .filter(
-                  worker -> datacenter == null || worker.info().getDatacenter().equals(datacenter))
-              .filter(worker -> status == null || WorkerViews.getStatus(worker) == status);
-      return paging.selectByName(
-          workers, worker -> worker.info().getName(), WorkerViews::renderSummary);
-    });
+    return exchange.readState(
+        state -> state.getWorkers().size(),
+        state -> {
+          Stream<WorkerState> workers =
+              state.getWorkers().toList().stream()
+                  .filter(worker -> worker.info().getName().startsWith(prefix))
+                  .filter(worker ->
+                      datacenter == null || worker.info().getDatacenter().equals(datacenter))
+                  .filter(worker -> status == null || WorkerViews.getStatus(worker) == status);
+          return paging.selectByName(
+              workers, worker -> worker.info().getName(), WorkerViews::renderSummary);
+        });
   }
 
   private static CompletableFuture<WorkerDetail> getWorker(Exchange exchange) {
     return exchange.readState(
-        state -> WorkerViews.renderDetail(state, requireWorker(state, exchange.getPathName())));
+        state -> requireWorker(state, exchange.getPathName()).slots().size(),
+        state ->
+            WorkerViews.renderDetail(
+                state, requireWorker(state, exchange.getPathName()), exchange.getVisibility()));
   }
 
   private static CompletableFuture<Acknowledgement> removeWorker(Exchange exchange) {

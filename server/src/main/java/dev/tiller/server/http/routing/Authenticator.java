@@ -34,14 +34,15 @@ final class Authenticator {
             .build(CacheLoader.from(() -> createLimiter(limits.requestsPerSecondPerToken())));
   }
 
-  /** Returns the hash of the token in the {@code authorization} header, if it has {@code role}. */
-  CompletableFuture<String> authenticateRequest(@Nullable String authorization, Token.Role role) {
+  /** Returns the token in the {@code authorization} header, if it has {@code role}. */
+  CompletableFuture<Caller> authenticateRequest(@Nullable String authorization, Token.Role role) {
     if (authorization == null
         || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
       throw new ProblemException(
           401, "the request needs the header \"Authorization: Bearer TOKEN\"");
     }
-    String hash = Secrets.hashSecret(authorization.substring(SCHEME.length()).strip());
+    String secret = authorization.substring(SCHEME.length()).strip();
+    String hash = Secrets.hashSecret(secret);
     ClusterState state = node.getLocalState();
     if (state.findToken(hash) != null) {
       if (!limitersByHash.getUnchecked(hash).tryAcquire(System.nanoTime())) {
@@ -50,13 +51,14 @@ final class Authenticator {
             "the token exceeds %d requests per second on this server"
                 .formatted(limits.requestsPerSecondPerToken()));
       }
-      return CompletableFuture.completedFuture(checkRole(state, hash, role));
+      return CompletableFuture.completedFuture(new Caller(checkRole(state, hash, role), secret));
     }
     if (!unknownTokenLimiter.tryAcquire(System.nanoTime())) {
       throw new ProblemException(429, "too many requests have unknown tokens");
     }
     // The token may have been created through another server a moment ago.
-    return node.readState().thenApply(current -> checkRole(current, hash, role));
+    return node.readState()
+        .thenApply(current -> new Caller(checkRole(current, hash, role), secret));
   }
 
   static Token requireValidToken(ClusterState state, String hash) {
@@ -68,8 +70,9 @@ final class Authenticator {
     return token;
   }
 
-  private static String checkRole(ClusterState state, String hash, Token.Role required) {
-    Token.Role role = requireValidToken(state, hash).getRole();
+  private static Token checkRole(ClusterState state, String hash, Token.Role required) {
+    Token token = requireValidToken(state, hash);
+    Token.Role role = token.getRole();
     boolean permitted =
         switch (role) {
           case ADMIN -> true;
@@ -83,7 +86,7 @@ final class Authenticator {
           "the token has the %s role; this request needs %s"
               .formatted(ApiJson.formatEnum(role), ApiJson.formatEnum(required)));
     }
-    return hash;
+    return token;
   }
 
   private static TokenBucket createLimiter(int requestsPerSecond) {

@@ -11,6 +11,7 @@ import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.IdempotencyKey;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.server.http.views.Visibility;
 import dev.tiller.server.replica.ServerNode;
 import io.vertx.core.MultiMap;
 import io.vertx.core.http.HttpServerRequest;
@@ -20,44 +21,50 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
 
 /** One authenticated request, and a handler's only way to read and change the cluster. */
 public final class Exchange {
   private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 255;
-  private static final byte[] EMPTY_OBJECT = {'{', '}'};
+
+  /** A read of up to this many records takes well under a millisecond. */
+  private static final int MAX_INLINE_RECORD_COUNT = 256;
+
+  private static final int MAX_LOOKUP_RECORD_COUNT = 10_000;
 
   private final Route route;
   private final String pathVariable;
   private final MultiMap query;
   private final @Nullable String idempotencyKey;
-  private final String tokenHash;
-  private final byte[] body;
+  private final Caller caller;
+  private final RequestBody body;
   private final ServerNode node;
   private final Executor eventLoop;
-  private final Executor scanExecutor;
-  private boolean scan;
+  private final RequestExecutors executors;
+  private final AtomicReference<ReadLane.@Nullable Permit> permit = new AtomicReference<>();
 
   Exchange(
       Route route,
       String pathVariable,
       HttpServerRequest request,
-      String tokenHash,
-      byte[] body,
+      Caller caller,
+      RequestBody body,
       ServerNode node,
       Executor eventLoop,
-      Executor scanExecutor) {
+      RequestExecutors executors) {
     this.route = route;
     this.pathVariable = pathVariable;
     this.query = parseQuery(request);
     this.idempotencyKey = request.getHeader(ApiHeaders.IDEMPOTENCY_KEY);
-    this.tokenHash = tokenHash;
+    this.caller = caller;
     this.body = body;
     this.node = node;
     this.eventLoop = eventLoop;
-    this.scanExecutor = scanExecutor;
+    this.executors = executors;
     if (route.role != null) {
       query.names().forEach(this::checkParameterName);
     }
@@ -86,49 +93,108 @@ public final class Exchange {
     return Objects.requireNonNullElse(findParameter(parameter), defaultValue);
   }
 
-  /** Parses the body as the route's type. An empty body is an object without fields. */
+  public Visibility getVisibility() {
+    return Visibility.forToken(caller.token());
+  }
+
+  /** Parses the body as the route's type. Call it once, before the handler returns. */
   public <T> T parseBody(Class<T> type) {
-    Object value;
-    try {
-      value =
-          Objects.requireNonNull(route.bodyReader)
-              .readValue(body.length == 0 ? EMPTY_OBJECT : body);
-    } catch (JacksonException failure) {
-      throw InvalidFieldException.from(failure);
-    }
-    if (value == null) {
-      throw new InvalidFieldException("", "the body must be a JSON object");
-    }
-    return type.cast(value);
+    return type.cast(body.parseValue(Objects.requireNonNull(route.bodyReader)));
   }
 
   /** Runs {@code reader}, which must be quick, on a state that reflects every earlier write. */
   public <T> CompletableFuture<T> readState(Function<ClusterState, T> reader) {
-    return node.readState().thenApplyAsync(state -> reader.apply(checkToken(state)), eventLoop);
+    return readState(_ -> 0, reader);
   }
 
   /**
-   * Like {@link #readState}, but off the event loops, for a {@code reader} that visits many
-   * records.
+   * Like {@link #readState(Function)}, for a {@code reader} that visits and renders about as many
+   * records as {@code countRecords} returns. Unless those are few, it waits for a permit, which it
+   * holds until the response is written or {@link #releasePermit} is called.
    */
+  public <T> CompletableFuture<T> readState(
+      ToLongFunction<ClusterState> countRecords, Function<ClusterState, T> reader) {
+    return readFrom(node.readState(), countRecords, reader);
+  }
+
+  /** Like {@link #readState}, for a {@code reader} that may visit the whole cluster. */
   public <T> CompletableFuture<T> scanState(Function<ClusterState, T> reader) {
-    return node.readState()
-        .thenApplyAsync(state -> reader.apply(checkToken(state)), getScanExecutor());
+    return readState(_ -> Long.MAX_VALUE, reader);
   }
 
-  /** Returns the executor of {@link #scanState}, for work that needs no read barrier. */
-  public Executor getScanExecutor() {
-    scan = true;
-    return scanExecutor;
+  /** Like {@link #readState}, on this server's latest state, which may be stale. */
+  public <T> CompletableFuture<T> readLocalState(
+      ToLongFunction<ClusterState> countRecords, Function<ClusterState, T> reader) {
+    return readFrom(CompletableFuture.completedFuture(node.getLocalState()), countRecords, reader);
   }
 
-  boolean isScan() {
-    return scan;
+  /** Runs {@code reader} on the threads that only monitoring uses. */
+  public <T> CompletableFuture<T> runMonitoring(Supplier<T> reader) {
+    return runInLane(executors.monitoring, reader);
   }
 
-  /** Throws unless the request's token is valid in {@code state}. */
+  /** Lets other reads run. Call it before waiting for anything else than the client. */
+  public void releasePermit() {
+    ReadLane.Permit held = permit.getAndSet(null);
+    if (held != null) {
+      held.release();
+    }
+  }
+
+  ReadLane.@Nullable Permit getPermit() {
+    return permit.get();
+  }
+
+  /** Runs the route's handler, off the event loop if it has a large body to parse. */
+  CompletableFuture<?> runHandler() {
+    if (!body.isLarge()) {
+      return route.handler.apply(this);
+    } else if (route.isWrite()) {
+      return runHandlerOn(executors.largeBodies);
+    }
+    return acquirePermit(executors.lookups).thenCompose(this::runHandlerOn);
+  }
+
+  private CompletableFuture<?> runHandlerOn(Executor executor) {
+    return CompletableFuture.completedFuture(this).thenComposeAsync(route.handler::apply, executor);
+  }
+
+  private <T> CompletableFuture<T> readFrom(
+      CompletableFuture<ClusterState> source,
+      ToLongFunction<ClusterState> countRecords,
+      Function<ClusterState, T> reader) {
+    return source.thenComposeAsync(
+        state -> {
+          long recordCount = countRecords.applyAsLong(checkToken(state));
+          if (recordCount <= MAX_INLINE_RECORD_COUNT) {
+            return CompletableFuture.completedFuture(reader.apply(state));
+          }
+          return runInLane(
+              recordCount <= MAX_LOOKUP_RECORD_COUNT ? executors.lookups : executors.scans,
+              () -> reader.apply(state));
+        },
+        eventLoop);
+  }
+
+  private <T> CompletableFuture<T> runInLane(ReadLane lane, Supplier<T> reader) {
+    return acquirePermit(lane)
+        .thenCompose(granted -> CompletableFuture.supplyAsync(reader, granted));
+  }
+
+  private CompletableFuture<ReadLane.Permit> acquirePermit(ReadLane lane) {
+    releasePermit();
+    return lane.acquirePermit(List.of(caller.token().getHash(), route.operationId))
+        .thenApply(granted -> {
+          permit.set(granted);
+          return granted;
+        });
+  }
+
+  /** Throws unless the request's token is valid in {@code state}, and unchanged. */
   public ClusterState checkToken(ClusterState state) {
-    Authenticator.requireValidToken(state, tokenHash);
+    if (!Authenticator.requireValidToken(state, caller.token().getHash()).equals(caller.token())) {
+      throw ProblemException.createUnauthorized();
+    }
     return state;
   }
 
@@ -141,7 +207,9 @@ public final class Exchange {
 
   /** Submits one of the request's commands, each of which has its own idempotency key. */
   public CompletableFuture<CommandResult> submitItem(Command.Builder command, int itemIndex) {
-    command.setTokenHash(tokenHash).setIdempotencyKey(createIdempotencyKey(itemIndex));
+    command
+        .setTokenHash(caller.token().getHash())
+        .setIdempotencyKey(createIdempotencyKey(itemIndex));
     return node.submitCommand(command.build())
         .thenApplyAsync(ProblemException::requireSuccess, eventLoop);
   }
@@ -151,7 +219,9 @@ public final class Exchange {
     String key = idempotencyKey == null ? UUID.randomUUID().toString() : idempotencyKey;
     ByteBuffer hash =
         ByteBuffer.wrap(
-            Hashing.sha256().hashString(tokenHash + itemIndex + ':' + key, UTF_8).asBytes());
+            Hashing.sha256()
+                .hashString(caller.token().getHash() + itemIndex + ':' + key, UTF_8)
+                .asBytes());
     return IdempotencyKey.newBuilder().setHigh(hash.getLong()).setLow(hash.getLong()).build();
   }
 

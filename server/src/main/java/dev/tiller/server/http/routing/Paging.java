@@ -45,11 +45,6 @@ public final class Paging {
     return (int) requested;
   }
 
-  /** Returns whether the page may be too large to buffer its encoding. */
-  public boolean isStreamed() {
-    return limit > Api.MAX_BUFFERED_PAGE_SIZE;
-  }
-
   /** Orders {@code records} by their unique name, and renders only those on the page. */
   public <R, T> Page<T> selectByName(
       Stream<R> records, Function<R, String> getName, Function<R, T> render) {

@@ -1,6 +1,7 @@
 package dev.tiller.server.http.routing;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import java.time.Duration;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -8,42 +9,41 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The threads for work that is too long for an event loop. Each kind has its own, so that no read
- * delays a write.
- *
- * @param scans for reads that visit many records
- * @param largeBodies for parsing large request bodies
- * @param streams for writing each {@link StreamedContent}
+ * delays a write, and no scan a small read or the metrics.
  */
-public record RequestExecutors(
-    ExecutorService scans, ExecutorService largeBodies, ExecutorService streams)
-    implements AutoCloseable {
-  private static final int MAX_QUEUED_TASKS = 256;
-  private static final int STREAM_THREAD_COUNT = 4;
+public final class RequestExecutors implements AutoCloseable {
+  private static final int MAX_QUEUED_BODIES = 256;
 
-  /** A queued stream retains the state and the page that it will send. */
-  private static final int MAX_QUEUED_STREAMS = 4;
+  /** For reads that may visit the whole cluster. */
+  final ReadLane scans;
+
+  /** For reads that visit a few thousand records at most. */
+  final ReadLane lookups;
+
+  /** For the metrics and the cluster's status. Their number is small, so they may wait longer. */
+  final ReadLane monitoring = new ReadLane("monitoring", 1, Duration.ofSeconds(5));
+
+  /** For parsing large request bodies. */
+  final ExecutorService largeBodies;
 
   public RequestExecutors(int threadCount) {
-    this(
-        createExecutor("http-scan", threadCount, MAX_QUEUED_TASKS),
-        createExecutor("http-body", threadCount, MAX_QUEUED_TASKS),
-        createExecutor("http-stream", STREAM_THREAD_COUNT, MAX_QUEUED_STREAMS));
+    scans = new ReadLane("scan", threadCount, Duration.ofMillis(600));
+    lookups = new ReadLane("lookup", threadCount, Duration.ofMillis(900));
+    largeBodies =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            0,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(MAX_QUEUED_BODIES),
+            new ThreadFactoryBuilder().setNameFormat("http-body-%d").setDaemon(true).build());
   }
 
   @Override
   public void close() {
-    scans.shutdownNow();
+    scans.close();
+    lookups.close();
+    monitoring.close();
     largeBodies.shutdownNow();
-    streams.shutdownNow();
-  }
-
-  private static ExecutorService createExecutor(String name, int threadCount, int queueCapacity) {
-    return new ThreadPoolExecutor(
-        threadCount,
-        threadCount,
-        0,
-        TimeUnit.SECONDS,
-        new ArrayBlockingQueue<>(queueCapacity),
-        new ThreadFactoryBuilder().setNameFormat(name + "-%d").setDaemon(true).build());
   }
 }

@@ -1,49 +1,49 @@
 package dev.tiller.server.http.routing;
 
 import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpServerResponse;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 
-/** Passes a body to a connection's event loop in chunks, each after the previous one was sent. */
+/** Passes a body to its connection in chunks, each after the previous one was sent. */
 final class ResponseStream extends OutputStream {
   private static final int CHUNK_BYTES = 256 << 10;
 
-  private final HttpServerResponse response;
-  private final Executor eventLoop;
+  /** The encoders write in parts of 8 or 64 KiB, and the last part of a chunk crosses its size. */
+  private static final int CHUNK_CAPACITY = CHUNK_BYTES + (8 << 10);
+
+  private final Function<Buffer, CompletableFuture<?>> chunkWriter;
+  private final ReadLane.Permit permit;
   private final Duration chunkTimeout;
+  private Buffer chunk = Buffer.buffer();
   private CompletableFuture<?> previousWrite = CompletableFuture.completedFuture(true);
 
-  private ResponseStream(HttpServerResponse response, Executor eventLoop, Duration chunkTimeout) {
-    this.response = response;
-    this.eventLoop = eventLoop;
+  private ResponseStream(
+      Function<Buffer, CompletableFuture<?>> chunkWriter,
+      ReadLane.Permit permit,
+      Duration chunkTimeout) {
+    this.chunkWriter = chunkWriter;
+    this.permit = permit;
     this.chunkTimeout = chunkTimeout;
   }
 
-  /** Blocks until the body is sent, and leaves {@code response} open. */
-  static void writeBody(
+  /** Blocks until every full chunk is sent, and returns the rest: the whole of a short body. */
+  static Content writeFullChunks(
       StreamedContent content,
-      HttpServerResponse response,
-      Executor eventLoop,
+      Function<Buffer, CompletableFuture<?>> chunkWriter,
+      ReadLane.Permit permit,
       Duration chunkTimeout) {
-    var stream = new ResponseStream(response, eventLoop, chunkTimeout);
-    var buffered = new BufferedOutputStream(stream, CHUNK_BYTES);
+    var stream = new ResponseStream(chunkWriter, permit, chunkTimeout);
     try {
-      content.encoder().writeTo(buffered);
-      buffered.flush();
-      stream.awaitPreviousWrite();
+      content.encoder().writeTo(stream);
+      permit.awaitWrite(stream.previousWrite, chunkTimeout);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
+    return new Content(content.mediaType(), stream.chunk.getBytes());
   }
 
   @Override
@@ -53,21 +53,11 @@ final class ResponseStream extends OutputStream {
 
   @Override
   public void write(byte[] bytes, int offset, int length) throws IOException {
-    Buffer chunk = Buffer.buffer(length).appendBytes(bytes, offset, length);
-    awaitPreviousWrite();
-    previousWrite =
-        CompletableFuture.completedFuture(chunk)
-            .thenComposeAsync(_ -> response.write(chunk).toCompletionStage(), eventLoop);
-  }
-
-  private void awaitPreviousWrite() throws IOException {
-    try {
-      previousWrite.get(chunkTimeout.toMillis(), TimeUnit.MILLISECONDS);
-    } catch (ExecutionException | TimeoutException failure) {
-      throw new IOException("the client does not receive the response", failure);
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("the server is stopping");
+    chunk.appendBytes(bytes, offset, length);
+    if (chunk.length() >= CHUNK_BYTES) {
+      permit.awaitWrite(previousWrite, chunkTimeout);
+      previousWrite = chunkWriter.apply(chunk);
+      chunk = Buffer.buffer(CHUNK_CAPACITY);
     }
   }
 }

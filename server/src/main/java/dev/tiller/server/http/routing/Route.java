@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.ObjectReader;
@@ -24,6 +25,7 @@ public final class Route {
   final @Nullable ObjectReader bodyReader;
   final @Nullable JavaType responseType;
   final String responseMediaType;
+  final boolean monitoring;
   final Function<Exchange, CompletableFuture<?>> handler;
 
   private Route(Builder builder, Function<Exchange, CompletableFuture<?>> handler) {
@@ -38,7 +40,13 @@ public final class Route {
         builder.bodyType == null ? null : ApiJson.createStrictReader(builder.bodyType);
     this.responseType = builder.responseType;
     this.responseMediaType = builder.responseMediaType;
+    this.monitoring = builder.monitoring;
     this.handler = handler;
+  }
+
+  /** Returns whether the request may change the cluster. */
+  boolean isWrite() {
+    return !method.equals("GET") && role != Token.Role.READ;
   }
 
   /**
@@ -77,6 +85,7 @@ public final class Route {
     private @Nullable Class<?> bodyType;
     private @Nullable JavaType responseType;
     private String responseMediaType = Content.JSON;
+    private boolean monitoring;
 
     private Builder(
         String method, String path, Token.@Nullable Role role, String operationId, String summary) {
@@ -97,6 +106,12 @@ public final class Route {
       return this;
     }
 
+    /** Exempts the route from the limits that other requests can exhaust. */
+    public Builder forMonitoring() {
+      monitoring = true;
+      return this;
+    }
+
     public <T> Route buildJson(Class<T> type, Function<Exchange, CompletableFuture<T>> handler) {
       responseType = ApiJson.MAPPER.constructType(type);
       return new Route(this, handler::apply);
@@ -106,6 +121,14 @@ public final class Route {
         Class<T> itemType, Function<Exchange, CompletableFuture<Page<T>>> handler) {
       responseType = ApiJson.MAPPER.getTypeFactory().constructParametricType(Page.class, itemType);
       return new Route(withParameters(Paging.LIMIT, Paging.PAGE_TOKEN), handler::apply);
+    }
+
+    /** Each item is created only while it is encoded. */
+    public <T> Route buildArray(
+        Class<T> itemType, Function<Exchange, CompletableFuture<Stream<T>>> handler) {
+      responseType = ApiJson.MAPPER.getTypeFactory().constructArrayType(itemType);
+      return new Route(
+          this, exchange -> handler.apply(exchange).thenApply(StreamedContent::encodeArray));
     }
 
     public Route buildStream(

@@ -1,12 +1,45 @@
 package dev.tiller.server.http.routing;
 
+import dev.tiller.client.json.ApiJson;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.stream.Stream;
+import tools.jackson.databind.SequenceWriter;
+import tools.jackson.databind.SerializationFeature;
 
-/** A response body that is too large to buffer, so it is encoded while the client receives it. */
+/**
+ * A response body that may be too large to buffer, so it is encoded while the client receives it.
+ */
 public record StreamedContent(String mediaType, Encoder encoder) {
   /** Runs off the event loops, and blocks while the client does not read. */
   public interface Encoder {
     void writeTo(OutputStream output) throws IOException;
+  }
+
+  static StreamedContent encodeArray(Stream<?> items) {
+    return new StreamedContent(
+        Content.JSON,
+        output -> {
+          SequenceWriter writer =
+              ApiJson.MAPPER
+                  .writer()
+                  .without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
+                  .writeValuesAsArray(output);
+          items.forEachOrdered(writer::write);
+          writer.close();
+        });
+  }
+
+  /** For a body that is known to be small. */
+  Content encodeWhole() {
+    var output = new ByteArrayOutputStream(256);
+    try {
+      encoder.writeTo(output);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    return new Content(mediaType, output.toByteArray());
   }
 }

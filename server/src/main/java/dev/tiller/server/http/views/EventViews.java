@@ -32,18 +32,20 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EventViews {
   private final ClusterState state;
+  private final Visibility visibility;
   private final long sequence;
   private final Instant time;
   private final List<Event> events = new ArrayList<>();
 
-  private EventViews(ClusterState state, Entry entry) {
+  private EventViews(ClusterState state, Entry entry, Visibility visibility) {
+    this.visibility = visibility;
     this.state = state;
     this.sequence = entry.getSequence();
     this.time = Instant.ofEpochMilli(entry.getProposedAtMs());
   }
 
-  public static List<Event> renderEvents(ClusterState state, Entry entry) {
-    var views = new EventViews(state, entry);
+  public static List<Event> renderEvents(ClusterState state, Entry entry, Visibility visibility) {
+    var views = new EventViews(state, entry, visibility);
     entry.getTransactionsList().forEach(views::addTransaction);
     return views.events;
   }
@@ -110,7 +112,7 @@ public final class EventViews {
               + ": "
               + formatEnum(end.getReason())
               + (end.getExitCode() == 0 ? "" : ", exit code " + end.getExitCode())
-              + (end.getDetail().isEmpty() ? "" : ", " + end.getDetail()));
+              + (end.getDetail().isEmpty() ? "" : ", " + visibility.filterDetail(end)));
     }
     for (Slot slot : write.getPutSlotsList()) {
       // The end of a predecessor rewrites the slot without changing its waiting task.

@@ -89,7 +89,13 @@ public final class JobViews {
         Instant.ofEpochMilli(job.getCurrentVersion().getCreatedAtMs()));
   }
 
-  public static JobDetail renderDetail(ClusterState state, JobState job, long nowMillis) {
+  /** Returns the cost of {@link #renderDetail}, in rendered records. */
+  public static long estimateDetailCost(JobState job) {
+    return job.slots().size() / 8L + job.getSpec().getSerializedSize() / 128;
+  }
+
+  public static JobDetail renderDetail(
+      ClusterState state, JobState job, Visibility visibility, long nowMillis) {
     Job record = job.job();
     long nextLaunchMillis =
         job.getSpec().hasSchedule() && !record.getStopped()
@@ -98,33 +104,37 @@ public final class JobViews {
             : Long.MAX_VALUE;
     return new JobDetail(
         renderSummary(state, job),
-        JobSpecFormatter.formatJob(job.getSpec()),
+        JobSpecFormatter.formatJob(visibility.filterSpec(job.getSpec())),
         zeroToNull(record.getStableVersion()),
         nextLaunchMillis == Long.MAX_VALUE ? null : Instant.ofEpochMilli(nextLaunchMillis),
         emptyToNull(record.getLastChild()),
         toInstantOrNull(record.getFinishedAtMs()));
   }
 
-  public static JobRevision renderVersion(JobState job, JobVersion version) {
+  public static JobRevision renderVersion(JobState job, JobVersion version, Visibility visibility) {
     int index = job.versions().indexOf(version);
     return new JobRevision(
         version.getVersion(),
         Instant.ofEpochMilli(version.getCreatedAtMs()),
         version.getVersion() == job.job().getStableVersion(),
         zeroToNull(version.getRevertedToVersion()),
-        JobSpecFormatter.formatJob(version.getSpec()),
+        JobSpecFormatter.formatJob(visibility.filterSpec(version.getSpec())),
         index == 0
             ? List.of()
             : JobSpecFormatter.listChanges(
-                job.versions().get(index - 1).getSpec(), version.getSpec()));
+                job.versions().get(index - 1).getSpec(),
+                version.getSpec(),
+                visibility::filterSpec));
   }
 
-  public static JobPlan renderPlan(@Nullable JobState current, JobSpec spec, JobPreview preview) {
+  public static JobPlan renderPlan(
+      @Nullable JobState current, JobSpec spec, JobPreview preview, Visibility visibility) {
     int placedCount = preview.createdCount() + preview.replacedCount() + preview.unchangedCount();
     return new JobPlan(
         spec.getName(),
         current == null ? 0 : current.job().getVersion(),
-        JobSpecFormatter.listChanges(current == null ? null : current.getSpec(), spec),
+        JobSpecFormatter.listChanges(
+            current == null ? null : current.getSpec(), spec, visibility::filterSpec),
         preview.createdCount(),
         preview.replacedCount(),
         preview.stoppedCount(),

@@ -30,7 +30,7 @@ public sealed interface TaskEntry {
 
   String jobName();
 
-  TaskInfo renderTask(ClusterState state);
+  TaskInfo renderTask(ClusterState state, Visibility visibility);
 
   /** Visits the live tasks of {@code job}, and the last task that ended in each slot. */
   static void forEachOfJob(JobState job, Consumer<TaskEntry> action) {
@@ -80,7 +80,7 @@ public sealed interface TaskEntry {
     }
 
     @Override
-    public TaskInfo renderTask(ClusterState state) {
+    public TaskInfo renderTask(ClusterState state, Visibility visibility) {
       return new TaskInfo(
           task.getId(),
           jobName,
@@ -131,7 +131,7 @@ public sealed interface TaskEntry {
     }
 
     @Override
-    public TaskInfo renderTask(ClusterState state) {
+    public TaskInfo renderTask(ClusterState state, Visibility visibility) {
       boolean hasExitCode = end.getExitCode() != 0 || end.getReason() == StopReason.COMPLETED;
       return new TaskInfo(
           end.getTaskId(),
@@ -146,7 +146,7 @@ public sealed interface TaskEntry {
           toInstantOrNull(end.getEndedAtMs()),
           ApiJson.formatEnum(end.getReason()),
           hasExitCode ? end.getExitCode() : null,
-          emptyToNull(end.getDetail()),
+          emptyToNull(visibility.filterDetail(end)),
           failureCount);
     }
   }

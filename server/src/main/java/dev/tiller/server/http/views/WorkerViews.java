@@ -42,7 +42,8 @@ public final class WorkerViews {
         taskCount);
   }
 
-  public static WorkerDetail renderDetail(ClusterState state, WorkerState worker) {
+  public static WorkerDetail renderDetail(
+      ClusterState state, WorkerState worker, Visibility visibility) {
     List<TaskEntry.Live> tasks =
         worker.slots().stream()
             .flatMap(assigned ->
@@ -64,7 +65,7 @@ public final class WorkerViews {
     return new WorkerDetail(
         renderSummary(worker),
         JobSpecFormatter.formatVariables(worker.info().getAttributesList()),
-        tasks.stream().map(task -> task.renderTask(state)).toList(),
+        tasks.stream().map(task -> task.renderTask(state, visibility)).toList(),
         Values.toInstantOrNull(worker.worker().getDrainDeadlineAtMs()),
         blockingTasks);
   }

@@ -26,7 +26,7 @@ class TaskEntryTest {
 
     var task = new TaskEntry.Ended("job", 0, TaskEnd.newBuilder().setTaskId(taskId).build(), 0);
 
-    assertThat(task.renderTask(tip.getState()).worker()).isEqualTo(expectedName);
+    assertThat(task.renderTask(tip.getState(), Visibility.FULL).worker()).isEqualTo(expectedName);
     assertThat(task.isOnWorker(tip.getState().findWorker(0))).isEqualTo(!expectedName.isEmpty());
   }
 }
