@@ -48,6 +48,7 @@ class BenchMainTest {
         {"at_ms":7000,"phase":"measure","op":"fault","kind":"drain","target":"workers:w-b","duration_ms":2000}
         {"at_ms":9000,"phase":"measure","op":"fault","kind":"isolate","target":"leader","duration_ms":2000}
         {"at_ms":300,"phase":"measure","op":"fault","kind":"transfer_leader","target":"leader"}
+        {"at_ms":0,"phase":"setup","op":"configure","scenario":"custom","round_trip_ms":2}
         {"at_ms":0,"phase":"measure","op":"submit","job":{"id":"far","datacenters":["dc9"],"count":1,"cpu":100,"memory_mb":64,"condition":"remote"}}
         {"at_ms":0,"phase":"measure","op":"await_reason","job_id":"far"}
         {"at_ms":0,"phase":"measure","op":"readers","kind":"list","loops":1,"duration_ms":200}
@@ -60,6 +61,10 @@ class BenchMainTest {
     assertThat(result.at("/conditions/remote/reason_ms/max").asDouble()).isBetween(1.0, 120_000.0);
     assertThat(result.at("/readers/responses").asInt()).isPositive();
     assertThat(result.get("plans_by_server")).hasSize(5);
+    assertThat(result.at("/start_ms/p50").asDouble())
+        .as("client, peer and worker links are delayed")
+        .isGreaterThan(4);
+    assertThat(result.get("elections").asInt()).isPositive();
     assertThat(result.get("server_rss_mib").asDouble()).isPositive();
     assertThat(result.get("serving_after_start_ms").asDouble()).isPositive();
     assertThat(Files.readAllLines(records))

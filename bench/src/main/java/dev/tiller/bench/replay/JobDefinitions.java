@@ -3,6 +3,7 @@ package dev.tiller.bench.replay;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.hash.Hashing;
 import dev.tiller.bench.history.ObservedJob;
 import dev.tiller.bench.trace.TraceConstraint;
 import dev.tiller.bench.trace.TraceJob;
@@ -12,15 +13,19 @@ import dev.tiller.client.model.JobStatus;
 import dev.tiller.client.model.JobType;
 import dev.tiller.core.model.Constraint.Operator;
 import dev.tiller.worker.simulated.SimulatedRuntime;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 
 /** Converts between a trace's jobs and the HTTP API's. */
 final class JobDefinitions {
   private static final List<String> COMMAND = List.of("./simulated-task");
 
   private static final long DEFAULT_RESTART_DELAY_MS = 1_000;
+
+  private static final int PADDING_VARIABLE_COUNT = 20;
 
   private JobDefinitions() {}
 
@@ -31,12 +36,27 @@ final class JobDefinitions {
       env.put(SimulatedRuntime.RUN_MS, String.valueOf(job.runForMs()));
       env.put(SimulatedRuntime.EXIT_CODE, String.valueOf(job.exitCode()));
     }
+    List<JobDefinition.InlineFile> files = null;
+    if (job.specBytes() > 0) {
+      var random =
+          new SplittableRandom(
+              Hashing.farmHashFingerprint64().hashUnencodedChars(job.id()).asLong());
+      for (int index = 0; index < PADDING_VARIABLE_COUNT; index++) {
+        env.put(
+            "SETTING_" + index, generateText(random, job.specBytes() / 2 / PADDING_VARIABLE_COUNT));
+      }
+      files =
+          List.of(
+              new JobDefinition.InlineFile(
+                  "settings.conf", generateText(random, job.specBytes() / 2), null));
+    }
     JobType type = JobType.valueOf(job.type().name());
     return JobDefinition.builder(job.id())
         .type(type)
         .count(type == JobType.SYSTEM ? null : job.count())
         .command(COMMAND)
         .env(env)
+        .files(files)
         .resources(
             new JobDefinition.Resources(
                 job.cpu() + "m",
@@ -70,6 +90,12 @@ final class JobDefinitions {
         Long.parseLong(env.getOrDefault(TraceJob.REVISION_VARIABLE, "-1")),
         requireNonNullElse(job.definition().count(), 0),
         status == JobStatus.STOPPING || status == JobStatus.STOPPED);
+  }
+
+  private static String generateText(SplittableRandom random, int length) {
+    var bytes = new byte[length * 3 / 4];
+    random.nextBytes(bytes);
+    return Base64.getEncoder().encodeToString(bytes);
   }
 
   private static JobDefinition.Constraint defineConstraint(TraceConstraint constraint) {

@@ -18,6 +18,7 @@ import dev.tiller.cli.dev.JvmProfile;
 import dev.tiller.server.admin.ClusterFiles;
 import dev.tiller.server.config.ServerConfig;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -30,9 +31,15 @@ final class LocalServers {
   private final ChildProcesses processes;
   private final ControlClient control;
   private final List<String> jvmFlags;
+  private final long linkDelayNanos;
 
   LocalServers(
-      ClusterFiles files, ChildProcesses processes, ControlClient control, List<String> jvmFlags) {
+      ClusterFiles files,
+      ChildProcesses processes,
+      ControlClient control,
+      List<String> jvmFlags,
+      long linkDelayNanos) {
+    this.linkDelayNanos = linkDelayNanos;
     this.files = files;
     this.processes = processes;
     this.control = control;
@@ -47,7 +54,8 @@ final class LocalServers {
             JvmProfile.SERVER,
             BenchServerMain.class.getName(),
             configFile,
-            processes.getVolatileDirectory().toString()),
+            Files.createDirectories(getMarkDirectory(serverId)).toString(),
+            String.valueOf(linkDelayNanos)),
         jvmFlags);
   }
 
@@ -77,6 +85,10 @@ final class LocalServers {
 
   void resumeServer(int serverId) throws IOException, InterruptedException {
     processes.sendSignal(getProcessName(serverId), "CONT");
+  }
+
+  Path getMarkDirectory(int serverId) {
+    return processes.getVolatileDirectory().resolve(getProcessName(serverId));
   }
 
   Path getDataDirectory(int serverId) throws IOException {

@@ -63,7 +63,7 @@ final class Replayer implements AutoCloseable {
     int maxInFlight = trace.getConfiguration().maxInFlight();
     var mainSender =
         new RequestSender(
-            testbed.clientConfig(),
+            testbed.createSenderConfig(),
             Math.clamp(1 + perSecond / REQUESTS_PER_SECOND_PER_CLIENT, 1, MAX_CLIENT_COUNT),
             maxInFlight == 0 ? DEFAULT_MAX_IN_FLIGHT : maxInFlight,
             clock);
@@ -71,7 +71,7 @@ final class Replayer implements AutoCloseable {
         new RequestRouter(
             trace,
             mainSender,
-            windowSize -> new RequestSender(testbed.clientConfig(), 1, windowSize, clock));
+            windowSize -> new RequestSender(testbed.createSenderConfig(), 1, windowSize, clock));
     reasons = new ReasonPoller(testbed.clientConfig(), clock);
     Set<String> systemJobIds =
         trace
@@ -86,7 +86,10 @@ final class Replayer implements AutoCloseable {
             history,
             observer,
             new WorkerFaults(fleets, observer.getClient(), history, systemJobIds, clock),
-            servers != null ? new ServerFaults(servers, observer, clock, () -> loadFinished) : null,
+            servers != null
+                ? new ServerFaults(
+                    servers, testbed.clientLinks(), observer, clock, () -> loadFinished)
+                : null,
             clock);
   }
 

@@ -1,6 +1,7 @@
 package dev.tiller.bench.replay;
 
 import dev.tiller.bench.report.Measurements;
+import dev.tiller.client.model.ClusterStatus;
 import dev.tiller.client.model.ServerStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -34,6 +35,7 @@ final class RunSampler implements AutoCloseable {
   private final ScheduledExecutorService executor = Executors.newScheduledThreadPool(3);
   private final Map<Integer, Long> lastPlanCounts = new HashMap<>();
   private final Map<Integer, Long> firstSnapshotCounts;
+  private long firstTerm = Long.MAX_VALUE;
 
   RunSampler(
       Testbed testbed,
@@ -90,8 +92,13 @@ final class RunSampler implements AutoCloseable {
 
   /** A server's count starts again at 0 when it restarts. */
   private void samplePlans() {
-    for (ServerStatus server :
-        testbed.observer().readStatus().map(status -> status.servers()).orElse(List.of())) {
+    ClusterStatus status = testbed.observer().readStatus().orElse(null);
+    if (status == null) {
+      return;
+    }
+    firstTerm = Math.min(firstTerm, status.term());
+    measurements.electionCount = Math.max(measurements.electionCount, status.term() - firstTerm);
+    for (ServerStatus server : status.servers()) {
       if (server.reachable()) {
         long count = server.planCount();
         Long last = lastPlanCounts.put(server.id(), count);

@@ -1,5 +1,7 @@
 package dev.tiller.bench.replay;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tiller.bench.history.FaultRecord;
 import dev.tiller.bench.history.History;
 import dev.tiller.bench.trace.FaultKind;
@@ -8,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.BooleanSupplier;
@@ -23,16 +26,19 @@ final class ServerFaults {
   private static final Duration ROLLED_BACK_TIME = Duration.ofSeconds(1);
 
   private final LocalServers servers;
+  private final Map<Integer, ClientLink> clientLinks;
   private final ClusterObserver observer;
   private final RunClock clock;
   private final BooleanSupplier isLoadFinished;
 
   ServerFaults(
       LocalServers servers,
+      Map<Integer, ClientLink> clientLinks,
       ClusterObserver observer,
       RunClock clock,
       BooleanSupplier isLoadFinished) {
     this.servers = servers;
+    this.clientLinks = clientLinks;
     this.observer = observer;
     this.clock = clock;
     this.isLoadFinished = isLoadFinished;
@@ -115,6 +121,10 @@ final class ServerFaults {
       case KILL -> servers.killServer(serverId);
       case TERMINATE -> servers.terminateServer(serverId);
       case PAUSE -> servers.pauseServer(serverId);
+      case POWER_LOSS -> {
+        servers.killServer(serverId);
+        DiskDamage.deleteDirectory(servers.getMarkDirectory(serverId));
+      }
       case WIPE -> {
         servers.killServer(serverId);
         DiskDamage.deleteDirectory(dataDirectory);
@@ -134,7 +144,10 @@ final class ServerFaults {
         DiskDamage.deleteDirectory(dataDirectory);
         Files.move(copy, dataDirectory);
       }
-      default -> servers.enableHook(serverId, fault, List.of());
+      default -> {
+        setClientFault(serverId, fault.event.kind(), true);
+        servers.enableHook(serverId, fault, List.of());
+      }
     }
   }
 
@@ -145,6 +158,13 @@ final class ServerFaults {
       servers.resumeServer(serverId);
     } else {
       servers.disableHook(serverId, kind);
+      setClientFault(serverId, kind, false);
+    }
+  }
+
+  private void setClientFault(int serverId, FaultKind kind, boolean enabled) {
+    if (ClientLink.isAffectedBy(kind)) {
+      requireNonNull(clientLinks.get(serverId)).setFault(kind, enabled);
     }
   }
 }

@@ -29,17 +29,22 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A serving cluster without jobs, and fleets without workers.
  *
+ * @param clientConfig has the servers' own addresses
+ * @param clientLinks by server id; empty unless the trace delays or blocks clients
  * @param servers null if the cluster was already running
  */
 record Testbed(
     History history,
     ClientConfig clientConfig,
+    Map<Integer, ClientLink> clientLinks,
     ClusterObserver observer,
     Fleets fleets,
     @Nullable LocalServers servers) {
@@ -61,6 +66,10 @@ record Testbed(
       Closer closer)
       throws IOException, InterruptedException {
     boolean external = options.clusterDirectory != null;
+    long linkDelayNanos = trace.getConfiguration().computeOneWayDelayNanos();
+    checkArgument(
+        !external || linkDelayNanos == 0,
+        "round_trip_ms needs local servers, and so does not work with --cluster");
     checkArgument(external || options.fleetAddresses.isEmpty(), "--fleet requires --cluster");
     ClusterFiles files =
         options.clusterDirectory != null
@@ -73,7 +82,9 @@ record Testbed(
     var control = new ControlClient(files.readCertificateAuthority());
     closer.register(control::close);
     LocalServers servers =
-        external ? null : new LocalServers(files, processes, control, options.serverJvmFlags);
+        external
+            ? null
+            : new LocalServers(files, processes, control, options.serverJvmFlags, linkDelayNanos);
     int workerCount =
         trace
             .selectEvents(TraceEvent.AddWorkers.class)
@@ -114,7 +125,30 @@ record Testbed(
             clock);
     closer.register(fleets::close);
     fleets.start(members, workerCount, !options.withoutStandby);
-    return new Testbed(history, clientConfig, observer, fleets, servers);
+    Map<Integer, ClientLink> clientLinks = new TreeMap<>();
+    if (linkDelayNanos > 0
+        || trace
+            .selectEvents(TraceEvent.Fault.class)
+            .anyMatch(fault -> ClientLink.isAffectedBy(fault.kind()))) {
+      for (Member member : members) {
+        clientLinks.put(
+            member.getId(),
+            closer.register(
+                new ClientLink(URI.create(ServerAddresses.formatHttpUrl(member)), linkDelayNanos)));
+      }
+    }
+    return new Testbed(history, clientConfig, clientLinks, observer, fleets, servers);
+  }
+
+  /** Returns the configuration of the clients that send the trace's requests. */
+  ClientConfig createSenderConfig() {
+    return clientLinks.isEmpty()
+        ? clientConfig
+        : new ClientConfig(
+            clientLinks.values().stream().map(ClientLink::getAddress).toList(),
+            clientConfig.token(),
+            clientConfig.caFile(),
+            clientConfig.timeout());
   }
 
   private static List<Member> listLocalMembers(int serverCount, int requestedPort)

@@ -1,6 +1,7 @@
 package dev.tiller.bench.report;
 
 import static dev.tiller.bench.report.Latencies.convertToMillis;
+import static dev.tiller.bench.trace.TraceEvent.Phase.MEASURE;
 import static java.util.stream.Collectors.groupingBy;
 
 import com.google.common.collect.Range;
@@ -25,6 +26,9 @@ final class FaultFigures {
   /** Allowed for each move that {@code max_unavailable} serializes: a stop and a start. */
   private static final long MOVE_US = 20_000;
 
+  /** The time in which a slow server must be out of the path. */
+  private static final int SLOW_SERVER_SECONDS = 2;
+
   private final History history;
   private final List<MatchedJob> jobs;
 
@@ -33,7 +37,16 @@ final class FaultFigures {
     this.jobs = jobs;
   }
 
-  void addFigures(ObjectNode result) {
+  void addFigures(ObjectNode result, Latencies startLatencies) {
+    history.faults.stream()
+        .filter(fault -> fault.event.kind().slowsServer() && fault.event.phase() == MEASURE)
+        .mapToDouble(fault ->
+            startLatencies
+                .createSummary(
+                    findSecond(fault.startUs) + SLOW_SERVER_SECONDS, findSecond(fault.endUs))
+                .p99())
+        .max()
+        .ifPresent(p99 -> Figures.putNumber(result, "slow_server_p99_ms", p99));
     putMax(result, "serving_after_start_ms", listRecoveryTimes(FaultKind::endsProcess));
     putMax(
         result,
@@ -104,6 +117,10 @@ final class FaultFigures {
     }
     putMax(result, "drain_ms", durationsUs.build());
     putMax(result, "drain_excess_ms", excessesUs.build());
+  }
+
+  private int findSecond(long timeUs) {
+    return (int) Math.rint(timeUs / 1e6 - history.measureStartUs / 1e6);
   }
 
   private LongStream listRecoveryTimes(Predicate<FaultKind> filter) {

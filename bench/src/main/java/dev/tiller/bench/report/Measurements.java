@@ -26,6 +26,10 @@ public final class Measurements {
   public long traceUs;
 
   public long elapsedUs;
+
+  /** The increase of the term. */
+  public long electionCount;
+
   public int snapshottedServerCount;
   public long snapshotMillis;
 

@@ -11,8 +11,8 @@ import dev.tiller.bench.check.Violation;
 import dev.tiller.bench.history.History;
 import dev.tiller.bench.history.JobHistory;
 import dev.tiller.bench.history.RequestRecord;
-import dev.tiller.bench.scenario.Scenario;
 import dev.tiller.bench.scenario.Target;
+import dev.tiller.bench.scenario.Targets;
 import dev.tiller.bench.trace.TraceEvent;
 import dev.tiller.bench.trace.TraceJson;
 import dev.tiller.core.model.StopReason;
@@ -70,9 +70,10 @@ public final class Report {
   }
 
   public ObjectNode buildResult(TraceEvent.Configure configuration) {
-    String scenarioName = configuration.scenario();
+
     long placementCount = listCounts(group -> group.placementCount).sum();
-    ObjectNode result = TraceJson.MAPPER.createObjectNode().put("scenario", scenarioName);
+    ObjectNode result =
+        TraceJson.MAPPER.createObjectNode().put("scenario", configuration.scenario());
     putNumber(result, "changes_per_s", computeRate(changeCount, lastAckUs));
     putNumber(
         result,
@@ -88,7 +89,8 @@ public final class Report {
     CostFigures.addFigures(result, measurements, placementCount, starts.latencies);
     addTaskCounts(result);
     addRequestFigures(result);
-    new FaultFigures(history, jobs).addFigures(result);
+    new FaultFigures(history, jobs).addFigures(result, starts.latencies);
+    result.put("elections", measurements.electionCount);
     conditions.forEach((name, condition) ->
         condition.addFigures(
             result.withObjectProperty("conditions").putObject(name), measurements.reasonSamples));
@@ -102,10 +104,7 @@ public final class Report {
         .counts()
         .forEachEntry((kind, count) -> violations.put(kind.name().toLowerCase(Locale.ROOT), count));
     ObjectNode targets = TraceJson.MAPPER.createObjectNode();
-    for (Target target :
-        Scenario.findByName(scenarioName)
-            .map(scenario -> scenario.listTargets(configuration.conditions()))
-            .orElse(List.of())) {
+    for (Target target : Targets.listTargets(configuration)) {
       targets.put(target.toString(), target.isMetBy(result));
     }
     return result.set("targets_met", targets);

@@ -30,6 +30,22 @@ final class FaultSchedules {
     }
   }
 
+  static void addSlowness(TraceBuilder trace, FaultTarget target) {
+    trace.addFault(5_000, FaultKind.SLOW_NETWORK, target, 15_000);
+    trace.addFault(30_000, FaultKind.SLOW_DISK, target, 15_000);
+    trace.addFault(55_000, FaultKind.SLOW_CPU, target, 15_000);
+  }
+
+  /**
+   * The next snapshot is due 35 s after the previous one, so each server replays the longest log.
+   */
+  static void addFullRestart(TraceBuilder trace) {
+    for (int serverId = 1; serverId <= 5; serverId++) {
+      trace.addFault(1_000, FaultKind.SNAPSHOT, targetServer(serverId), 0);
+      trace.addFault(35_000, FaultKind.POWER_LOSS, targetServer(serverId), 0);
+    }
+  }
+
   static void addQuorumLoss(TraceBuilder trace, int atMs, long durationMs) {
     for (FaultTarget target : List.of(LEADER, FOLLOWER, FOLLOWER)) {
       trace.addFault(atMs, FaultKind.KILL, target, durationMs);

@@ -1,14 +1,15 @@
 package dev.tiller.bench.scenario;
 
+import java.math.BigDecimal;
 import tools.jackson.databind.JsonNode;
 
 /** A bound on one figure of the result, such as {@code start_ms.p99}. */
-public record Target(String figure, boolean upperBound, long limit) {
-  static Target atMost(String figure, long limit) {
+public record Target(String figure, boolean upperBound, double limit) {
+  static Target atMost(String figure, double limit) {
     return new Target(figure, true, limit);
   }
 
-  static Target atLeast(String figure, long limit) {
+  static Target atLeast(String figure, double limit) {
     return new Target(figure, false, limit);
   }
 
@@ -23,6 +24,8 @@ public record Target(String figure, boolean upperBound, long limit) {
 
   @Override
   public String toString() {
-    return figure + (upperBound ? " <= " : " >= ") + limit;
+    return figure
+        + (upperBound ? " <= " : " >= ")
+        + BigDecimal.valueOf(limit).stripTrailingZeros().toPlainString();
   }
 }

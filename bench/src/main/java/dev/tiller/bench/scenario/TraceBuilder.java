@@ -76,7 +76,8 @@ final class TraceBuilder {
   }
 
   /** Adds the workers, and submits the initial jobs in {@code jobPhase}. */
-  TraceBuilder addCluster(Phase jobPhase, int maxInFlight, Set<Condition> conditions) {
+  TraceBuilder addCluster(
+      Phase jobPhase, int maxInFlight, int roundTripMs, Set<Condition> conditions) {
     int nonVoterCount =
         Math.max(0, Math.ceilDiv(size.workerCount(), WORKERS_PER_SERVER) - VOTER_COUNT);
     events.add(
@@ -86,7 +87,8 @@ final class TraceBuilder {
             scenarioName,
             conditions.stream().map(Condition::toString).toList(),
             nonVoterCount,
-            maxInFlight));
+            maxInFlight,
+            roundTripMs));
     int rackCount = Math.max(ClusterSize.MIN_WORKER_COUNT, size.workerCount() / WORKERS_PER_RACK);
     for (int rack = 0; rack < rackCount; rack++) {
       String zone = "z" + rack % ZONE_COUNT;
@@ -154,6 +156,24 @@ final class TraceBuilder {
   /** Submits {@code job} before the initial jobs, while every worker has capacity for it. */
   void addFirstJob(TraceJob job) {
     events.add(1 + listRacks().size(), new TraceEvent.Submit(0, SETUP, job));
+  }
+
+  /** Enlarges every job so far, and gives each initial job five earlier versions without tasks. */
+  void enlargeSpecs(int specBytes) {
+    List<TraceEvent> enlarged = new ArrayList<>();
+    for (TraceEvent event : events) {
+      if (event instanceof TraceEvent.Submit submit) {
+        TraceJob job = submit.job().toBuilder().specBytes(specBytes).build();
+        for (int age = 5; age > 0 && submit.phase() == SETUP; age--) {
+          enlarged.add(new TraceEvent.Submit(0, SETUP, job.withCount(0).withRevision(-1 - age)));
+        }
+        enlarged.add(new TraceEvent.Submit(submit.atMs(), submit.phase(), job));
+      } else {
+        enlarged.add(event);
+      }
+    }
+    events.clear();
+    events.addAll(enlarged);
   }
 
   int scaleCount(int count) {

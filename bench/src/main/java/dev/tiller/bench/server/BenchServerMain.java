@@ -11,14 +11,14 @@ import java.nio.file.Path;
 
 /**
  * Runs a server with {@link FaultHooks}. Arguments: the configuration file, the directory of the
- * high-water mark, and the port file.
+ * high-water mark, the one-way delay of its links in nanoseconds, and the port file.
  */
 public final class BenchServerMain {
   private BenchServerMain() {}
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
     ServerConfig config = TillerServer.loadConfig(Path.of(arguments[0]));
-    var hooks = new FaultHooks(config, Path.of(arguments[1]));
+    var hooks = new FaultHooks(config, Path.of(arguments[1]), Long.parseLong(arguments[2]));
     try (TillerServer server = TillerServer.start(config, hooks);
         var control =
             new ControlServer(
@@ -26,7 +26,7 @@ public final class BenchServerMain {
                 CertificateAuthority.readFrom(config.tlsDirectory()),
                 new ServerProbe(server, hooks))) {
       Runtime.getRuntime().addShutdownHook(new Thread(server::close));
-      control.attachToParent(Path.of(arguments[2]));
+      control.attachToParent(Path.of(arguments[3]));
       server.awaitTermination();
     }
   }

@@ -2,9 +2,11 @@ package dev.tiller.bench.server;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.RateLimiter;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tiller.bench.trace.FaultKind;
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.Member;
+import dev.tiller.protocol.tls.Identity;
 import dev.tiller.protocol.transport.LinkFilter;
 import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.protocol.wire.PeerStatus;
@@ -15,6 +17,7 @@ import dev.tiller.server.consensus.storage.DiskHook;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -34,11 +37,13 @@ final class FaultHooks implements ServerHooks {
   }
 
   private static final int FAST_CLOCK_RATE = 10;
+  private static final Duration SLOW_WRITE_TIME = Duration.ofMillis(50);
   private static final double LAG_RATE_FRACTION = 0.5;
   private static final long RATE_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final int selfId;
   private final Path markDirectory;
+  private final long linkDelayNanos;
   private final List<Integer> peerIds;
   private final AtomicInteger snapshotCount = new AtomicInteger();
   private volatile long lastSnapshotMillis;
@@ -50,7 +55,8 @@ final class FaultHooks implements ServerHooks {
   private volatile long leaderTerm;
   private volatile byte[] lastEntry = new byte[0];
 
-  FaultHooks(ServerConfig config, Path markDirectory) {
+  FaultHooks(ServerConfig config, Path markDirectory, long linkDelayNanos) {
+    this.linkDelayNanos = linkDelayNanos;
     this.markDirectory = markDirectory;
     selfId = config.serverId();
     peerIds = config.members().stream().map(Member::getId).filter(id -> id != selfId).toList();
@@ -119,13 +125,37 @@ final class FaultHooks implements ServerHooks {
 
   @Override
   public LinkFilter getLinkFilter() {
-    return (_, _) -> isEnabled(FaultKind.ISOLATE);
+    return new LinkFilter() {
+      @Override
+      public boolean isBlocked(Identity sender, Identity receiver) {
+        return isEnabled(FaultKind.ISOLATE) || isEnabled(FaultKind.CUT_OFF);
+      }
+
+      // A peer delays its own sends, but a worker does not.
+      @Override
+      public long getDelayNanos(Identity sender, Identity receiver) {
+        if (!(sender instanceof Identity.Server server)) {
+          return linkDelayNanos;
+        }
+        if (server.id() != selfId) {
+          return 0;
+        }
+        return linkDelayNanos
+            + (isEnabled(FaultKind.SLOW_NETWORK)
+                ? TimeUnit.MILLISECONDS.toNanos(FaultKind.SLOW_NETWORK_MILLIS)
+                : 0);
+      }
+    };
   }
 
   @Override
   public DiskHook getDiskHook() {
-    return _ -> {
+    return target -> {
       blockWhileEnabled(FaultKind.STALL_DISK);
+      // A snapshot has many writes for each of its syncs.
+      if (target != DiskHook.Target.SNAPSHOT && isEnabled(FaultKind.SLOW_DISK)) {
+        Uninterruptibles.sleepUninterruptibly(SLOW_WRITE_TIME);
+      }
       if (isEnabled(FaultKind.FILL_DISK)) {
         throw new IOException("No space left on device");
       }

@@ -71,6 +71,12 @@ final class ServerProbe implements ControlServer.Handler {
     }
     if (kind == FaultKind.STALL_CONTROLLER && fault.getEnabled()) {
       server.getExecutor(Component.REPLICA).execute(() -> hooks.blockWhileEnabled(kind));
+    } else if (kind == FaultKind.SLOW_CPU && fault.getEnabled()) {
+      Thread.ofPlatform()
+          .daemon()
+          .start(
+              new ThreadThrottle(
+                  server.getExecutor(Component.REPLICA), () -> hooks.isEnabled(kind)));
     } else if (kind == FaultKind.FALSE_REPORTS && fault.getEnabled()) {
       Thread.startVirtualThread(this::repeatAccusations);
     }

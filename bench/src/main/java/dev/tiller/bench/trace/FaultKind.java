@@ -17,6 +17,16 @@ public enum FaultKind {
   PAUSE(SERVER, WORKERS),
   /** Silently drops all traffic. */
   ISOLATE(SERVER, WORKERS),
+  /** Like {@link #ISOLATE}, but from clients too. */
+  CUT_OFF(SERVER),
+  /** SIGKILL, then a restart without the high-water mark, as after a reboot. */
+  POWER_LOSS(SERVER),
+  /** Everything that the server sends takes {@link #SLOW_NETWORK_MILLIS} longer. */
+  SLOW_NETWORK(SERVER),
+  /** Each synchronous write takes 50 ms. */
+  SLOW_DISK(SERVER),
+  /** The thread that applies entries and decides commands runs at a fifth of its speed. */
+  SLOW_CPU(SERVER),
   /** SIGKILL, then a restart with an empty disk. */
   WIPE(SERVER, WORKERS),
   /** SIGKILL, then a restart with an older copy of the disk. */
@@ -50,6 +60,8 @@ public enum FaultKind {
   /** Commits an undecodable entry, and an entry that breaks an invariant of the job. */
   BAD_RECORD(JOB);
 
+  public static final int SLOW_NETWORK_MILLIS = 100;
+
   private final ImmutableSet<FaultTarget.Scope> scopes;
 
   FaultKind(FaultTarget.Scope... scopes) {
@@ -65,12 +77,16 @@ public enum FaultKind {
   }
 
   public boolean endsProcess() {
-    return this == KILL || this == TERMINATE || damagesDisk();
+    return this == KILL || this == TERMINATE || this == POWER_LOSS || damagesDisk();
   }
 
   /** Whether a server or worker with this fault certainly cannot communicate. */
   public boolean disablesNode() {
-    return endsProcess() || this == PAUSE || this == ISOLATE;
+    return endsProcess() || this == PAUSE || this == ISOLATE || this == CUT_OFF;
+  }
+
+  public boolean slowsServer() {
+    return this == SLOW_NETWORK || this == SLOW_DISK || this == SLOW_CPU;
   }
 
   /** Whether a server with this fault may be unable to be part of a quorum. */

@@ -72,7 +72,7 @@ public record Trace(List<Line> lines) {
   public Configure getConfiguration() {
     return selectEvents(Configure.class)
         .findFirst()
-        .orElse(new Configure(0, Phase.SETUP, "custom", List.of(), 0, 0));
+        .orElse(new Configure(0, Phase.SETUP, "custom", List.of(), 0, 0, 0));
   }
 
   private static TraceEvent parseEvent(ObjectReader reader, String text, Path file, int index) {

@@ -47,6 +47,7 @@ public sealed interface TraceEvent {
    * @param conditions select the targets, together with {@code scenario}
    * @param nonVoters servers in addition to the five voters
    * @param maxInFlight the most unanswered requests of the measure phase; 0 for the default
+   * @param roundTripMs added to every link between clients, servers and workers
    */
   record Configure(
       double atMs,
@@ -54,12 +55,21 @@ public sealed interface TraceEvent {
       String scenario,
       List<String> conditions,
       @JsonInclude(Include.NON_DEFAULT) int nonVoters,
-      @JsonInclude(Include.NON_DEFAULT) int maxInFlight)
+      @JsonInclude(Include.NON_DEFAULT) int maxInFlight,
+      @JsonInclude(Include.NON_DEFAULT) double roundTripMs)
       implements TraceEvent {
     public Configure {
       checkArgument(scenario != null, "scenario is required");
       conditions = List.copyOf(requireNonNullElse(conditions, List.of()));
       checkArgument(nonVoters >= 0 && maxInFlight >= 0, "non_voters or max_in_flight is negative");
+      checkArgument(
+          roundTripMs >= 0 && roundTripMs <= 1_000,
+          "round_trip_ms=%s is not from 0 to 1000",
+          roundTripMs);
+    }
+
+    public long computeOneWayDelayNanos() {
+      return Math.round(roundTripMs * 500_000);
     }
   }
 

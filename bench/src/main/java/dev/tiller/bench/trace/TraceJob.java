@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxParallel 0 replaces all tasks at once
  * @param runForMs absent if the tasks run until they are stopped
  * @param maxRestartDelayMs absent for the default
+ * @param specBytes the size of further variables and files, whose content depends only on the id
  * @param condition names the separate figures in which the job counts; absent for the main figures
  */
 public record TraceJob(
@@ -36,6 +37,7 @@ public record TraceJob(
     List<String> ports,
     List<String> dependsOn,
     @Nullable Long maxRestartDelayMs,
+    @JsonInclude(Include.NON_DEFAULT) int specBytes,
     @Nullable String condition) {
   /** Carries the revision to the tasks, whose workers report it. */
   public static final String REVISION_VARIABLE = "TILLER_BENCH_REVISION";
@@ -45,6 +47,10 @@ public record TraceJob(
   public TraceJob {
     checkArgument(id != null, "job.id is required");
     checkArgument(cpu > 0 && memoryMb > 0, "job.cpu and job.memory_mb must be positive");
+    checkArgument(
+        specBytes >= 0 && specBytes <= 1 << 20,
+        "job.spec_bytes=%s is not from 0 to 1 MiB",
+        specBytes);
     type = requireNonNullElse(type, JobType.SERVICE);
     priority = requireNonNullElse(priority, DEFAULT_PRIORITY);
     datacenters = List.copyOf(requireNonNullElse(datacenters, List.of()));
@@ -73,6 +79,7 @@ public record TraceJob(
         .ports(ports)
         .dependsOn(dependsOn)
         .maxRestartDelayMs(maxRestartDelayMs)
+        .specBytes(specBytes)
         .condition(condition);
   }
 
@@ -91,6 +98,7 @@ public record TraceJob(
         && cpu == other.cpu
         && memoryMb == other.memoryMb
         && exitCode == other.exitCode
+        && specBytes == other.specBytes
         && datacenters.equals(other.datacenters)
         && constraints.equals(other.constraints)
         && ports.equals(other.ports)

@@ -22,6 +22,7 @@ public final class TraceJobBuilder {
   private List<String> ports = List.of();
   private List<String> dependsOn = List.of();
   private @Nullable Long maxRestartDelayMs;
+  private int specBytes;
   private @Nullable String condition;
 
   TraceJobBuilder(String id, int cpu, int memoryMb) {
@@ -95,6 +96,11 @@ public final class TraceJobBuilder {
     return this;
   }
 
+  public TraceJobBuilder specBytes(int specBytes) {
+    this.specBytes = specBytes;
+    return this;
+  }
+
   public TraceJobBuilder condition(@Nullable String condition) {
     this.condition = condition;
     return this;
@@ -118,6 +124,7 @@ public final class TraceJobBuilder {
         ports,
         dependsOn,
         maxRestartDelayMs,
+        specBytes,
         condition);
   }
 }

@@ -33,7 +33,7 @@ class ReportTest {
 
     JsonNode result = buildResult();
     assertThat(result.at("/start_ms/max").asDouble()).isEqualTo(305);
-    assertThat(result.at("/targets_met/start_ms.max <= 250").asBoolean()).isFalse();
+    assertThat(result.at("/targets_met/start_ms.max <= 100").toString()).isEqualTo("false");
     assertThat(result.at("/targets_met/violations <= 0").asBoolean()).isTrue();
   }
 
@@ -46,7 +46,7 @@ class ReportTest {
     assertThat(result.get("never_started").asInt()).isEqualTo(1);
     assertThat(result.at("/start_ms/p50").asDouble()).isEqualTo(5);
     assertThat(Double.parseDouble(result.at("/start_ms/max").toString())).isInfinite();
-    assertThat(result.at("/targets_met/start_ms.max <= 250").asBoolean()).isFalse();
+    assertThat(result.at("/targets_met/start_ms.max <= 100").toString()).isEqualTo("false");
   }
 
   @Test
@@ -214,6 +214,17 @@ class ReportTest {
   }
 
   @Test
+  void slowServerHasTwoSecondsToLeaveThePath() {
+    builder.addFault(FaultKind.SLOW_DISK, "server:1", 5_000, 20_000);
+    for (int second = 0; second < 25; second++) {
+      builder.submitJob(second * 1_000L, "j" + second, "'cpu':1,'memory_mb':1");
+      builder.startTask(second * 1_000L + (second == 6 ? 900 : second), "j" + second, 0, 1, 0);
+    }
+
+    assertThat(buildResult().get("slow_server_p99_ms").asDouble()).isEqualTo(19);
+  }
+
+  @Test
   void costsCoverAllServersAndNoOtherProcess() {
     builder.submitJob(0, "j", "'count':2");
     builder.startTask(5, "j", 0, 1, 0);
@@ -237,7 +248,7 @@ class ReportTest {
                 "fleet-1", new ProcessSample(50, 0, 9 << 20))));
     JsonNode result =
         new Report(builder.build(), measurements)
-            .buildResult(new TraceEvent.Configure(0, SETUP, "wave", List.of(conditions), 0, 0));
+            .buildResult(new TraceEvent.Configure(0, SETUP, "wave", List.of(conditions), 0, 0, 0));
     assertThat(TraceJson.MAPPER.writeValueAsString(result)).doesNotContain("\n", "Infinity", "NaN");
     return result;
   }

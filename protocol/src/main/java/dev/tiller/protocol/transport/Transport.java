@@ -161,6 +161,7 @@ public final class Transport implements AutoCloseable {
     if (!linkFilter.equals(LinkFilter.NONE)) {
       channel
           .pipeline()
+          .addLast(new LinkDelayHandler(linkFilter, tls.getIdentity(), adapter::getPeer))
           .addLast(new LinkFilterHandler(linkFilter, tls.getIdentity(), adapter::getPeer));
     }
     SslHandler sslHandler = sslContext.newHandler(channel.alloc());

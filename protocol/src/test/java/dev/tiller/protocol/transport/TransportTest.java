@@ -37,9 +37,23 @@ class TransportTest {
 
   private final BlockingQueue<Endpoint> accepted = new LinkedBlockingQueue<>();
   private volatile LinkFilter clientFilter = LinkFilter.NONE;
+  private volatile long clientDelayMillis;
   private final Transport serverTransport = new Transport("server", 2);
   private final Transport clientTransport =
-      new Transport("client", 2, (sender, receiver) -> clientFilter.isBlocked(sender, receiver));
+      new Transport(
+          "client",
+          2,
+          new LinkFilter() {
+            @Override
+            public boolean isBlocked(Identity sender, Identity receiver) {
+              return clientFilter.isBlocked(sender, receiver);
+            }
+
+            @Override
+            public long getDelayNanos(Identity sender, Identity receiver) {
+              return MILLISECONDS.toNanos(clientDelayMillis);
+            }
+          });
   private Listener listener;
 
   private static final class Endpoint implements ConnectionHandler {
@@ -182,6 +196,25 @@ class TransportTest {
     clientFilter = LinkFilter.NONE;
     assertThat(client.frames.poll(10, SECONDS)).containsExactly(1);
     assertThat(client.closed.get(10, SECONDS)).isEmpty();
+  }
+
+  @Test
+  void delayedLinkKeepsTheOrderOfFramesAndClose() throws Exception {
+    clientDelayMillis = 50;
+    Endpoint client = connectWorker();
+    Endpoint server = accepted.poll(10, SECONDS);
+
+    long startNanos = System.nanoTime();
+    client.connection.sendMessage(new byte[] {1});
+    assertThat(server.frames.poll(10, SECONDS)).containsExactly(1);
+    server.connection.sendMessage(new byte[] {2});
+    server.connection.sendMessage(new byte[] {3});
+    server.connection.close();
+
+    assertThat(client.frames.poll(10, SECONDS)).containsExactly(2);
+    assertThat(System.nanoTime() - startNanos).isGreaterThanOrEqualTo(MILLISECONDS.toNanos(100));
+    assertThat(client.closed.get(10, SECONDS)).isEmpty();
+    assertThat(client.frames.poll()).containsExactly(3);
   }
 
   @Test
