@@ -11,6 +11,7 @@ import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.state.ClusterState;
+import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -94,11 +95,14 @@ class ConsistencyTest extends DirectedTest {
     requireAllLeases();
     cluster.servers.forEach(server -> server.diskBytesPerSecond = 4_000_000);
     JobSpec.Builder spec = Jobs.createService("large", 0);
-    spec.getTaskBuilder()
-        .addFiles(InlineFile.newBuilder().setPath("data").setContent("x".repeat(16_000)));
+    InlineFile.Builder file = spec.getTaskBuilder().addFilesBuilder().setPath("data");
+    byte[] content = new byte[12_000];
 
     for (int index = 0; index < 30_000; index++) {
-      Command.Builder command = Jobs.putJob(setCommand(spec, "v" + index));
+      // Content that the state already has would not reach the disk.
+      cluster.events.random.nextBytes(content);
+      file.setContent(Base64.getEncoder().encodeToString(content));
+      Command.Builder command = Jobs.putJob(spec);
       cluster.clients.sendWrite(
           cluster.clients.createWrite(command), cluster.getServer(index % 3 + 1));
       cluster.runFor(400 * MICROSECOND);

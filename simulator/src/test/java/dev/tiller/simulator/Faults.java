@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -65,6 +66,25 @@ final class Faults {
 
   Runnable partitionServers(List<Integer> leftIds, List<Integer> rightIds) {
     return combineUndos(List.of(blockTraffic(leftIds, rightIds), blockTraffic(rightIds, leftIds)));
+  }
+
+  /**
+   * Withholds the commands that {@code server} forwards, as a stalled TCP connection does. The undo
+   * delivers them in order, to the process that they were sent to.
+   */
+  Runnable delayCommands(Server server) {
+    return delayMessages(server, PeerMessage::hasCommands);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  Runnable delayMessages(Server server, Predicate<PeerMessage> selector) {
+    List<Runnable> deliveries = new ArrayList<>();
+    Server.MessageDelay delay = new Server.MessageDelay(selector, deliveries);
+    server.messageDelays.add(delay);
+    return () -> {
+      server.messageDelays.removeIf(other -> other == delay);
+      deliveries.forEach(Runnable::run);
+    };
   }
 
   Runnable isolateHost(int hostId) {

@@ -11,6 +11,7 @@ import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.JobWrite;
+import dev.tiller.core.model.PackedSpec;
 import dev.tiller.core.model.PutJob;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.ClusterState;
@@ -157,7 +158,12 @@ final class JobModel {
           case UNCHANGED ->
               switch (command.getKindCase()) {
                 case STOP_JOB -> job == null || (job.stopped && !command.getStopJob().getPurge());
-                case PUT_JOB -> job != null && !job.stopped && job.getSpec().equals(put.getSpec());
+                case PUT_JOB ->
+                    job != null
+                        && !job.stopped
+                        && PackedSpec.pack(job.getSpec())
+                            .spec()
+                            .equals(PackedSpec.pack(put.getSpec()).spec());
                 case SCALE_JOB ->
                     job != null && job.getSpec().getCount() == command.getScaleJob().getCount();
                 default -> job != null;
@@ -206,7 +212,7 @@ final class JobModel {
             ? (expected == null && actual == null)
             : (expected.version == actual.job().getVersion()
                 && expected.stopped == actual.job().getStopped()
-                && actual.getSpec().equals(expected.getSpec()));
+                && actual.getSpec().equals(PackedSpec.pack(expected.getSpec()).spec()));
     if (!matches) {
       throw new Violation(
           "P1: job=%s is {%s}, and its commands give version=%s",

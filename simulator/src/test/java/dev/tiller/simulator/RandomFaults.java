@@ -163,6 +163,12 @@ final class RandomFaults {
   }
 
   private Fault drawNetworkFault(Server server) {
+    if (events.drawPercent(20)) {
+      return random.nextBoolean()
+          ? createFault("delay the commands of", server, () -> faults.delayCommands(server))
+          : createFault(
+              "delay the messages of", server, () -> faults.delayMessages(server, _ -> true));
+    }
     List<Integer> leftIds =
         keepsQuorum || random.nextBoolean() ? List.of(server.id) : drawSubset(faults.getHostIds());
     List<Integer> candidateIds =

@@ -143,7 +143,7 @@ final class RandomWorkload {
 
   private void drawTask(JobSpec.Builder spec) {
     TaskTemplate.Builder task =
-        spec.getTaskBuilder().clearEnv().clearHealthCheck().clearTimeoutMs();
+        spec.getTaskBuilder().clearEnv().clearFiles().clearHealthCheck().clearTimeoutMs();
     task.setCommand(0, "v" + random.nextInt(3)).setLeaseMs(events.drawElement(leaseChoicesMillis));
     task.setResources(
         Resources.newBuilder()
@@ -151,6 +151,12 @@ final class RandomWorkload {
             .setMemoryMib(events.drawElement(List.of(64, 64, 512, 2_048)))
             .addAllPortNames(
                 List.of("http", "admin").subList(0, Math.max(0, random.nextInt(-2, 3)))));
+    if (random.nextBoolean()) {
+      // Large enough to be packed, and shared among jobs and versions.
+      task.addFilesBuilder()
+          .setPath("data")
+          .setContent("line %d".formatted(random.nextInt(3)).repeat(500));
+    }
     if (events.drawPercent(40)) {
       Jobs.setVariable(spec, SimulatedRuntime.STOP_MS, events.drawElement(List.of(5, 400, 60_000)));
     }

@@ -12,11 +12,15 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** A server machine, which runs a production {@link ServerNode} on simulated threads. */
 final class Server {
+  /** Collects the deliveries of the selected messages, instead of sending them. */
+  record MessageDelay(Predicate<PeerMessage> selector, List<Runnable> deliveries) {}
+
   final int id;
   final Clock clock;
 
@@ -24,7 +28,11 @@ final class Server {
   final List<UnaryOperator<PeerMessage>> outboundFilters = new ArrayList<>();
 
   final List<UnaryOperator<PeerMessage>> inboundFilters = new ArrayList<>();
+  final List<MessageDelay> messageDelays = new ArrayList<>();
   int proposalLossPercent;
+
+  /** Takes effect at the next start. */
+  long heapBytes = 4L << 30;
 
   /** Limits the rate of the proposals that this server writes as leader; 0 is unlimited. */
   long diskBytesPerSecond;
@@ -175,10 +183,14 @@ final class Server {
       PeerMessage sent = applyFilters(outboundFilters, original);
       PeerMessage message = applyFilters(target.inboundFilters, sent);
       if (receiver != null && message != null) {
-        cluster.network.sendDatagram(
-            id,
-            serverId,
-            () -> receiver.ioThread.deliverTask(() -> receiver.node.onPeerMessage(id, message)));
+        Runnable delivery =
+            () -> receiver.ioThread.deliverTask(() -> receiver.node.onPeerMessage(id, message));
+        messageDelays.stream()
+            .filter(delay -> delay.selector().test(message))
+            .findFirst()
+            .ifPresentOrElse(
+                delay -> delay.deliveries().add(delivery),
+                () -> cluster.network.sendDatagram(id, serverId, delivery));
       }
     }
 
@@ -209,6 +221,11 @@ final class Server {
     @Override
     public void writeTimeline(byte[] bytes) {
       timelineBytes = bytes;
+    }
+
+    @Override
+    public long getHeapBytes() {
+      return heapBytes;
     }
 
     @Override

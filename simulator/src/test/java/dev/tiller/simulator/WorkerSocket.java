@@ -93,6 +93,11 @@ final class WorkerSocket implements GatewayConnector.Connection {
     }
 
     @Override
+    public boolean checkAuthorization() {
+      return true;
+    }
+
+    @Override
     public void sendToWorker(GatewayMessage message) {
       if (!machine.dropsMessage.test(message)) {
         sendToAgent(() -> listener.onMessage(message));

@@ -1,5 +1,6 @@
 package dev.tiller.core.controller;
 
+import com.google.common.primitives.Ints;
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.ClusterInfo;
 import dev.tiller.core.model.Command;
@@ -37,6 +38,7 @@ public final class Controller {
   private final WorkerCommands workerCommands;
   private final LeaseMonitor leaseMonitor;
   private final long termMarkId;
+  private long oldestAcceptedSequence;
   private long generationStartNanos;
   private long watcherRefreshNanos;
 
@@ -61,8 +63,18 @@ public final class Controller {
    *     the command
    */
   public CommandResult decideCommand(Command command, int originId, long acceptedSequence) {
+    boolean delayed = acceptedSequence < oldestAcceptedSequence;
+    if (delayed
+        && command.getWorkerBatch().getRenewalsCount()
+                + command.getWorkerBatch().getRegistrationsCount()
+            > 0) {
+      Command.Builder stripped = command.toBuilder();
+      stripped.getWorkerBatchBuilder().clearRenewals().clearRegistrations();
+      decideGuarded(stripped.build());
+      return Results.createError(Code.UNAVAILABLE, "the batch's renewals were delayed");
+    }
     if (!command.hasIdempotencyKey()) {
-      return decideGuarded(command, originId);
+      return decideGuarded(command);
     }
     long commandHash = Digests.hashRecord(0, command);
     IdempotencyRecord earlier = tip.getState().findIdempotencyRecord(command.getIdempotencyKey());
@@ -71,13 +83,13 @@ public final class Controller {
           ? earlier.getResult()
           : Results.createError(Code.INVALID, "Idempotency-Key was used for another request");
     }
-    if (acceptedSequence < tip.getState().getPreviousGeneration().firstSequence()) {
+    if (delayed || acceptedSequence < tip.getState().getPreviousGeneration().firstSequence()) {
       return Results.createError(
           Code.OUTCOME_UNKNOWN,
-          "acceptedSequence=%d is older than the idempotency records",
+          "the request was delayed for too long since acceptedSequence=%d",
           acceptedSequence);
     }
-    CommandResult result = decideGuarded(command, originId);
+    CommandResult result = decideGuarded(command);
     // A refusal is recorded too: a delayed copy of the command must not succeed later.
     tip.commitTransaction(
         Transaction.newBuilder()
@@ -90,11 +102,13 @@ public final class Controller {
     return result;
   }
 
-  private CommandResult decideGuarded(Command command, int originId) {
-    return runGuarded("command:" + command.getKindCase(), () -> dispatchCommand(command, originId));
+  private CommandResult decideGuarded(Command command) {
+    return runGuarded(
+        "command:" + command.getKindCase(),
+        () -> Admission.decideWithinBudget(tip, command, this::dispatchCommand));
   }
 
-  private CommandResult dispatchCommand(Command command, int originId) {
+  private CommandResult dispatchCommand(Command command) {
     if (!command.getTokenHash().isEmpty()
         && tip.getState().findToken(command.getTokenHash()) == null) {
       return Results.createError(Code.UNAUTHORIZED, "the token is unknown or revoked");
@@ -110,7 +124,8 @@ public final class Controller {
       case REMOVE_WORKER -> leaseMonitor.removeWorker(command.getRemoveWorker());
       case RELEASE_HOLD -> Epochs.releaseHold(tip);
       case ENROL_WORKER -> workerCommands.enrolWorker(command.getEnrolWorker());
-      case WORKER_BATCH -> workerCommands.recordBatch(command.getWorkerBatch(), originId);
+      case WORKER_BATCH -> workerCommands.recordBatch(command.getWorkerBatch());
+      case REVOKE_WORKER -> workerCommands.revokeWorker(command.getRevokeWorker());
       case PUT_TOKEN -> TokenCommands.putToken(tip, command.getPutToken());
       case REVOKE_TOKEN -> TokenCommands.revokeToken(tip, command.getRevokeToken());
       case RECORD_INCIDENT -> {
@@ -119,7 +134,7 @@ public final class Controller {
       }
       case REPAIR_JOB -> repairJob(command.getRepairJob().getName());
       case READ_BARRIER -> Results.UNCHANGED;
-      case REVOKE_WORKER, ADD_SERVER, REMOVE_SERVER, TRANSFER_LEADER, KIND_NOT_SET ->
+      case ADD_SERVER, REMOVE_SERVER, TRANSFER_LEADER, KIND_NOT_SET ->
           Results.createError(
               Code.INVALID, "the leader does not know command=%s", command.getKindCase());
     };
@@ -147,6 +162,15 @@ public final class Controller {
       tip.recordIncident(Incident.Kind.TRANSACTION_REJECTED, subject, detail);
       return Results.createError(Code.INTERNAL_ERROR, "%s", detail);
     }
+  }
+
+  /** A command that was accepted before {@code sequence} counts as delayed, and has no effect. */
+  public void setOldestAcceptedSequence(long sequence) {
+    oldestAcceptedSequence = sequence;
+  }
+
+  public void recordStateBudget(long budgetBytes) {
+    Admission.recordBudget(tip, budgetBytes);
   }
 
   public void addPlan(Plan plan) {
@@ -197,12 +221,15 @@ public final class Controller {
    */
   public void recordHistory(long epoch, int maxLeaseMillis) {
     Epochs.recordHistory(tip, epoch, termMarkId, maxLeaseMillis);
+    recordClusterInfo(tip.getState().getClusterInfo().getMembersList(), 0);
   }
 
   /** Records the log's membership, and raises the feature level to one that all servers know. */
   public void recordClusterInfo(List<Member> members, int commonFeatureLevel) {
     ClusterInfo info = tip.getState().getClusterInfo();
-    int featureLevel = Math.max(Math.max(1, info.getFeatureLevel()), commonFeatureLevel);
+    int featureLevel =
+        Ints.max(
+            EntryApplier.MIN_WRITTEN_FEATURE_LEVEL, info.getFeatureLevel(), commonFeatureLevel);
     boolean sameMembers = info.getMembersList().equals(members);
     if (sameMembers && info.getFeatureLevel() == featureLevel) {
       return;

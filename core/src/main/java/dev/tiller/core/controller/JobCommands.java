@@ -2,6 +2,7 @@ package dev.tiller.core.controller;
 
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
+import dev.tiller.core.model.Content;
 import dev.tiller.core.model.DispatchJob;
 import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
@@ -9,6 +10,7 @@ import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.JobWrite;
+import dev.tiller.core.model.PackedSpec;
 import dev.tiller.core.model.Parameters;
 import dev.tiller.core.model.PromoteJob;
 import dev.tiller.core.model.PutJob;
@@ -34,7 +36,8 @@ final class JobCommands {
   }
 
   CommandResult putJob(PutJob command) {
-    JobSpec spec = Submissions.getEffectiveSpec(tip.getState(), command);
+    PackedSpec packed = PackedSpec.pack(Submissions.getEffectiveSpec(tip.getState(), command));
+    JobSpec spec = packed.spec();
     JobState visible = tip.getState().findVisibleJob(spec.getName());
     long version = visible == null ? 0 : visible.job().getVersion();
     if (command.hasExpectedVersion() && command.getExpectedVersion() != version) {
@@ -47,8 +50,12 @@ final class JobCommands {
     if (problem != null) {
       return Results.createError(Code.INVALID, "%s", problem);
     }
+    List<Content> contents =
+        command.getContentsCount() > 0 ? command.getContentsList() : packed.contents();
     CommandResult result =
-        commitChange(JobVersions.writeSpec(tip, tip.getState().findJob(spec.getName()), spec));
+        commitChange(
+            JobVersions.writeSpec(tip, tip.getState().findJob(spec.getName()), spec)
+                .addAllPutContents(tip.getState().getContents().selectMissing(contents)));
     return visible == null ? result.toBuilder().setCreated(true).build() : result;
   }
 

@@ -1,5 +1,6 @@
 package dev.tiller.core.controller;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
@@ -8,6 +9,7 @@ import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
+import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -21,7 +23,7 @@ final class JobVersions {
 
   private JobVersions() {}
 
-  /** Returns the write that makes {@code spec} the running version of the job. */
+  /** Returns the write that makes {@code spec}, which is packed, the running version of the job. */
   static JobWrite.Builder writeSpec(Tip tip, @Nullable JobState existing, JobSpec spec) {
     JobWrite.Builder write = JobWrite.newBuilder().setName(spec.getName());
     JobState old = existing;
@@ -38,7 +40,7 @@ final class JobVersions {
             ? Job.newBuilder().setRunId(tip.getSequence() + tip.getState().getLastTaskId())
             : old.job().toBuilder().clearFinishedAtMs().clearFailed().clearQuarantineReason();
     job.setVersion(old.job().getVersion() + 1);
-    long revision = JobSpecs.computeRevision(spec, job.getRunId());
+    long revision = findRevision(tip.getState(), old, spec, job.getRunId());
     JobVersion previous = newRun ? null : old.findVersion(old.job().getVersion());
     boolean sameRevision = previous != null && previous.getRevision() == revision;
     if (previous == null || !previous.getSpec().getSchedule().equals(spec.getSchedule())) {
@@ -64,6 +66,26 @@ final class JobVersions {
               .setPromoted(spec.getUpdate().getCanary() == 0 || previous == null));
     }
     return appendVersion(tip, old, write.setJob(job), spec, revision);
+  }
+
+  /** A spec that feature level 1 stored unpacked keeps the revision of that form within its run. */
+  private static long findRevision(ClusterState state, JobState job, JobSpec spec, long runId) {
+    long revision = JobSpecs.computeRevision(spec, runId);
+    ByteString contentIds = spec.getTask().getContentIds();
+    if (contentIds.isEmpty() || job.job().getRunId() != runId) {
+      return revision;
+    }
+    for (JobVersion version : job.versions().reversed()) {
+      if (version.getSpec().getTask().getContentIds().equals(contentIds)
+          && JobSpecs.computeRevision(version.getSpec(), runId) == revision
+          && (version.getRevision() == revision
+              || version.getVersion() == job.job().getVersion()
+              || version.getRevision()
+                  == JobSpecs.computeRevision(state.unpackSpec(spec), runId))) {
+        return version.getRevision();
+      }
+    }
+    return revision;
   }
 
   private static boolean isStable(JobState job, long revision) {

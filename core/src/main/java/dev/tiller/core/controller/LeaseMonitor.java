@@ -159,13 +159,14 @@ final class LeaseMonitor {
     long renewalSequence = tip.getState().getRenewalSequence(worker.id());
     if (worker.status() != Worker.Status.DOWN
         && attestations.isExpired(renewalSequence, Leases.DEFAULT_LEASE_MILLIS)) {
-      transaction.addPutWorkers(worker.worker().toBuilder().setStatus(Worker.Status.DOWN));
+      transaction.addPutWorkers(WorkerCommands.changeStatus(tip, worker, Worker.Status.DOWN));
       proof.addAll(attestations.getProof(Leases.DEFAULT_LEASE_MILLIS));
       counters.expiredWorkers.increment();
     }
     boolean full = false;
-    for (int index = 0; index < worker.getSlotCount() && !full; index++) {
-      expireTasks(worker, worker.slots().get(index), transaction, proof);
+    List<AssignedSlot> slots = worker.slots();
+    for (int index = 0; index < slots.size() && !full; index++) {
+      expireTasks(worker, slots.get(index), transaction, proof);
       full = transaction.getJobWritesCount() == MAX_LOST_SLOTS_PER_TRANSACTION;
     }
     if (worker.worker().getDeclaredOff() && !full) {

@@ -4,6 +4,7 @@ import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobWrite;
+import dev.tiller.core.model.PackedSpec;
 import dev.tiller.core.model.Schedule;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.Variable;
@@ -11,6 +12,7 @@ import dev.tiller.core.scheduler.CronSchedule;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobLinks.Relation;
 import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.StateBudget;
 import io.lacuna.bifurcan.ISet;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -49,7 +51,15 @@ final class Templates {
         tip.getState().getJobLinks().getNames(Relation.UNFINISHED_CHILD, template.name());
     if (!launched
         && (unfinishedNames.size() == 0 || schedule.getOverlap() == Schedule.Overlap.ALLOW)) {
-      commitChild(tip, queue, template, job, suffix, List.of(), dueMillis);
+      Tip.Savepoint savepoint = tip.createSavepoint();
+      commitChild(tip, queue, template, job.clone(), suffix, List.of(), dueMillis);
+      String refusal = StateBudget.findRefusal(savepoint.state(), tip.getState());
+      if (refusal != null) {
+        tip.rollBack(savepoint);
+        job.setBlockedReason("the launch at %s was skipped: %s".formatted(suffix, refusal));
+        tip.commitTransaction(JobWrite.newBuilder().setName(template.name()).setJob(job));
+        queue.notifyWatchers(template.name());
+      }
     } else if (!launched && schedule.getOverlap() == Schedule.Overlap.WAIT) {
       queue.watchJob(unfinishedNames.nth(0), template.name());
     } else {
@@ -124,13 +134,12 @@ final class Templates {
       List<Variable> arguments,
       long scheduledAtMillis) {
     String name = getChildName(template, suffix);
-    JobSpec.Builder spec =
-        template.getSpec().toBuilder().setName(name).clearSchedule().clearParameters();
-    TreeMap<String, Variable> environment = new TreeMap<>();
-    spec.getTask().getEnvList().forEach(variable -> environment.put(variable.getName(), variable));
-    arguments.forEach(variable -> environment.put(variable.getName(), variable));
-    spec.getTaskBuilder().clearEnv().addAllEnv(environment.values());
-    JobWrite.Builder child = JobVersions.writeSpec(tip, tip.getState().findJob(name), spec.build());
+    PackedSpec packed = addArguments(tip.getState(), template.getSpec(), arguments);
+    JobSpec spec =
+        packed.spec().toBuilder().setName(name).clearSchedule().clearParameters().build();
+    JobWrite.Builder child =
+        JobVersions.writeSpec(tip, tip.getState().findJob(name), spec)
+            .addAllPutContents(tip.getState().getContents().selectMissing(packed.contents()));
     child.getJobBuilder().setScheduledAtMs(scheduledAtMillis);
     tip.commitTransaction(
         Transaction.newBuilder()
@@ -138,11 +147,24 @@ final class Templates {
             .addJobWrites(
                 JobWrite.newBuilder()
                     .setName(template.name())
-                    .setJob(templateJob.setLastChild(name)))
+                    .setJob(templateJob.setLastChild(name).clearBlockedReason()))
             .build());
     queue.markDirty(name);
     queue.notifyWatchers(template.name());
     return name;
+  }
+
+  private static PackedSpec addArguments(
+      ClusterState state, JobSpec packedSpec, List<Variable> arguments) {
+    if (arguments.isEmpty()) {
+      return new PackedSpec(packedSpec, List.of());
+    }
+    JobSpec.Builder spec = state.unpackSpec(packedSpec).toBuilder();
+    TreeMap<String, Variable> environment = new TreeMap<>();
+    spec.getTask().getEnvList().forEach(variable -> environment.put(variable.getName(), variable));
+    arguments.forEach(variable -> environment.put(variable.getName(), variable));
+    spec.getTaskBuilder().clearEnv().addAllEnv(environment.values());
+    return PackedSpec.pack(spec.build());
   }
 
   private static String getChildName(JobState template, String suffix) {

@@ -7,15 +7,16 @@ import dev.tiller.core.model.EnrolWorker;
 import dev.tiller.core.model.Incident;
 import dev.tiller.core.model.Registration;
 import dev.tiller.core.model.RetiredIncarnation;
+import dev.tiller.core.model.RevokeWorker;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.core.model.WorkerSession;
+import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.StateBudget;
 import dev.tiller.core.state.WorkerState;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.List;
@@ -28,7 +29,8 @@ final class WorkerCommands {
 
   private final Tip tip;
   private final TaskReports taskReports;
-  private final Int2IntMap gatewayIdsByWorker = new Int2IntOpenHashMap();
+  // Of each worker's newest renewal in this term.
+  private final Int2LongMap requestIdsByWorker = new Int2LongOpenHashMap();
   private final Int2LongMap reportedDuplicatesByWorker = new Int2LongOpenHashMap();
 
   WorkerCommands(Tip tip, TaskReports taskReports) {
@@ -36,20 +38,28 @@ final class WorkerCommands {
     this.taskReports = taskReports;
   }
 
-  CommandResult recordBatch(WorkerBatch batch, int gatewayId) {
-    for (Registration registration : batch.getRegistrationsList()) {
-      registerWorker(registration, gatewayId);
-    }
+  /** Returns the record of {@code worker} with a new status, which no earlier message can undo. */
+  static Worker.Builder changeStatus(Tip tip, WorkerState worker, Worker.Status status) {
+    return worker.worker().toBuilder().setStatus(status).setStatusSequence(tip.getSequence());
+  }
+
+  CommandResult recordBatch(WorkerBatch batch) {
+    batch.getRegistrationsList().forEach(this::registerWorker);
     Transaction.Builder renewals = Transaction.newBuilder().setRenewalSequence(tip.getSequence());
     for (WorkerSession session : batch.getRenewalsList()) {
       WorkerState worker = findCurrentWorker(session);
-      if (worker != null) {
-        renewals.addRenewedWorkerIds(worker.id());
-        gatewayIdsByWorker.put(worker.id(), gatewayId);
-        if (worker.status() != Worker.Status.READY) {
-          renewals.addPutWorkers(worker.worker().toBuilder().setStatus(Worker.Status.READY));
-        }
+      if (worker == null) {
+        continue;
       }
+      if (worker.status() != Worker.Status.READY) {
+        if (session.hasObservedSequence()
+            && predatesRecord(session.getObservedSequence(), worker)) {
+          continue;
+        }
+        renewals.addPutWorkers(changeStatus(tip, worker, Worker.Status.READY));
+      }
+      renewals.addRenewedWorkerIds(worker.id());
+      requestIdsByWorker.mergeLong(worker.id(), session.getRequestId(), Math::max);
     }
     if (renewals.getRenewedWorkerIdsCount() > 0) {
       tip.commitTransaction(renewals.build());
@@ -57,32 +67,40 @@ final class WorkerCommands {
     taskReports.recordReports(batch.getReportsList());
     for (WorkerSession session : batch.getDisconnectionsList()) {
       WorkerState worker = findCurrentWorker(session);
-      if (worker != null
-          && worker.status() == Worker.Status.READY
-          && gatewayIdsByWorker.getOrDefault(worker.id(), gatewayId) == gatewayId) {
-        putWorker(worker.worker().toBuilder().setStatus(Worker.Status.DISCONNECTED));
+      if (worker != null && worker.status() == Worker.Status.READY && !hasRenewedSince(session)) {
+        putWorker(changeStatus(tip, worker, Worker.Status.DISCONNECTED));
       }
     }
     return Results.APPLIED;
   }
 
-  private @Nullable WorkerState findCurrentWorker(WorkerSession session) {
-    WorkerState worker = tip.getState().findWorker(session.getWorkerId());
-    return worker != null && worker.incarnation() == session.getIncarnation() ? worker : null;
+  private static boolean predatesRecord(long observedSequence, WorkerState worker) {
+    return observedSequence < worker.worker().getStatusSequence();
   }
 
-  private void registerWorker(Registration registration, int gatewayId) {
+  /** A new leader that knows no request id yet compares the sequences. */
+  private boolean hasRenewedSince(WorkerSession disconnection) {
+    int workerId = disconnection.getWorkerId();
+    return requestIdsByWorker.containsKey(workerId)
+        ? requestIdsByWorker.get(workerId) > disconnection.getRequestId()
+        : tip.getState().getRenewalSequence(workerId) > disconnection.getObservedSequence();
+  }
+
+  private @Nullable WorkerState findCurrentWorker(WorkerSession session) {
+    WorkerState worker = tip.getState().findWorker(session.getWorkerId());
+    return worker != null && worker.incarnation() == session.getIncarnation() && !worker.isRevoked()
+        ? worker
+        : null;
+  }
+
+  private void registerWorker(Registration registration) {
     WorkerState old = tip.getState().findWorker(registration.getInfo().getName());
+    if (old == null ? registration.getNameKnown() : old.isRevoked()) {
+      return;
+    }
     long incarnation = registration.getIncarnation();
     Worker.Builder worker = old == null ? createWorker() : old.worker().toBuilder();
     if (old != null && worker.getIncarnation() != incarnation) {
-      boolean superseded =
-          worker.getRetiredIncarnationsList().stream()
-              .anyMatch(retired -> retired.getIncarnation() == incarnation);
-      if (superseded && worker.getStatus() != Worker.Status.DOWN) {
-        reportDuplicate(old, registration);
-        return;
-      }
       retireIncarnation(old, worker, incarnation);
     }
     worker.setInfo(registration.getInfo()).setIncarnation(incarnation);
@@ -92,19 +110,48 @@ final class WorkerCommands {
             .addRenewedWorkerIds(worker.getId())
             .setRenewalSequence(tip.getSequence());
     if (old == null || !worker.build().equals(old.worker())) {
-      transaction.addPutWorkers(worker);
+      if (old != null && !mayChangeRecord(registration, old)) {
+        return;
+      }
+      transaction.addPutWorkers(worker.setStatusSequence(tip.getSequence()));
     }
+    Tip.Savepoint savepoint = tip.createSavepoint();
     tip.commitTransaction(transaction.build());
-    gatewayIdsByWorker.put(worker.getId(), gatewayId);
+    boolean joinedBefore = old != null && old.incarnation() != 0;
+    if (joinedBefore
+        ? Admission.exceedsReserve(savepoint.state(), tip.getState())
+        : StateBudget.findRefusal(savepoint.state(), tip.getState()) != null) {
+      tip.rollBack(savepoint);
+    } else if (old == null || old.incarnation() != incarnation) {
+      requestIdsByWorker.put(worker.getId(), registration.getRequestId());
+    } else {
+      requestIdsByWorker.mergeLong(worker.getId(), registration.getRequestId(), Math::max);
+    }
+  }
+
+  private boolean mayChangeRecord(Registration registration, WorkerState old) {
+    if (registration.hasObservedSequence()
+        && predatesRecord(registration.getObservedSequence(), old)) {
+      return false;
+    }
+    boolean superseded =
+        old.worker().getRetiredIncarnationsList().stream()
+            .anyMatch(retired -> retired.getIncarnation() == registration.getIncarnation());
+    if (superseded && old.status() != Worker.Status.DOWN) {
+      reportDuplicate(old, registration);
+      return false;
+    }
+    return true;
   }
 
   private void retireIncarnation(WorkerState old, Worker.Builder worker, long newIncarnation) {
     List<RetiredIncarnation> previous = old.worker().getRetiredIncarnationsList();
     worker.clearRetiredIncarnations();
+    List<AssignedSlot> slots = previous.size() < MAX_IDLE_RETIRED_COUNT ? List.of() : old.slots();
     for (int index = 0; index < previous.size(); index++) {
       long incarnation = previous.get(index).getIncarnation();
       boolean hasTask =
-          old.slots().stream()
+          slots.stream()
               .anyMatch(assigned -> assigned.slot().getTask().getIncarnation() == incarnation);
       if (incarnation != newIncarnation
           && (hasTask || previous.size() - index < MAX_IDLE_RETIRED_COUNT)) {
@@ -154,8 +201,34 @@ final class WorkerCommands {
     return Results.APPLIED;
   }
 
+  /** The worker's tasks keep their leases, since it may still run them. */
+  CommandResult revokeWorker(RevokeWorker command) {
+    WorkerState worker = tip.getState().findWorker(command.getName());
+    if (worker == null) {
+      return Results.createError(Code.NOT_FOUND, "worker=%s does not exist", command.getName());
+    }
+    if (worker.isRevoked()) {
+      return Results.UNCHANGED;
+    }
+    Worker.Status status =
+        worker.status() == Worker.Status.DOWN ? Worker.Status.DOWN : Worker.Status.DISCONNECTED;
+    putWorker(changeStatus(tip, worker, status).setKeyRevoked(true));
+    return Results.APPLIED;
+  }
+
   CommandResult enrolWorker(EnrolWorker command) {
     WorkerState worker = tip.getState().findWorker(command.getName());
+    if (worker != null && worker.isRevoked()) {
+      if (worker.worker().getKeyHash().equals(command.getKeyHash())) {
+        return Results.createError(
+            Code.CONFLICT, "this key of worker=%s was revoked; enrol another", command.getName());
+      }
+      putWorker(
+          changeStatus(tip, worker, worker.status())
+              .setKeyHash(command.getKeyHash())
+              .clearKeyRevoked());
+      return Results.APPLIED;
+    }
     if (worker != null && worker.incarnation() == 0 && worker.worker().getKeyHash().isEmpty()) {
       // A restore releases every name, since the new cluster has another CA.
       putWorker(worker.worker().toBuilder().setKeyHash(command.getKeyHash()));
@@ -166,7 +239,7 @@ final class WorkerCommands {
           ? Results.UNCHANGED
           : Results.createError(
               Code.CONFLICT,
-              "worker=%s is a member with another key; remove it first, or use another name",
+              "worker=%s is a member with another key; revoke or remove it first, or use another name",
               command.getName());
     }
     putWorker(

@@ -6,8 +6,11 @@ import dev.tiller.core.model.ClusterInfo;
 import dev.tiller.core.model.IdempotencyKey;
 import dev.tiller.core.model.IdempotencyRecord;
 import dev.tiller.core.model.Incident;
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.PackedSpec;
 import dev.tiller.core.model.RetiredIncarnation;
 import dev.tiller.core.model.Task;
+import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.Token;
 import io.lacuna.bifurcan.IMap;
 import io.lacuna.bifurcan.Map;
@@ -28,6 +31,10 @@ public final class ClusterState {
   ClusterInfo clusterInfo = ClusterInfo.getDefaultInstance();
   IMap<String, JobState> jobs = Map.empty();
   JobLinks jobLinks = JobLinks.EMPTY;
+  ContentStore contents = ContentStore.EMPTY;
+  // Derived; see StateBudget.
+  long recordChargeBytes;
+  long systemSlotChargeBytes;
   IntTrie<WorkerState> workers = IntTrie.empty();
   IMap<String, Integer> workerIdsByName = Map.empty();
   IntTrie<Long> renewalSequences = IntTrie.empty();
@@ -48,6 +55,9 @@ public final class ClusterState {
     clusterInfo = source.clusterInfo;
     jobs = source.jobs;
     jobLinks = source.jobLinks;
+    contents = source.contents;
+    recordChargeBytes = source.recordChargeBytes;
+    systemSlotChargeBytes = source.systemSlotChargeBytes;
     workers = source.workers;
     workerIdsByName = source.workerIdsByName;
     renewalSequences = source.renewalSequences;
@@ -100,6 +110,21 @@ public final class ClusterState {
 
   public JobLinks getJobLinks() {
     return jobLinks;
+  }
+
+  public ContentStore getContents() {
+    return contents;
+  }
+
+  /** Returns {@code spec}, which is of a version in this state, with its command, env and files. */
+  public JobSpec unpackSpec(JobSpec spec) {
+    return spec.getTask().getContentIds().isEmpty()
+        ? spec
+        : spec.toBuilder().setTask(unpackTemplate(spec.getTask())).build();
+  }
+
+  public TaskTemplate unpackTemplate(TaskTemplate template) {
+    return PackedSpec.unpackTemplate(template, contents::getData);
   }
 
   /** Returns the workers by id. */

@@ -47,12 +47,18 @@ public final class Digests {
     return sequence == 0 ? 0 : HashCommon.murmurHash3(HashCommon.murmurHash3(sequence) + workerId);
   }
 
+  static long hashVersion(long nameHash, JobVersion version) {
+    long offset = version.getDigestOffset();
+    JobVersion hashed = offset == 0 ? version : version.toBuilder().clearDigestOffset().build();
+    return hashRecord(nameHash + VERSION_SEED, hashed) + offset;
+  }
+
   /** Computes the share of the digest of one job's records. */
   public static long hashJob(JobState job) {
     long nameHash = hashName(job.name());
     long sum = hashRecord(nameHash + JOB_SEED, job.job());
     for (JobVersion version : job.versions()) {
-      sum += hashRecord(nameHash + VERSION_SEED, version);
+      sum += hashVersion(nameHash, version);
     }
     for (Slot slot : job.slots().toList()) {
       sum += hashRecord(nameHash + SLOT_SEED, slot);

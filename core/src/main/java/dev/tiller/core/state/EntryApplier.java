@@ -11,7 +11,12 @@ import dev.tiller.core.model.Transaction;
  */
 public final class EntryApplier {
   /** The newest set of record types and apply checks that this build knows. */
-  public static final int SUPPORTED_FEATURE_LEVEL = 1;
+  public static final int SUPPORTED_FEATURE_LEVEL = 2;
+
+  /**
+   * Level 1 is only read. A leader raises the level at once, since no older server can follow it.
+   */
+  public static final int MIN_WRITTEN_FEATURE_LEVEL = 2;
 
   /** What became of an entry. */
   public sealed interface Outcome {

@@ -120,6 +120,10 @@ final class Invariants {
       long renewalSequence = state.getRenewalSequence(worker.getId());
       checkExpiry(state, transaction, worker.getId(), renewalSequence, Leases.DEFAULT_LEASE_MILLIS);
     }
+    if (worker.getIncarnation() == old.incarnation()
+        && worker.getRetiredIncarnationsList().equals(old.worker().getRetiredIncarnationsList())) {
+      return;
+    }
     for (AssignedSlot assigned : old.slots()) {
       for (Task task : Slots.getLiveTasks(assigned.slot())) {
         if (task.getWorkerId() == worker.getId()

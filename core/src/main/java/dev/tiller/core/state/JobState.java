@@ -36,6 +36,7 @@ public record JobState(
     return Objects.requireNonNull(findVersion(job.getVersion()), name);
   }
 
+  /** Returns the packed spec; see {@link ClusterState#unpackSpec}. */
   public JobSpec getSpec() {
     return getCurrentVersion().getSpec();
   }

@@ -108,7 +108,7 @@ public final class Scrubber {
       checkedJobs.values().removeIf(checked -> checked.passNumber != passNumber);
     }
     for (WorkerState worker : state.workers.toList()) {
-      assignedSlotCount -= worker.slots().size();
+      assignedSlotCount -= worker.getSlotCount();
       digest += Digests.hashRenewal(worker.id(), state.getRenewalSequence(worker.id()));
     }
     digest += sumGeneration(state.previousGeneration, fullPass);
@@ -119,7 +119,7 @@ public final class Scrubber {
         staleWorkerIds,
         staleSlotLists || assignedSlotCount != 0,
         damagedJobNames,
-        digest != state.digest);
+        digest != state.digest || (fullPass && !state.contents.isIntact(state.getJobs())));
   }
 
   /** Returns whether a worker was removed, which can damage a job that did not change. */
@@ -155,7 +155,7 @@ public final class Scrubber {
     for (Slot slot : job.slots().toList()) {
       for (int workerId : SlotLists.getWorkerIds(slot)) {
         WorkerState worker = state.findWorker(workerId);
-        if (worker != null && worker.findSlot(slot) < 0) {
+        if (worker != null && !worker.hasSlot(slot)) {
           return -1;
         }
         count += worker == null ? 0 : 1;

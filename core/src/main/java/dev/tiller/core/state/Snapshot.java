@@ -4,6 +4,9 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
+import dev.tiller.core.model.Content;
+import dev.tiller.core.model.ContentId;
+import dev.tiller.core.model.ContentList;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.SnapshotHeader;
 import dev.tiller.core.model.Transaction;
@@ -19,8 +22,9 @@ public record Snapshot(ClusterState state, long appliedIndex) {
   /** "TILLERSN" in little-endian order. */
   private static final long MAGIC = 0x4e5352454c4c4954L;
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int BUFFER_BYTES = 64 * 1024;
+  private static final int CHUNKS_PER_LIST = 64;
   private static final int RECORDS_PER_TRANSACTION = 1024;
 
   /**
@@ -40,7 +44,9 @@ public record Snapshot(ClusterState state, long appliedIndex) {
             .setDigest(state.digest)
             .setPreviousGenerationSequence(state.previousGeneration.firstSequence())
             .setCurrentGenerationSequence(state.currentGeneration.firstSequence())
+            .setContentCount(state.contents.getChunkCount())
             .build());
+    writeContents(output);
     long digest = Digests.hashClusterRecords(state);
     output.writeMessage(
         startTransaction()
@@ -84,6 +90,32 @@ public record Snapshot(ClusterState state, long appliedIndex) {
     output.finishStream();
   }
 
+  private void writeContents(MessageWriter output) throws IOException {
+    for (var entries : Iterables.partition(state.contents.chunks, CHUNKS_PER_LIST)) {
+      ContentList.Builder list = ContentList.newBuilder();
+      for (var entry : entries) {
+        if (!entry.value().isIntact()) {
+          throw new IOException("content=%s fails its checksum".formatted(entry.key()));
+        }
+        list.addContents(entry.key().toContent(entry.value().data()));
+      }
+      output.writeMessage(list.build());
+    }
+  }
+
+  /** Returns chunks that no job refers to yet, in a linear map. */
+  private static ContentStore readContents(CodedInputStream input, long count) throws IOException {
+    var chunks = ContentStore.EMPTY.chunks.linear();
+    long byteCount = 0;
+    while (chunks.size() < count) {
+      for (Content content : ContentList.parseFrom(readMessage(input)).getContentsList()) {
+        chunks = chunks.put(ContentId.of(content), ContentStore.Chunk.create(content.getData()));
+        byteCount += content.getData().size();
+      }
+    }
+    return new ContentStore(chunks, byteCount);
+  }
+
   /** Reads a snapshot, and throws if it is truncated, damaged or of a newer format. */
   public static Snapshot readFrom(InputStream stream) throws IOException {
     CodedInputStream input = CodedInputStream.newInstance(stream, BUFFER_BYTES);
@@ -91,12 +123,15 @@ public record Snapshot(ClusterState state, long appliedIndex) {
       throw new IOException("the data is not a Tiller snapshot or backup");
     }
     SnapshotHeader header = SnapshotHeader.parseFrom(readMessage(input));
-    if (header.getFormatVersion() != FORMAT_VERSION) {
+    if (header.getFormatVersion() < 1 || header.getFormatVersion() > FORMAT_VERSION) {
       throw new IOException(
-          "snapshot formatVersion=%d is not supported; this build reads version %d"
+          "snapshot formatVersion=%d is not supported; this build reads versions 1 to %d"
               .formatted(header.getFormatVersion(), FORMAT_VERSION));
     }
-    ClusterState state = ClusterState.EMPTY;
+    ClusterState state = new ClusterState(ClusterState.EMPTY);
+    // A linear map is edited in place, which spares each write the copy of a path.
+    state.jobs = state.jobs.linear();
+    state.contents = readContents(input, header.getContentCount());
     // Without workers, a job's write edits no slot list. Building each list once is much faster.
     List<Transaction> workerTransactions = new ArrayList<>();
     for (Transaction transaction = Transaction.parseFrom(readMessage(input));
@@ -111,6 +146,9 @@ public record Snapshot(ClusterState state, long appliedIndex) {
     for (Transaction transaction : workerTransactions) {
       state = restoreRecords(state, transaction, header);
     }
+    state.jobs = state.jobs.forked();
+    state.contents =
+        new ContentStore(state.contents.chunks.forked(), state.contents.getByteCount());
     state = SlotLists.rebuildSlotLists(state);
     checkDigest(state.digest, header.getDigest());
     state = state.withHead(header.getHead());

@@ -14,7 +14,6 @@ import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.Worker;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -111,6 +110,9 @@ public final class TransactionApplier {
     state.digest +=
         Digests.hashRecord(Digests.WORKER_SEED, worker)
             - Digests.hashRecord(Digests.WORKER_SEED, old == null ? null : old.worker());
+    state.recordChargeBytes +=
+        StateBudget.chargeWorker(worker)
+            - StateBudget.chargeWorker(old == null ? null : old.worker());
     state.workers =
         state.workers.with(
             worker.getId(),
@@ -144,20 +146,20 @@ public final class TransactionApplier {
     if (old == null) {
       return;
     }
-    if (checked && !old.slots().isEmpty()) {
+    if (checked && old.getSlotCount() > 0) {
       throw new InvariantViolationException("workerId=%d is deleted with live tasks", workerId);
     }
     setRenewalSequence(workerId, 0L);
     state.digest -= Digests.hashRecord(Digests.WORKER_SEED, old.worker());
+    state.recordChargeBytes -= StateBudget.chargeWorker(old.worker());
     state.workers = state.workers.with(workerId, null);
     state.workerIdsByName = state.workerIdsByName.remove(old.info().getName());
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private void writeJob(JobWrite write) {
-    JobState old = state.findJob(write.getName());
-    if (old == null) {
-      old = JobState.createEmpty(write.getName());
-    }
+    JobState existing = state.findJob(write.getName());
+    JobState old = existing == null ? JobState.createEmpty(write.getName()) : existing;
     long nameHash = Digests.hashName(old.name());
     Job job = old.job();
     if (write.hasJob()) {
@@ -166,7 +168,7 @@ public final class TransactionApplier {
           Digests.hashRecord(nameHash + Digests.JOB_SEED, job)
               - Digests.hashRecord(nameHash + Digests.JOB_SEED, old.job());
     }
-    List<JobVersion> versions = writeVersions(old.versions(), write, nameHash);
+    List<JobVersion> versions = VersionWriter.writeVersions(state, old.versions(), write, nameHash);
     SlotWriter slots = new SlotWriter(old, nameHash, Invariants.indexEndReasons(write));
     for (Slot slot : write.getPutSlotsList()) {
       slots.replaceSlot(slot.getIndex(), slot);
@@ -178,6 +180,14 @@ public final class TransactionApplier {
       slots.slots.toList().forEach(slot -> slots.replaceSlot(slot.getIndex(), null));
     }
     JobState updated = new JobState(old.name(), job, versions, slots.slots, slots.summary);
+    if (existing == null
+        || write.hasJob()
+        || write.getDeleteJob()
+        || versions != old.versions()
+        || updated.slots().size() != old.slots().size()) {
+      StateBudget.chargeJob(state, existing, -1);
+      StateBudget.chargeJob(state, write.getDeleteJob() ? null : updated, 1);
+    }
     if (write.getDeleteJob()) {
       state.digest -= Digests.hashJob(updated);
       state.jobs = state.jobs.remove(old.name());
@@ -197,47 +207,6 @@ public final class TransactionApplier {
     state.jobs = state.jobs.put(old.name(), updated);
     if (write.hasJob() || write.getPutVersionsCount() + write.getDeletedVersionsCount() > 0) {
       state.jobLinks = state.jobLinks.replaceJob(old, updated);
-    }
-  }
-
-  private List<JobVersion> writeVersions(List<JobVersion> old, JobWrite write, long nameHash) {
-    if (write.getPutVersionsCount() + write.getDeletedVersionsCount() == 0) {
-      return old;
-    }
-    List<JobVersion> versions = new ArrayList<>(old);
-    for (long number : write.getDeletedVersionsList()) {
-      removeVersion(versions, number, nameHash);
-    }
-    for (JobVersion version : write.getPutVersionsList()) {
-      removeVersion(versions, version.getVersion(), nameHash);
-      state.digest += Digests.hashRecord(nameHash + Digests.VERSION_SEED, version);
-      versions.add(shareSpecParts(version, versions));
-    }
-    versions.sort(Comparator.comparingLong(JobVersion::getVersion));
-    return List.copyOf(versions);
-  }
-
-  /** Versions of one revision, such as those of a job that is scaled, share the large parts. */
-  private static JobVersion shareSpecParts(JobVersion version, List<JobVersion> others) {
-    if (others.isEmpty() || !others.getLast().getSpec().hasTask()) {
-      return version;
-    }
-    JobVersion previous = others.getLast();
-    if (previous.getRevision() != version.getRevision()
-        || !previous.getSpec().getTask().equals(version.getSpec().getTask())) {
-      return version;
-    }
-    return version.toBuilder()
-        .setSpec(version.getSpec().toBuilder().setTask(previous.getSpec().getTask()))
-        .build();
-  }
-
-  private void removeVersion(List<JobVersion> versions, long number, long nameHash) {
-    for (int index = 0; index < versions.size(); index++) {
-      if (versions.get(index).getVersion() == number) {
-        state.digest -= Digests.hashRecord(nameHash + Digests.VERSION_SEED, versions.remove(index));
-        return;
-      }
     }
   }
 
@@ -297,24 +266,36 @@ public final class TransactionApplier {
       state.digest += Digests.hashRecord(seed, newSlot) - Digests.hashRecord(seed, oldSlot);
       summary = summary == null ? null : summary.replaceSlot(oldSlot, newSlot);
       List<Task> newTasks = Slots.getLiveTasks(newSlot);
-      for (Task task : newTasks) {
+      for (int position = 0; position < newTasks.size(); position++) {
+        Task task = newTasks.get(position);
         state.lastTaskId = Math.max(state.lastTaskId, task.getId());
-        WorkerState worker = state.findWorker(task.getWorkerId());
-        if (worker != null && worker.findSlot(newSlot) < 0) {
-          updateWorker(worker, oldSlot, newSlot);
+        if (!containsWorker(newTasks, position, task.getWorkerId())) {
+          updateWorker(task.getWorkerId(), oldSlot, newSlot);
         }
       }
       for (Task task : Slots.getLiveTasks(oldSlot)) {
-        WorkerState worker = state.findWorker(task.getWorkerId());
-        if (worker != null && worker.findSlot(newSlot) < 0) {
-          updateWorker(worker, oldSlot, null);
+        if (!containsWorker(newTasks, newTasks.size(), task.getWorkerId())) {
+          updateWorker(task.getWorkerId(), oldSlot, null);
         }
       }
     }
 
-    private void updateWorker(WorkerState worker, @Nullable Slot oldSlot, @Nullable Slot newSlot) {
-      state.workers =
-          state.workers.with(worker.id(), worker.replaceSlot(jobName, oldSlot, newSlot, sequence));
+    /** Returns whether one of the first {@code count} tasks is on {@code workerId}. */
+    private static boolean containsWorker(List<Task> tasks, int count, int workerId) {
+      for (int position = 0; position < count; position++) {
+        if (tasks.get(position).getWorkerId() == workerId) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    private void updateWorker(int workerId, @Nullable Slot oldSlot, @Nullable Slot newSlot) {
+      WorkerState worker = state.findWorker(workerId);
+      if (worker != null) {
+        state.workers =
+            state.workers.with(workerId, worker.replaceSlot(jobName, oldSlot, newSlot, sequence));
+      }
     }
   }
 }

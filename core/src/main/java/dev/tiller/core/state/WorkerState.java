@@ -2,22 +2,22 @@ package dev.tiller.core.state;
 
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
+import dev.tiller.core.model.Task;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.model.WorkerInfo;
-import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's record, the slots that have a live task on it, and their derived usage. Immutable. */
 public final class WorkerState {
-  private static final int CPU = 0;
-  private static final int MEMORY = 1;
-  private static final int PORTS = 2;
-  private static final int RESOURCE_COUNT = 3;
+  /** Gets a task that was added, removed, or whose slot is another object. */
+  public interface TaskChangeVisitor {
+    void visitChange(long taskId, String jobName, @Nullable Slot oldSlot, @Nullable Slot newSlot);
+  }
 
-  /** In place of the low bits of the task id, for a slot that has several tasks. */
-  private static final int SEVERAL_TASKS = -1;
+  private static final long NO_TASK = Long.MIN_VALUE;
 
   private final Worker worker;
   // Copies of what every placement and report reads of the record, which saves two cache misses.
@@ -25,17 +25,13 @@ public final class WorkerState {
   private final long incarnation;
   private final Worker.Status status;
   private final boolean draining;
+  private final boolean revoked;
   private final WorkerInfo info;
   private final int cpuCapacity;
   private final int memoryCapacity;
   private final int portCapacity;
-  // Parallel arrays, so that a slot is found by identity without a cache miss for each element.
-  private final String[] jobNames;
-  private final Slot[] slots;
-  // What reports and placements need of each slot, so that each reads one array. An update in place
-  // changes only the id.
-  private final int[] taskIds;
-  private final int[] slotUsages;
+  private final TaskIndex tasks;
+  private final int slotCount;
   private final long assignmentVersion;
   private final int usedCpuMillis;
   private final int usedMemoryMib;
@@ -44,10 +40,8 @@ public final class WorkerState {
   private WorkerState(
       Worker worker,
       @Nullable WorkerState sameRecord,
-      String[] jobNames,
-      Slot[] slots,
-      int[] taskIds,
-      int[] slotUsages,
+      TaskIndex tasks,
+      int slotCount,
       long assignmentVersion,
       WorkerUsage usage) {
     this.worker = worker;
@@ -56,6 +50,7 @@ public final class WorkerState {
       this.incarnation = worker.getIncarnation();
       this.status = worker.getStatus();
       this.draining = worker.getDrainDeadlineAtMs() != 0;
+      this.revoked = worker.getKeyRevoked();
       this.info = worker.getInfo();
       this.cpuCapacity = info.getCpuMillis();
       this.memoryCapacity = info.getMemoryMib();
@@ -65,15 +60,14 @@ public final class WorkerState {
       this.incarnation = sameRecord.incarnation;
       this.status = sameRecord.status;
       this.draining = sameRecord.draining;
+      this.revoked = sameRecord.revoked;
       this.info = sameRecord.info;
       this.cpuCapacity = sameRecord.cpuCapacity;
       this.memoryCapacity = sameRecord.memoryCapacity;
       this.portCapacity = sameRecord.portCapacity;
     }
-    this.jobNames = jobNames;
-    this.slots = slots;
-    this.taskIds = taskIds;
-    this.slotUsages = slotUsages;
+    this.tasks = tasks;
+    this.slotCount = slotCount;
     this.assignmentVersion = assignmentVersion;
     this.usedCpuMillis = usage.cpuMillis();
     this.usedMemoryMib = usage.memoryMib();
@@ -81,35 +75,15 @@ public final class WorkerState {
   }
 
   public static WorkerState createIdle(Worker worker, long sequence) {
-    return create(worker, List.of(), sequence);
+    return new WorkerState(worker, null, TaskIndex.EMPTY, 0, sequence, WorkerUsage.NONE);
   }
 
   static WorkerState create(Worker worker, List<AssignedSlot> assignedSlots, long sequence) {
-    String[] jobNames = new String[assignedSlots.size()];
-    Slot[] slots = new Slot[jobNames.length];
-    int[] taskIds = new int[slots.length];
-    int[] slotUsages = new int[slots.length * RESOURCE_COUNT];
-    WorkerUsage total = WorkerUsage.NONE;
-    for (int index = 0; index < slots.length; index++) {
-      AssignedSlot assigned = assignedSlots.get(index);
-      jobNames[index] = assigned.jobName();
-      slots[index] = assigned.slot();
-      WorkerUsage usage = WorkerUsage.ofSlot(slots[index]);
-      taskIds[index] = getShortTaskId(slots[index]);
-      writeUsage(slotUsages, index, usage);
-      total = total.plus(usage);
+    WorkerState state = createIdle(worker, sequence);
+    for (AssignedSlot assigned : assignedSlots) {
+      state = state.replaceSlot(assigned.jobName(), null, assigned.slot(), sequence);
     }
-    return new WorkerState(worker, null, jobNames, slots, taskIds, slotUsages, sequence, total);
-  }
-
-  private static int getShortTaskId(Slot slot) {
-    return slot.getPredecessorsCount() > 0 ? SEVERAL_TASKS : (int) slot.getTask().getId();
-  }
-
-  private static void writeUsage(int[] slotUsages, int position, WorkerUsage usage) {
-    slotUsages[position * RESOURCE_COUNT + CPU] = usage.cpuMillis();
-    slotUsages[position * RESOURCE_COUNT + MEMORY] = usage.memoryMib();
-    slotUsages[position * RESOURCE_COUNT + PORTS] = usage.portCount();
+    return state;
   }
 
   public Worker worker() {
@@ -145,32 +119,33 @@ public final class WorkerState {
     return new WorkerUsage(usedCpuMillis, usedMemoryMib, usedPortCount);
   }
 
+  /** Takes time in proportion to the worker's tasks. */
   public List<AssignedSlot> slots() {
-    return new AbstractList<>() {
-      @Override
-      public AssignedSlot get(int index) {
-        return new AssignedSlot(jobNames[index], slots[index]);
-      }
-
-      @Override
-      public int size() {
-        return slots.length;
-      }
-    };
+    List<AssignedSlot> slots = new ArrayList<>(slotCount);
+    forEachChangedTask(
+        null,
+        (taskId, jobName, _, slot) -> {
+          if (slot != null && taskId == getNewestTaskId(slot)) {
+            slots.add(new AssignedSlot(jobName, slot));
+          }
+        });
+    return slots;
   }
 
   public int getSlotCount() {
-    return slots.length;
+    return slotCount;
   }
 
-  public Slot getSlot(int position) {
-    return slots[position];
+  /**
+   * Visits the live tasks that differ from those of {@code before}, or all if that is null. Takes
+   * time in proportion to the difference.
+   */
+  public void forEachChangedTask(@Nullable WorkerState before, TaskChangeVisitor visitor) {
+    TaskIndex.visitChanges(before == null ? TaskIndex.EMPTY : before.tasks, tasks, 0, visitor);
   }
 
-  /** Returns whether {@code other} has the very same slot object at {@code position}. */
-  @SuppressWarnings("ReferenceEquality")
-  public boolean hasSameSlot(WorkerState other, int position) {
-    return position < other.slots.length && other.slots[position] == slots[position];
+  public boolean isRevoked() {
+    return revoked;
   }
 
   public boolean isDraining() {
@@ -180,8 +155,8 @@ public final class WorkerState {
   /** Computes the usage from the primary records. */
   public WorkerUsage computeUsage() {
     WorkerUsage total = WorkerUsage.NONE;
-    for (Slot slot : slots) {
-      total = total.plus(WorkerUsage.ofSlot(slot));
+    for (AssignedSlot assigned : slots()) {
+      total = total.plus(WorkerUsage.ofSlot(assigned.slot()));
     }
     return total;
   }
@@ -195,91 +170,70 @@ public final class WorkerState {
     return create(worker, slots(), assignmentVersion);
   }
 
-  /** Sums the usage of each slot in the list, without relying on the derived total. */
+  /** Sums the usage in the index of tasks, without relying on the derived total. */
   public WorkerUsage sumUsage() {
-    int cpuMillis = 0;
-    int memoryMib = 0;
-    int portCount = 0;
-    for (int offset = 0; offset < slotUsages.length; offset += RESOURCE_COUNT) {
-      cpuMillis += slotUsages[offset + CPU];
-      memoryMib += slotUsages[offset + MEMORY];
-      portCount += slotUsages[offset + PORTS];
-    }
-    return new WorkerUsage(cpuMillis, memoryMib, portCount);
+    return tasks.sumUsage();
   }
 
   public WorkerState withUsage(WorkerUsage newUsage) {
-    return new WorkerState(
-        worker, this, jobNames, slots, taskIds, slotUsages, assignmentVersion, newUsage);
+    return new WorkerState(worker, this, tasks, slotCount, assignmentVersion, newUsage);
   }
 
   WorkerState withWorker(Worker newWorker, long sequence) {
-    return new WorkerState(
-        newWorker, null, jobNames, slots, taskIds, slotUsages, sequence, usage());
+    return new WorkerState(newWorker, null, tasks, slotCount, sequence, usage());
   }
 
-  /** Returns the position of the very object {@code slot} in {@link #slots}, or -1. */
-  @SuppressWarnings("ReferenceEquality")
-  public int findSlot(@Nullable Slot slot) {
-    for (int index = 0; slot != null && index < slots.length; index++) {
-      if (slots[index] == slot) {
-        return index;
-      }
-    }
-    return -1;
+  /** Returns whether {@link #slots} has the very object {@code slot}. */
+  public boolean hasSlot(@Nullable Slot slot) {
+    long taskId = getNewestTaskId(slot);
+    return taskId != NO_TASK && tasks.findLeaf(taskId, 0).findEntry(taskId, slot) >= 0;
   }
 
   public @Nullable AssignedSlot findSlotOfTask(long taskId) {
-    for (int index = 0; index < slots.length; index++) {
-      if ((taskIds[index] == (int) taskId || taskIds[index] == SEVERAL_TASKS)
-          && Slots.findTask(slots[index], taskId) != null) {
-        return new AssignedSlot(jobNames[index], slots[index]);
-      }
-    }
-    return null;
+    TaskIndex.Leaf leaf = tasks.findLeaf(taskId, 0);
+    int position = Arrays.binarySearch(leaf.taskIds, taskId);
+    return position < 0 ? null : new AssignedSlot(leaf.jobNames[position], leaf.slots[position]);
   }
 
-  /** Removes {@code oldSlot} and adds {@code newSlot}; either may be null. */
+  /** Removes this worker's tasks of {@code oldSlot}, and adds those of {@code newSlot}. */
   public WorkerState replaceSlot(
       String jobName, @Nullable Slot oldSlot, @Nullable Slot newSlot, long sequence) {
-    int index = findSlot(oldSlot);
-    if (index < 0 && newSlot == null) {
+    Slot removed = hasSlot(oldSlot) ? oldSlot : null;
+    long newestTaskId = getNewestTaskId(newSlot);
+    Slot added = newestTaskId == NO_TASK ? null : newSlot;
+    if (removed == null && added == null) {
       return this;
     }
-    int length = slots.length + (newSlot == null ? 0 : 1) - (index < 0 ? 0 : 1);
-    Slot[] newSlots = Arrays.copyOf(slots, length);
-    String[] newJobNames = length == slots.length ? jobNames : Arrays.copyOf(jobNames, length);
-    WorkerUsage added = WorkerUsage.ofSlot(newSlot);
-    WorkerUsage removed = WorkerUsage.ofSlot(index < 0 ? null : oldSlot);
-    int[] newTaskIds = taskIds;
-    int[] newUsages = slotUsages;
-    if (newSlot == null) {
-      newTaskIds = Arrays.copyOf(taskIds, length);
-      newUsages = Arrays.copyOf(slotUsages, length * RESOURCE_COUNT);
-      if (index < length) {
-        newSlots[index] = slots[length];
-        newJobNames[index] = jobNames[length];
-        newTaskIds[index] = taskIds[length];
-        System.arraycopy(
-            slotUsages, length * RESOURCE_COUNT, newUsages, index * RESOURCE_COUNT, RESOURCE_COUNT);
-      }
-    } else {
-      int position = index < 0 ? length - 1 : index;
-      newSlots[position] = newSlot;
-      if (index < 0) {
-        newJobNames[position] = jobName;
-      }
-      if (index < 0 || taskIds[position] != getShortTaskId(newSlot)) {
-        newTaskIds = Arrays.copyOf(taskIds, length);
-        newTaskIds[position] = getShortTaskId(newSlot);
-      }
-      if (index < 0 || !added.equals(removed)) {
-        newUsages = Arrays.copyOf(slotUsages, length * RESOURCE_COUNT);
-        writeUsage(newUsages, position, added);
+    WorkerUsage addedUsage = WorkerUsage.ofSlot(added);
+    TaskIndex updated = tasks;
+    for (Task task : Slots.getLiveTasks(removed)) {
+      Task retained = Slots.findTask(added, task.getId());
+      if (retained == null || retained.getWorkerId() != id) {
+        updated = updated.replaceEntry(task.getId(), jobName, removed, null, WorkerUsage.NONE, 0);
       }
     }
-    WorkerUsage newUsage = usage().minus(removed).plus(added);
+    for (Task task : Slots.getLiveTasks(added)) {
+      if (task.getWorkerId() == id) {
+        WorkerUsage usage = task.getId() == newestTaskId ? addedUsage : WorkerUsage.NONE;
+        updated = updated.replaceEntry(task.getId(), jobName, removed, added, usage, 0);
+      }
+    }
+    int newCount = slotCount + (added == null ? 0 : 1) - (removed == null ? 0 : 1);
+    WorkerUsage newUsage = usage().minus(WorkerUsage.ofSlot(removed)).plus(addedUsage);
     return new WorkerState(
-        worker, this, newJobNames, newSlots, newTaskIds, newUsages, sequence, newUsage);
+        worker, this, newCount == 0 ? TaskIndex.EMPTY : updated, newCount, sequence, newUsage);
+  }
+
+  /** The entry of a slot's newest task on this worker stands for the slot, and has its usage. */
+  private long getNewestTaskId(@Nullable Slot slot) {
+    if (slot != null && slot.hasTask() && slot.getTask().getWorkerId() == id) {
+      return slot.getTask().getId();
+    }
+    for (Task task : Slots.getLiveTasks(slot).reversed()) {
+      if (task.getWorkerId() == id) {
+        return task.getId();
+      }
+    }
+    return NO_TASK;
   }
 }

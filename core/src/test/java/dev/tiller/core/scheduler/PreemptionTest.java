@@ -63,7 +63,7 @@ class PreemptionTest {
         assertThat(fitsAnywhere(spec, getPriority(spared))).isFalse();
       }
       for (AssignedSlot victim : choice.victims()) {
-        assertThat(worker.findSlot(victim.slot())).isNotNegative();
+        assertThat(worker.hasSlot(victim.slot())).isTrue();
         worker = worker.replaceSlot(victim.jobName(), victim.slot(), null, 1);
       }
       Slot slot = createSlot(worker.id(), spec.getTask().getResources());

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
@@ -95,6 +96,10 @@ final class ChannelAdapter extends ChannelInboundHandlerAdapter {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof TooLongFrameException && connection != null) {
+      connection.failConnection(cause);
+      return;
+    }
     boolean isWrapped = cause instanceof DecoderException && cause.getCause() != null;
     closeChannel(context.channel(), isWrapped ? cause.getCause() : cause);
   }
@@ -169,7 +174,7 @@ final class ChannelAdapter extends ChannelInboundHandlerAdapter {
     try {
       target.deliverFrame(frame.nioBuffer());
     } catch (IOException | RuntimeException e) {
-      target.abortConnection(e);
+      target.failConnection(e);
     } finally {
       frame.release();
     }

@@ -14,6 +14,9 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * An authenticated, ordered stream of frames. All public methods are thread-safe and never block.
@@ -24,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class Connection {
   static final int LENGTH_BYTES = Integer.BYTES;
 
+  private static final Logger logger = LoggerFactory.getLogger(Connection.class);
   private static final int MAX_QUEUED_MESSAGES = 1 << 18;
 
   /** Bounds the time for which one connection's output occupies a shared event loop. */
@@ -92,6 +96,12 @@ public final class Connection {
     });
   }
 
+  /** Closes without writing the queued output, and logs {@code reason}. */
+  public void closeOnLimit(String reason) {
+    open = false;
+    execute(() -> failConnection(new IOException(reason)));
+  }
+
   @Override
   public String toString() {
     return "%s at %s".formatted(peer, channel.remoteAddress());
@@ -107,6 +117,19 @@ public final class Connection {
     if (open && handler != null) {
       handler.onFrame(frame);
     }
+  }
+
+  /** Logs the limit or the handler's error for which this end closes, and closes at once. */
+  void failConnection(Throwable cause) {
+    if (handler != null) {
+      // Anyone can connect anonymously, and must not be able to fill the log.
+      logger
+          .atLevel(peerCertificate == null ? Level.DEBUG : Level.WARN)
+          .addKeyValue("peer", this)
+          .addKeyValue("reason", cause.toString())
+          .log("closing a connection");
+    }
+    abortConnection(cause);
   }
 
   /** Closes at once. Called on the event loop, any number of times. */
@@ -126,10 +149,7 @@ public final class Connection {
       return false;
     }
     if (messageCount.incrementAndGet() > MAX_QUEUED_MESSAGES) {
-      open = false;
-      execute(() ->
-          abortConnection(
-              new IOException("more than %d queued messages".formatted(MAX_QUEUED_MESSAGES))));
+      closeOnLimit("more than %d queued messages".formatted(MAX_QUEUED_MESSAGES));
       return false;
     }
     messages.add(message);
@@ -177,7 +197,7 @@ public final class Connection {
                 }
               });
     } catch (IOException | RuntimeException | OutOfMemoryError e) {
-      abortConnection(e);
+      failConnection(e);
     } finally {
       batch.release();
     }

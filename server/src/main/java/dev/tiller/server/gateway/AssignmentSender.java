@@ -1,118 +1,193 @@
 package dev.tiller.server.gateway;
 
-import dev.tiller.core.model.JobSpec;
-import dev.tiller.core.model.JobVersion;
+import dev.tiller.core.model.ContentCache;
+import dev.tiller.core.model.ContentId;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Task;
-import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.protocol.wire.Assignment;
 import dev.tiller.protocol.wire.GatewayMessage;
+import dev.tiller.protocol.wire.Renew;
 import dev.tiller.protocol.wire.TaskLaunch;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Builds one connection's assignments from primary records, and remembers what it has sent. */
+/**
+ * Builds one connection's assignments from primary records, and remembers what it has sent. See
+ * journal/worker-protocol.md.
+ */
 final class AssignmentSender {
-  private long sentVersion;
-  private long lastLaunchedTaskId;
-  private List<Long> sentStoppingIds = List.of();
-  // For each slot of sentWorker, the id of its only task if that is healthy, or else 0. Reading
-  // every unchanged slot again would cost two cache misses each.
-  private @Nullable WorkerState sentWorker;
-  private long[] sentHealthyIds = {};
+  /**
+   * An assignment lists the oldest pending tasks whose launches fit this size, and omits the rest
+   * until those have started. Every gateway omits the same, and a task that was listed stays
+   * listed. With the ids of a full worker, this is within the frame limit of every release.
+   */
+  private static final int LAUNCH_WINDOW_BYTES = 8 << 20;
 
-  /** Takes the worker's word for the version that it has, which may be from another gateway. */
-  void resetVersion(long appliedVersion) {
-    sentVersion = appliedVersion;
-    lastLaunchedTaskId = 0;
-    sentStoppingIds = List.of();
+  /** Assignments wait while the worker has not confirmed this much, which bounds the send queue. */
+  private static final int MAX_UNCONFIRMED_BYTES = 8 << 20;
+
+  private final WorkerConnection connection;
+  private final boolean acceptsDeltas;
+  private final ContentCache<Boolean> sentChunks = new ContentCache<>();
+
+  /** The size of each launch that the last assignment lists. */
+  private final Long2IntMap launchBytesByTask = new Long2IntOpenHashMap(0);
+
+  private long launchBytes;
+  private boolean launchesOmitted;
+  private long sentVersion;
+
+  /** What the last assignment was built from; null if the next must be a full one. */
+  private @Nullable WorkerState sentWorker;
+
+  /** An agent applies no assignment before its first grant, and so could not apply a delta. */
+  private boolean granted;
+
+  /** Some task is to be started or stopped, and the worker has not been told. */
+  private boolean urgent;
+
+  // The bytes sent up to the assignment that awaits confirmation, and those sent after it.
+  private long awaitedVersion;
+  private long awaitedBytes;
+  private long laterBytes;
+
+  AssignmentSender(WorkerConnection connection, boolean acceptsDeltas) {
+    this.connection = connection;
+    this.acceptsDeltas = acceptsDeltas;
   }
 
-  /** Sends the assignment if the worker lacks its version. */
-  void sendIfNewer(Session session, ClusterState state, WorkerState worker) {
-    if (worker.assignmentVersion() <= sentVersion) {
-      return;
+  /**
+   * Takes the worker's word for the version that it has, which may be from another gateway.
+   *
+   * @param promoted the connection was not the primary one before
+   */
+  void recordRenewal(Renew renew, boolean promoted) {
+    long appliedVersion = renew.getAssignmentVersion();
+    if (appliedVersion >= awaitedVersion) {
+      awaitedBytes = appliedVersion >= sentVersion ? 0 : laterBytes;
+      awaitedVersion = sentVersion;
+      laterBytes = 0;
     }
-    Assignment.Builder builder = Assignment.newBuilder().setVersion(worker.assignmentVersion());
-    long[] healthyIds = new long[worker.getSlotCount()];
-    for (int index = 0; index < healthyIds.length; index++) {
-      if (sentWorker != null
-          && worker.hasSameSlot(sentWorker, index)
-          && sentHealthyIds[index] != 0) {
-        healthyIds[index] = sentHealthyIds[index];
-        builder.addHealthyTaskIds(healthyIds[index]);
-        continue;
-      }
-      AssignedSlot assigned = worker.slots().get(index);
-      List<Task> tasks = Slots.getLiveTasks(assigned.slot());
-      int healthyCount = builder.getHealthyTaskIdsCount();
-      for (Task task : tasks) {
-        if (isOwnTask(task, worker)) {
-          addTask(builder, state, assigned, task);
-        }
-      }
-      if (tasks.size() == 1 && builder.getHealthyTaskIdsCount() > healthyCount) {
-        healthyIds[index] = tasks.getFirst().getId();
-      }
+    if (promoted || appliedVersion == 0 || renew.getNeedsFullAssignment()) {
+      sentVersion = appliedVersion;
+      sentWorker = null;
+      urgent |= renew.getNeedsFullAssignment();
     }
-    sentWorker = worker;
-    sentHealthyIds = healthyIds;
-    Assignment assignment = builder.build();
-    sentVersion = assignment.getVersion();
-    sentStoppingIds = assignment.getStoppingTaskIdsList();
-    session.sendMessage(GatewayMessage.newBuilder().setAssignment(assignment));
+  }
+
+  void recordGrant() {
+    granted = true;
   }
 
   /**
    * Sends the assignment only if it starts or stops a task. Other changes wait for a grant.
    *
-   * @param checked an earlier state of the worker that was passed here, whose slots are skipped
+   * @param checked the state of the worker that was last passed here, or null
    */
-  void sendIfUrgent(
-      Session session, ClusterState state, WorkerState worker, @Nullable WorkerState checked) {
-    for (int index = 0; index < worker.getSlotCount(); index++) {
-      if (checked != null && worker.hasSameSlot(checked, index)) {
-        continue;
+  void sendIfUrgent(ClusterState state, WorkerState worker, @Nullable WorkerState checked) {
+    if (!urgent) {
+      worker.forEachChangedTask(
+          checked, (taskId, _, oldSlot, newSlot) -> urgent |= isOrder(taskId, oldSlot, newSlot));
+    }
+    if (urgent || launchesOmitted) {
+      sendIfNewer(state, worker);
+    }
+  }
+
+  private static boolean isOrder(long taskId, @Nullable Slot oldSlot, @Nullable Slot newSlot) {
+    Task task = Slots.findTask(newSlot, taskId);
+    if (task == null || !mustStop(task)) {
+      return task != null && oldSlot == null && !Slots.isStarted(task);
+    }
+    Task oldTask = Slots.findTask(oldSlot, taskId);
+    return oldTask == null || !mustStop(oldTask);
+  }
+
+  /** A task keeps running during its shutdown delay. */
+  private static boolean mustStop(Task task) {
+    return Slots.isStopping(task) && task.getShutdownDelayMs() == 0;
+  }
+
+  /** Sends the assignment if the worker lacks its version. */
+  void sendIfNewer(ClusterState state, WorkerState worker) {
+    if (worker.assignmentVersion() <= sentVersion) {
+      urgent = false;
+      return;
+    }
+    if (awaitedBytes + laterBytes >= MAX_UNCONFIRMED_BYTES) {
+      return;
+    }
+    boolean isDelta = acceptsDeltas && granted && sentWorker != null && !launchesOmitted;
+    Assignment.Builder assignment = createAssignment(state, worker, isDelta ? sentWorker : null);
+    GatewayMessage message = GatewayMessage.newBuilder().setAssignment(assignment).build();
+    laterBytes += message.getSerializedSize();
+    sentVersion = worker.assignmentVersion();
+    sentWorker = worker;
+    urgent = false;
+    connection.sendToWorker(message);
+  }
+
+  /** Returns a delta from {@code base}, unless that is null or the launches exceed the window. */
+  private Assignment.Builder createAssignment(
+      ClusterState state, WorkerState worker, @Nullable WorkerState base) {
+    Assignment.Builder assignment = Assignment.newBuilder().setVersion(worker.assignmentVersion());
+    if (base == null) {
+      launchBytesByTask.clear();
+      launchBytes = 0;
+    } else {
+      assignment.setBaseVersion(sentVersion);
+    }
+    List<TaskLaunch> launches = new ArrayList<>();
+    worker.forEachChangedTask(
+        base,
+        (taskId, jobName, _, slot) -> {
+          Task task = Slots.findTask(slot, taskId);
+          if (slot == null || task == null) {
+            assignment.addRemovedTaskIds(taskId);
+            launchBytes -= launchBytesByTask.remove(taskId);
+          } else if (task.getIncarnation() == worker.incarnation()) {
+            listTask(assignment, launches, state, jobName, slot, task);
+          }
+        });
+    launches.sort(Comparator.comparingLong(TaskLaunch::getTaskId));
+    int listedCount = admitLaunches(launches);
+    launchesOmitted = listedCount < launches.size();
+    if (launchesOmitted && base != null) {
+      return createAssignment(state, worker, null);
+    }
+    for (TaskLaunch launch : launches.subList(0, listedCount)) {
+      assignment.addLaunches(addContents(state, launch));
+    }
+    return assignment;
+  }
+
+  private void listTask(
+      Assignment.Builder assignment,
+      List<TaskLaunch> launches,
+      ClusterState state,
+      String jobName,
+      Slot slot,
+      Task task) {
+    if (!Slots.isStopping(task) && !Slots.isStarted(task)) {
+      if (launchBytesByTask.containsKey(task.getId())) {
+        return;
       }
-      Slot slot = worker.getSlot(index);
-      if (isUnsentOrder(slot.getTask(), worker)
-          || (slot.getPredecessorsCount() > 0
-              && slot.getPredecessorsList().stream().anyMatch(t -> isUnsentOrder(t, worker)))) {
-        sendIfNewer(session, state, worker);
+      TaskLaunch launch = Launches.createLaunch(state, jobName, slot, task);
+      if (launch != null) {
+        launches.add(launch);
         return;
       }
     }
-  }
-
-  private boolean isUnsentOrder(Task task, WorkerState worker) {
-    boolean unsent =
-        Slots.isStopping(task)
-            ? !sentStoppingIds.contains(task.getId())
-            : !Slots.isStarted(task) && task.getId() > lastLaunchedTaskId;
-    return unsent && isOwnTask(task, worker);
-  }
-
-  private static boolean isOwnTask(Task task, WorkerState worker) {
-    return task.getIncarnation() == worker.incarnation() && task.getWorkerId() == worker.id();
-  }
-
-  private void addTask(
-      Assignment.Builder assignment, ClusterState state, AssignedSlot assigned, Task task) {
-    if (Slots.isStopping(task)) {
+    launchBytes -= launchBytesByTask.remove(task.getId());
+    if (mustStop(task)) {
       assignment.addStoppingTaskIds(task.getId());
-      return;
-    }
-    TaskLaunch launch = null;
-    if (!Slots.isStarted(task)) {
-      lastLaunchedTaskId = Math.max(lastLaunchedTaskId, task.getId());
-      launch = createLaunch(state, assigned, task);
-    }
-    if (launch != null) {
-      assignment.addLaunches(launch);
     } else if (task.getHealthy()) {
       assignment.addHealthyTaskIds(task.getId());
     } else {
@@ -120,38 +195,36 @@ final class AssignmentSender {
     }
   }
 
-  /** Returns null if the task's spec is gone, or if its slot holds a second task by damage. */
-  private static @Nullable TaskLaunch createLaunch(
-      ClusterState state, AssignedSlot assigned, Task task) {
-    JobState job = state.findJob(assigned.jobName());
-    JobVersion version = job == null ? null : job.findRevision(task.getRevision());
-    if (version == null || !mayStart(assigned.slot(), task)) {
-      return null;
+  /** Returns how many of the first {@code launches} fit the window. */
+  private int admitLaunches(List<TaskLaunch> launches) {
+    int count = 0;
+    for (TaskLaunch launch : launches) {
+      int byteCount = Launches.getMaxBytes(launch);
+      if (launchBytes > 0 && launchBytes + byteCount > LAUNCH_WINDOW_BYTES) {
+        break;
+      }
+      launchBytes += byteCount;
+      launchBytesByTask.put(launch.getTaskId(), byteCount);
+      count++;
     }
-    JobSpec spec = version.getSpec();
-    if (spec.getTask().getLeaseMs() != task.getLeaseMs()) {
-      return null;
-    }
-    return TaskLaunch.newBuilder()
-        .setTaskId(task.getId())
-        .setJobName(assigned.jobName())
-        .setSlotIndex(assigned.slot().getIndex())
-        .setJobVersion(task.getJobVersion())
-        .setJobType(spec.getType())
-        .setTemplate(spec.getTask())
-        .addAllPorts(task.getPortsList())
-        .setMinHealthyMs(spec.getUpdate().getMinHealthyMs())
-        .build();
+    return count;
   }
 
-  private static boolean mayStart(Slot slot, Task task) {
-    for (Task predecessor : slot.getPredecessorsList()) {
-      if (!Slots.isStopping(predecessor)
-          || predecessor.getWorkerId() != task.getWorkerId()
-          || predecessor.getIncarnation() != task.getIncarnation()) {
-        return false;
-      }
+  private TaskLaunch addContents(ClusterState state, TaskLaunch launch) {
+    if (launch.getTemplate().getContentIds().isEmpty()) {
+      return launch;
     }
-    return true;
+    TaskLaunch.Builder builder = launch.toBuilder();
+    if (!acceptsDeltas) {
+      return builder.setTemplate(state.unpackTemplate(launch.getTemplate())).build();
+    }
+    sentChunks.useChunks(
+        ContentId.listIds(launch.getTemplate()),
+        id -> {
+          builder.addContents(state.getContents().getData(id));
+          return true;
+        });
+    sentChunks.evictChunks();
+    return builder.build();
   }
 }

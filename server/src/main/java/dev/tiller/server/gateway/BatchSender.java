@@ -33,12 +33,9 @@ final class BatchSender {
   /** A renewal alone waits this long for company, so that an idle cluster writes few entries. */
   private static final long RENEWAL_DELAY_NANOS = 50_000_000;
 
-  /** A renewal that was sent in a batch. */
-  record Renewal(Session session, long requestId) {}
-
   /** Gets the renewals of a batch once its entry, {@code sequence}, has applied. */
   interface Listener {
-    void onBatchApplied(List<Renewal> renewals, long sequence);
+    void onBatchApplied(List<Renewal> renewals, long sequence, boolean expired);
   }
 
   private final GatewayHost host;
@@ -114,10 +111,11 @@ final class BatchSender {
     inFlightCount++;
     host.submitBatch(
         batch.build(),
-        sequence ->
+        renewals.stream().mapToLong(Renewal::receivedSequence).min().orElse(state.getSequence()),
+        (sequence, expired) ->
             executor.execute(() -> {
               inFlightCount--;
-              listener.onBatchApplied(renewals, sequence);
+              listener.onBatchApplied(renewals, sequence, expired);
               flush();
             }));
   }
@@ -127,19 +125,31 @@ final class BatchSender {
       Session session, ClusterState state, WorkerBatch.Builder batch, List<Renewal> renewals) {
     WorkerState worker = session.findWorker(state);
     int weight = 0;
-    if (session.renewalRequestId != Session.NO_RENEWAL) {
-      renewals.add(new Renewal(session, session.renewalRequestId));
-      session.renewalRequestId = Session.NO_RENEWAL;
-      if (worker == null || !session.isRegistered(worker)) {
-        batch.addRegistrations(session.registration);
-        weight += REGISTRATION_WEIGHT;
-      } else {
-        batch.addRenewals(session.toMessage(worker));
-        weight++;
-      }
+    Renewal renewal = session.queuedRenewal;
+    session.queuedRenewal = null;
+    if (renewal != null && worker != null && session.isRegistered(worker)) {
+      renewals.add(renewal);
+      batch.addRenewals(
+          session
+              .toMessage(worker)
+              .setRequestId(renewal.requestId())
+              .setObservedSequence(renewal.observedSequence()));
+      weight++;
+    } else if (renewal != null && session.connection.checkAuthorization()) {
+      renewals.add(renewal);
+      batch.addRegistrations(
+          session.registration.toBuilder()
+              .setRequestId(renewal.requestId())
+              .setObservedSequence(renewal.observedSequence())
+              .setNameKnown(state.findWorker(session.connection.getWorkerName()) != null));
+      weight += REGISTRATION_WEIGHT;
     }
     if (worker != null && session.disconnected) {
-      batch.addDisconnections(session.toMessage(worker));
+      batch.addDisconnections(
+          session
+              .toMessage(worker)
+              .setRequestId(session.lastRequestId)
+              .setObservedSequence(session.disconnectedSequence));
       weight++;
     }
     session.disconnected = false;

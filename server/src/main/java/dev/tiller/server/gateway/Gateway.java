@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves this server's worker connections: forwards renewals and reports, and sends assignments and
@@ -33,7 +34,6 @@ public final class Gateway {
   private static final long SILENCE_NANOS = 5_000_000_000L;
 
   private static final long SCAN_INTERVAL_NANOS = 1_000_000_000;
-  private static final long IGNORED_MEMORY_NANOS = 10_000_000_000L;
   private static final int MAX_PENDING_REPORTS = 65_536;
 
   /** Few starts wait for a worker's message, so under load they are handled in batches. */
@@ -56,21 +56,17 @@ public final class Gateway {
   private final CoalescedTask tickTask;
   private final CoalescedTask drainTask;
   private final Pacer inboxPacer;
+  private final IgnoredRenewals ignoredRenewals = new IgnoredRenewals();
   private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
   private final Map<WorkerConnection, Session> sessions = new LinkedHashMap<>();
   private final Int2ObjectMap<Session> primariesByWorkerId = new Int2ObjectOpenHashMap<>();
   private ClusterState state = ClusterState.EMPTY;
   private View view = new View(false, List.of(), List.of());
-  private GatewayMessage statusMessage;
   private long scannedNanos;
   private volatile ClusterState latestState = ClusterState.EMPTY;
   private volatile long latestStateNanos;
   private volatile View latestView = view;
   private volatile int primaryWorkerCount;
-  private volatile boolean renewalsIgnored;
-  private volatile long renewalsIgnoredNanos;
-  private long lastIgnoredNanos;
-  private boolean grantedSinceIgnored;
 
   public Gateway(int serverId, Executor executor, GatewayHost host) {
     this.serverId = serverId;
@@ -81,7 +77,6 @@ public final class Gateway {
     this.tickTask = new CoalescedTask(executor, this::handleTick);
     this.drainTask = new CoalescedTask(executor, this::drainInbox);
     this.inboxPacer = new Pacer(INBOX_INTERVAL_NANOS, 8, host.readNanos());
-    this.statusMessage = createStatusMessage(serverId, view);
     this.scannedNanos = host.readNanos();
   }
 
@@ -139,12 +134,12 @@ public final class Gateway {
    * Returns for how long the leader has been confirming batches without applying their renewals.
    */
   public long getUngrantedNanos() {
-    return renewalsIgnored ? host.readNanos() - renewalsIgnoredNanos : 0;
+    return ignoredRenewals.getUngrantedNanos(host.readNanos());
   }
 
   /** A new leader does not answer for the renewals that its predecessor ignored. */
   public void forgetIgnoredRenewals() {
-    renewalsIgnored = false;
+    ignoredRenewals.clear();
   }
 
   private void handleMessage(WorkerConnection connection, WorkerMessage message) {
@@ -169,24 +164,25 @@ public final class Gateway {
   }
 
   private void openSession(WorkerConnection connection, Registration registration) {
-    Session existing = sessions.get(connection);
-    if (existing == null || !existing.registration.equals(registration)) {
+    Session session = sessions.get(connection);
+    if (session == null || !session.registration.equals(registration)) {
       closeSession(connection);
       String problem = Registrations.findProblem(registration, connection.getWorkerName());
       if (problem != null) {
         sendRefusal(connection, problem);
         return;
       }
-      sessions.put(connection, new Session(connection, registration));
+      session = new Session(connection, registration);
+      sessions.put(connection, session);
     }
-    connection.sendToWorker(statusMessage);
+    sendStatus(session, false);
   }
 
   private void closeSession(WorkerConnection connection) {
     Session session = sessions.remove(connection);
     if (session != null) {
       // No grant could be sent, and the renewal could register an incarnation that has ended.
-      session.renewalRequestId = Session.NO_RENEWAL;
+      session.queuedRenewal = null;
       if (session.primary && isIndexed(session) && view.serving()) {
         reportDisconnection(session);
       }
@@ -196,6 +192,7 @@ public final class Gateway {
 
   private void reportDisconnection(Session session) {
     session.disconnected = true;
+    session.disconnectedSequence = latestState.getSequence();
     batches.queueRenewal(session, true);
   }
 
@@ -225,15 +222,20 @@ public final class Gateway {
     session.primaryServerId = 0;
     session.disconnected = false;
     session.heardNanos = host.readNanos();
-    session.renewalRequestId = renew.getRequestId();
-    if (promoted || renew.getAssignmentVersion() == 0) {
-      session.assignments.resetVersion(renew.getAssignmentVersion());
-    }
     pushAssignments();
+    session.lastRequestId = renew.getRequestId();
+    long observedSequence =
+        renew.hasObservedSequence()
+            ? Math.min(renew.getObservedSequence(), session.sentSequence)
+            : session.sentSequence;
+    session.queuedRenewal =
+        new Renewal(session, renew.getRequestId(), observedSequence, state.getSequence());
+    session.assignments.recordRenewal(renew, promoted);
     WorkerState worker = session.findWorker(state);
-    if (worker != null && !isIndexed(session)) {
+    if (worker != null) {
+      WorkerState checked = isIndexed(session) ? worker : null;
       indexSession(session, worker);
-      session.assignments.sendIfUrgent(session, state, worker, null);
+      session.assignments.sendIfUrgent(state, worker, checked);
     }
     batches.queueRenewal(session, promoted);
   }
@@ -251,47 +253,72 @@ public final class Gateway {
   }
 
   /** A grant names the assignment version of a state in which its renewal has applied. */
-  private void sendGrants(List<BatchSender.Renewal> renewals, long sequence) {
+  private void sendGrants(List<Renewal> renewals, long sequence, boolean expired) {
     pushAssignments();
-    for (BatchSender.Renewal renewal : renewals) {
+    for (Renewal renewal : renewals) {
       Session session = renewal.session();
-      WorkerState worker = session.findWorker(state);
       if (!sessions.containsKey(session.connection)) {
         continue;
       }
-      if (worker == null) {
-        sendRefusal(session.connection, "another live agent uses this worker's name");
-      } else if (sequence == 0 || state.getRenewalSequence(worker.id()) < sequence) {
-        retryRenewal(renewal);
+      WorkerState worker = session.findWorker(state);
+      if (worker != null && sequence != 0 && state.getRenewalSequence(worker.id()) >= sequence) {
+        sendGrant(renewal, worker);
+      } else if (expired || predatesRecord(renewal)) {
+        sendStatus(session, true);
+      } else if (worker == null) {
+        sendRefusal(session.connection, describeRefusal(session));
       } else {
-        grantedSinceIgnored = true;
-        if (session.primary) {
-          indexSession(session, worker);
+        ignoredRenewals.recordIgnoredRenewal(host.readNanos());
+        if (session.queuedRenewal == null) {
+          session.queuedRenewal = renewal;
         }
-        session.assignments.sendIfNewer(session, state, worker);
-        session.sendMessage(
-            GatewayMessage.newBuilder()
-                .setGrant(
-                    Grant.newBuilder()
-                        .setRequestId(renewal.requestId())
-                        .setAssignmentVersion(worker.assignmentVersion())
-                        .addAllFailedServerIds(view.failedServerIds())));
+        batches.queueRenewal(session, false);
       }
     }
   }
 
-  private void retryRenewal(BatchSender.Renewal renewal) {
-    lastIgnoredNanos = host.readNanos();
-    grantedSinceIgnored = false;
-    if (!renewalsIgnored) {
-      renewalsIgnoredNanos = lastIgnoredNanos;
-      renewalsIgnored = true;
-    }
+  private boolean predatesRecord(Renewal renewal) {
+    WorkerState named = state.findWorker(renewal.session().connection.getWorkerName());
+    return named != null && renewal.observedSequence() < named.worker().getStatusSequence();
+  }
+
+  private String describeRefusal(Session session) {
+    return state.findWorker(session.connection.getWorkerName()) == null
+        ? "the cluster has removed this worker, or its state budget admits no further worker"
+        : "another live agent uses this worker's name, or the state budget does not admit its"
+            + " attributes";
+  }
+
+  private void sendGrant(Renewal renewal, WorkerState worker) {
     Session session = renewal.session();
-    if (session.renewalRequestId == Session.NO_RENEWAL) {
-      session.renewalRequestId = renewal.requestId();
+    ignoredRenewals.recordGrant();
+    if (session.primary) {
+      indexSession(session, worker);
     }
-    batches.queueRenewal(session, false);
+    session.assignments.sendIfNewer(state, worker);
+    session.assignments.recordGrant();
+    session.sentSequence = Math.max(session.sentSequence, state.getSequence());
+    session.sendMessage(
+        GatewayMessage.newBuilder()
+            .setGrant(
+                Grant.newBuilder()
+                    .setRequestId(renewal.requestId())
+                    .setAssignmentVersion(worker.assignmentVersion())
+                    .setSequence(session.sentSequence)
+                    .addAllFailedServerIds(view.failedServerIds())));
+  }
+
+  private void sendStatus(Session session, boolean renewalExpired) {
+    session.sentSequence = Math.max(session.sentSequence, latestState.getSequence());
+    session.sendMessage(
+        GatewayMessage.newBuilder()
+            .setStatus(
+                GatewayStatus.newBuilder()
+                    .setServerId(serverId)
+                    .setServing(view.serving())
+                    .addAllMembers(view.members())
+                    .setSequence(session.sentSequence)
+                    .setRenewalExpired(renewalExpired)));
   }
 
   private static void sendRefusal(WorkerConnection connection, String reason) {
@@ -312,14 +339,23 @@ public final class Gateway {
         .forEachChangedKey(
             previous.getWorkers(),
             workerId -> {
+              closeIfRevoked(previous.findWorker(workerId), state.findWorker(workerId));
               Session session = primariesByWorkerId.get(workerId);
               WorkerState worker = session == null ? null : session.findWorker(state);
               if (session != null && worker != null) {
-                session.assignments.sendIfUrgent(
-                    session, state, worker, previous.findWorker(workerId));
+                session.assignments.sendIfUrgent(state, worker, previous.findWorker(workerId));
               }
             });
     host.recordAssignmentLatency(host.readNanos() - publishedNanos);
+  }
+
+  /** A revoked key loses its silent connections too. */
+  private void closeIfRevoked(@Nullable WorkerState old, @Nullable WorkerState worker) {
+    if (old != null && (worker == null || (worker.isRevoked() && !old.isRevoked()))) {
+      sessions.keySet().stream()
+          .filter(connection -> connection.getWorkerName().equals(old.info().getName()))
+          .forEach(WorkerConnection::checkAuthorization);
+    }
   }
 
   private void changeView(View newView) {
@@ -327,10 +363,9 @@ public final class Gateway {
     view = newView;
     boolean statusChanged =
         view.serving() != previous.serving() || !view.members().equals(previous.members());
-    statusMessage = createStatusMessage(serverId, view);
     for (Session session : sessions.values()) {
       if (statusChanged) {
-        session.connection.sendToWorker(statusMessage);
+        sendStatus(session, false);
       }
       if (statusChanged || !previous.failedServerIds().contains(session.primaryServerId)) {
         offerTakeover(session);
@@ -352,11 +387,7 @@ public final class Gateway {
     long nowNanos = host.readNanos();
     batches.handleTimers(nowNanos);
     primaryWorkerCount = primariesByWorkerId.size();
-    // Workers leave a gateway that grants nothing, so their silence does not clear the leader.
-    long memoryNanos = grantedSinceIgnored ? SCAN_INTERVAL_NANOS / 2 : IGNORED_MEMORY_NANOS;
-    if (renewalsIgnored && nowNanos - lastIgnoredNanos > memoryNanos) {
-      renewalsIgnored = false;
-    }
+    ignoredRenewals.handleTimers(nowNanos);
     long elapsedNanos = nowNanos - scannedNanos;
     if (elapsedNanos < SCAN_INTERVAL_NANOS) {
       return;
@@ -372,15 +403,5 @@ public final class Gateway {
         session.heardNanos = nowNanos;
       }
     }
-  }
-
-  private static GatewayMessage createStatusMessage(int serverId, View view) {
-    return GatewayMessage.newBuilder()
-        .setStatus(
-            GatewayStatus.newBuilder()
-                .setServerId(serverId)
-                .setServing(view.serving())
-                .addAllMembers(view.members()))
-        .build();
   }
 }

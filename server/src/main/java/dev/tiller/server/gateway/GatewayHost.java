@@ -1,17 +1,27 @@
 package dev.tiller.server.gateway;
 
 import dev.tiller.core.model.WorkerBatch;
-import java.util.function.LongConsumer;
 
 /** What a gateway needs from its server. */
 public interface GatewayHost {
+  /** Gets the outcome of a batch, on any thread. */
+  interface BatchListener {
+    /**
+     * The gateway has been given a state at least as new as {@code sequence}, the batch's entry.
+     *
+     * @param expired the batch arrived so late that its renewals were ignored
+     */
+    void onApplied(long sequence, boolean expired);
+  }
+
   long readNanos();
 
   /**
-   * Forwards {@code batch} until it has applied. Then calls {@code onApplied}, on any thread, with
-   * the sequence of its entry; the gateway has been given a state at least that new.
+   * Forwards {@code batch} until it has applied.
+   *
+   * @param receivedSequence the gateway's sequence when it received the oldest renewal
    */
-  void submitBatch(WorkerBatch batch, LongConsumer onApplied);
+  void submitBatch(WorkerBatch batch, long receivedSequence, BatchListener listener);
 
   void recordAssignmentLatency(long nanos);
 }

@@ -2,6 +2,7 @@ package dev.tiller.server.gateway;
 
 import dev.tiller.core.model.Registration;
 import dev.tiller.core.model.TaskReport;
+import dev.tiller.core.model.Worker;
 import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.core.model.WorkerSession;
 import dev.tiller.core.state.ClusterState;
@@ -13,19 +14,23 @@ import org.jspecify.annotations.Nullable;
 
 /** What a gateway knows about one connection of one worker incarnation. */
 final class Session {
-  static final long NO_RENEWAL = Long.MIN_VALUE;
-
   final WorkerConnection connection;
   final Registration registration;
-  final AssignmentSender assignments = new AssignmentSender();
+  final AssignmentSender assignments;
 
   /** The latest report of each task that is not in a batch yet. */
   final Long2ObjectMap<TaskReport> reports = new Long2ObjectLinkedOpenHashMap<>(0);
 
   /** The latest renewal that is not in a batch yet. */
-  long renewalRequestId = NO_RENEWAL;
+  @Nullable Renewal queuedRenewal;
+
+  long lastRequestId;
+
+  /** The latest sequence that the worker was told. */
+  long sentSequence;
 
   boolean disconnected;
+  long disconnectedSequence;
   boolean primary;
 
   /** For a standby connection, the server of the primary one; otherwise 0. */
@@ -37,13 +42,15 @@ final class Session {
   long heardNanos;
 
   private @Nullable WorkerInfo matchedInfo;
+  private @Nullable Worker authorizedRecord;
 
   Session(WorkerConnection connection, Registration registration) {
     this.connection = connection;
     this.registration = registration;
+    this.assignments = new AssignmentSender(connection, registration.getProtocolLevel() >= 1);
   }
 
-  /** Returns the worker's record if this incarnation holds it. */
+  /** Returns the worker's record if this incarnation and key hold it. */
   @SuppressWarnings("ReferenceEquality")
   @Nullable WorkerState findWorker(ClusterState state) {
     WorkerState worker = state.findWorker(indexedWorkerId);
@@ -52,7 +59,14 @@ final class Session {
             && !worker.info().getName().equals(connection.getWorkerName()))) {
       worker = state.findWorker(connection.getWorkerName());
     }
-    return worker != null && worker.incarnation() == registration.getIncarnation() ? worker : null;
+    if (worker != null && worker.worker() != authorizedRecord) {
+      authorizedRecord = connection.checkAuthorization() ? worker.worker() : null;
+    }
+    return worker != null
+            && authorizedRecord != null
+            && worker.incarnation() == registration.getIncarnation()
+        ? worker
+        : null;
   }
 
   /** Returns whether {@code worker} holds what this session registered. */
@@ -64,11 +78,10 @@ final class Session {
     return worker.info() == matchedInfo;
   }
 
-  WorkerSession toMessage(WorkerState worker) {
+  WorkerSession.Builder toMessage(WorkerState worker) {
     return WorkerSession.newBuilder()
         .setWorkerId(worker.id())
-        .setIncarnation(registration.getIncarnation())
-        .build();
+        .setIncarnation(registration.getIncarnation());
   }
 
   void sendMessage(GatewayMessage.Builder message) {

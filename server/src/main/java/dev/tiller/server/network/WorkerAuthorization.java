@@ -24,12 +24,15 @@ record WorkerAuthorization(String workerName, ByteString keyHash, boolean isEnro
   /** Removing an enrolled worker revokes its certificate, and enrolment excludes other keys. */
   boolean isValidIn(ClusterState state) {
     WorkerState worker = state.findWorker(workerName);
+    if (worker != null && worker.isRevoked()) {
+      return false;
+    }
     ByteString enrolledKeyHash = worker == null ? ByteString.EMPTY : worker.worker().getKeyHash();
     return enrolledKeyHash.isEmpty() ? !isEnrolled : enrolledKeyHash.equals(keyHash);
   }
 
   String describeRevocation() {
-    return "worker %s was removed from the cluster, or its name belongs to another key; restart it with a join token to enrol again"
+    return "worker %s was removed from the cluster, its key was revoked, or its name belongs to another key; restart it with a join token to enrol again"
         .formatted(workerName);
   }
 }

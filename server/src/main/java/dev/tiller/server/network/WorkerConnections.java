@@ -26,7 +26,11 @@ final class WorkerConnections {
     connections.add(connection);
     connectionCount++;
     if (connections.size() > MAX_CONNECTIONS_PER_WORKER) {
-      connections.removeFirst().close();
+      connections
+          .removeFirst()
+          .closeOnLimit(
+              "it is the oldest of more than %d connections of its worker"
+                  .formatted(MAX_CONNECTIONS_PER_WORKER));
       connectionCount--;
     }
   }

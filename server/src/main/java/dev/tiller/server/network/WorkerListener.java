@@ -54,14 +54,22 @@ record WorkerListener(
     }
 
     @Override
+    public boolean checkAuthorization() {
+      boolean valid = authorization.isValidIn(node.getLocalState());
+      if (!valid) {
+        refuseCertificate();
+      }
+      return valid;
+    }
+
+    @Override
     public void sendToWorker(GatewayMessage message) {
       connection.sendMessage(message);
     }
 
     @Override
     public void onFrame(ByteBuffer frame) throws IOException {
-      if (!authorization.isValidIn(node.getLocalState())) {
-        refuseCertificate();
+      if (!checkAuthorization()) {
         return;
       }
       if (!admitted) {

@@ -4,6 +4,7 @@ import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.Member;
 import dev.tiller.core.state.EntryApplier;
 import dev.tiller.core.state.Snapshot;
+import dev.tiller.core.state.StateBudget;
 import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.protocol.wire.PeerStatus;
 import dev.tiller.server.consensus.ReplicatedLog.LogStatus;
@@ -24,6 +25,10 @@ final class PeerProtocol {
   private static final long STATUS_INTERVAL_NANOS = 40_000_000;
   private static final long SHORT_PAUSE_NANOS = 60_000_000;
   private static final long LONG_PAUSE_NANOS = 1_000_000_000;
+
+  /** Less than the time after which a server tells its client that the outcome is unknown. */
+  private static final long MAX_DELAY_MILLIS = 4_000;
+
   private static final long RETRY_NANOS = 1_000_000_000;
 
   /**
@@ -40,6 +45,7 @@ final class PeerProtocol {
   private final Gateway gateway;
   private final ServiceMonitor monitor;
   private final LeaderStallDetector stallDetector;
+  private final long stateBudgetBytes;
   private long leaderTerm;
   // The term that the log says this server leads, whether or not its controller runs.
   private long ownLogTerm;
@@ -64,6 +70,7 @@ final class PeerProtocol {
     this.forwarder = forwarder;
     this.barriers = barriers;
     this.gateway = gateway;
+    this.stateBudgetBytes = StateBudget.computeBudgetBytes(context.environment().getHeapBytes());
     long nowNanos = context.readNanos();
     this.monitor = new ServiceMonitor(nowNanos);
     this.tickNanos = nowNanos;
@@ -84,6 +91,7 @@ final class PeerProtocol {
     ownLogTerm = term;
     if (replica.getReloadReason() == null && term >= leaderTerm) {
       replica.startLeadership(term);
+      expireDelayedCommands(context.readNanos());
       followLeader(context.serverId(), term);
       broadcastStatus(context.readNanos());
     }
@@ -176,7 +184,9 @@ final class PeerProtocol {
     detectOwnPause(nowNanos);
     Leadership leadership = replica.getLeadership();
     if (leadership != null) {
+      expireDelayedCommands(nowNanos);
       leadership.handleTimers(() -> collectAttestations(leadership));
+      leadership.getController().recordStateBudget(findSmallestBudgetBytes());
     }
     if (nowNanos - statusNanos < STATUS_INTERVAL_NANOS) {
       return;
@@ -189,6 +199,26 @@ final class PeerProtocol {
     stallDetector.detectStall(leaderTerm, nowNanos);
     broadcastStatus(nowNanos);
     replaceLeaderIfNeeded(nowNanos);
+  }
+
+  private void expireDelayedCommands(long nowNanos) {
+    Leadership leadership = replica.getLeadership();
+    Attestation applied =
+        replica.getTimeline().createAttestation(context.serverId(), MAX_DELAY_MILLIS, nowNanos);
+    if (leadership != null && applied != null) {
+      leadership.getController().setOldestAcceptedSequence(applied.getSequence());
+    }
+  }
+
+  /** A member that has not been heard from may be the one that set the recorded budget. */
+  private long findSmallestBudgetBytes() {
+    long recordedBytes = replica.getApplied().state().getClusterInfo().getStateBudgetBytes();
+    long smallestBytes = stateBudgetBytes;
+    for (PeerTable.Peer peer : peers.getPeers()) {
+      long peerBytes = peer.status == null ? recordedBytes : peer.status.getStateBudgetBytes();
+      smallestBytes = peerBytes == 0 ? smallestBytes : Math.min(smallestBytes, peerBytes);
+    }
+    return smallestBytes;
   }
 
   private void detectOwnPause(long nowNanos) {
@@ -297,6 +327,7 @@ final class PeerProtocol {
             .addAllSuspectedServerIds(peers.getSuspectedIds(nowNanos))
             .setWallTimeMs(context.environment().readWallMillis())
             .setSupportedFeatureLevel(EntryApplier.SUPPORTED_FEATURE_LEVEL)
+            .setStateBudgetBytes(stateBudgetBytes)
             .setPlanCount(context.counters().plans.sum())
             .setPrimaryWorkerCount(gateway.getPrimaryWorkerCount());
     stallDetector.describeStall(status);

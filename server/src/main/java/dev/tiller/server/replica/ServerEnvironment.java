@@ -73,6 +73,11 @@ public interface ServerEnvironment {
   /** May block. */
   void writeTimeline(byte[] bytes);
 
+  /** Returns the limit of this server's heap, from which the state's budget follows. */
+  default long getHeapBytes() {
+    return Runtime.getRuntime().maxMemory();
+  }
+
   /** Ends the server, which cannot continue. */
   void failServer(String reason);
 }

@@ -6,6 +6,7 @@ import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.Member;
+import dev.tiller.core.model.PackedSpec;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.state.ClusterState;
@@ -24,7 +25,6 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -133,11 +133,12 @@ public final class ServerNode implements ReplicatedLog.Listener {
     }
     CompletableFuture<CommandResult> future = new CompletableFuture<>();
     long acceptedSequence = getLocalState().getSequence();
+    Command packed = PackedSpec.packCommand(command);
     context.runOnReplica(() ->
         forwarder.forwardCommand(
-            command.hasIdempotencyKey()
-                ? command
-                : command.toBuilder().setIdempotencyKey(context.createIdempotencyKey()).build(),
+            packed.hasIdempotencyKey()
+                ? packed
+                : packed.toBuilder().setIdempotencyKey(context.createIdempotencyKey()).build(),
             acceptedSequence,
             (result, _) -> {
               commandAdmission.releasePermit(context.readNanos() - startNanos);
@@ -298,17 +299,17 @@ public final class ServerNode implements ReplicatedLog.Listener {
     }
 
     @Override
-    public void submitBatch(WorkerBatch batch, LongConsumer onApplied) {
+    public void submitBatch(WorkerBatch batch, long receivedSequence, BatchListener listener) {
       long startNanos = context.readNanos();
       Command command = Command.newBuilder().setWorkerBatch(batch).build();
       context.runOnReplica(() ->
           forwarder.forwardCommand(
               command,
-              0,
-              (_, sequence) -> {
+              receivedSequence,
+              (result, sequence) -> {
                 long elapsedNanos = context.readNanos() - startNanos;
                 context.environment().recordLatency(Stage.WORKER_BATCH, elapsedNanos);
-                onApplied.accept(sequence);
+                listener.onApplied(sequence, result.getCode() == Code.UNAVAILABLE);
               }));
     }
 

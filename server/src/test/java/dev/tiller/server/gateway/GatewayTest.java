@@ -18,18 +18,22 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 
 class GatewayTest implements GatewayHost {
   private record Connection(String getWorkerName) implements WorkerConnection {
+    @Override
+    public boolean checkAuthorization() {
+      return true;
+    }
+
     @Override
     public void sendToWorker(GatewayMessage message) {}
   }
 
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final List<WorkerBatch> batches = new ArrayList<>();
-  private final Queue<LongConsumer> batchesInFlight = new ArrayDeque<>();
+  private final Queue<BatchListener> batchesInFlight = new ArrayDeque<>();
   private final Gateway gateway = new Gateway(1, tasks::add, this);
   private ClusterState state = ClusterState.EMPTY;
 
@@ -39,9 +43,9 @@ class GatewayTest implements GatewayHost {
   }
 
   @Override
-  public void submitBatch(WorkerBatch batch, LongConsumer onApplied) {
+  public void submitBatch(WorkerBatch batch, long receivedSequence, BatchListener listener) {
     batches.add(batch);
-    batchesInFlight.add(onApplied);
+    batchesInFlight.add(listener);
   }
 
   @Override
@@ -101,7 +105,7 @@ class GatewayTest implements GatewayHost {
   }
 
   private void applyOldestBatch() {
-    batchesInFlight.remove().accept(1);
+    batchesInFlight.remove().onApplied(1, false);
     runTasks();
   }
 

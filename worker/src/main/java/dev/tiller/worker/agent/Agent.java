@@ -42,6 +42,8 @@ public final class Agent {
   /** The version of the newest assignment received. */
   private long assignmentVersion;
 
+  private boolean needsFullAssignment;
+
   /**
    * The newest assignment, until the first grant proves it current. It may come from a lagging
    * gateway and be older than what an earlier agent applied.
@@ -128,6 +130,12 @@ public final class Agent {
     if (assignment.getVersion() <= assignmentVersion) {
       return;
     }
+    if (assignment.getBaseVersion() != 0
+        && (assignment.getBaseVersion() != assignmentVersion || !hasJoined())) {
+      requestFullAssignment();
+      return;
+    }
+    needsFullAssignment = false;
     assignmentVersion = assignment.getVersion();
     if (hasJoined()) {
       applyAssignment(assignment);
@@ -135,6 +143,14 @@ public final class Agent {
       unconfirmedAssignment = assignment;
     }
     honorGrants();
+  }
+
+  /** A delta lacks its base if an assignment from the previous primary gateway arrived late. */
+  private void requestFullAssignment() {
+    if (!needsFullAssignment) {
+      needsFullAssignment = true;
+      sendRenewal();
+    }
   }
 
   private void applyAssignment(Assignment assignment) {
@@ -212,11 +228,11 @@ public final class Agent {
       return;
     }
     long requestId = renewals.recordRequest(loop.readNanos());
-    links.sendOnPrimary(
-        WorkerMessage.newBuilder()
-            .setRenew(
-                Renew.newBuilder().setRequestId(requestId).setAssignmentVersion(assignmentVersion))
-            .build());
+    links.sendRenewal(
+        Renew.newBuilder()
+            .setRequestId(requestId)
+            .setAssignmentVersion(assignmentVersion)
+            .setNeedsFullAssignment(needsFullAssignment));
     scheduleRenewal(0);
     if (grantTimer == null) {
       timedRequestId = requestId;
@@ -287,6 +303,11 @@ public final class Agent {
       sendRenewal();
       tasks.queueReportsSentBefore(Long.MAX_VALUE);
       reconcileTasks();
+    }
+
+    @Override
+    public void onRenewalExpired() {
+      sendRenewal();
     }
 
     @Override

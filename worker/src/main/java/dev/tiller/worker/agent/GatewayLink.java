@@ -2,12 +2,17 @@ package dev.tiller.worker.agent;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.primitives.Longs;
+import dev.tiller.protocol.wire.Assignment;
 import dev.tiller.protocol.wire.GatewayMessage;
+import dev.tiller.protocol.wire.Renew;
 import dev.tiller.protocol.wire.WorkerMessage;
 import dev.tiller.worker.agent.GatewayConnector.Connection;
 import dev.tiller.worker.agent.GatewayDirectory.Gateway;
 import dev.tiller.worker.driver.EventLoop;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One connection to a gateway, and whether that gateway is serving and trusted. */
 final class GatewayLink implements GatewayConnector.Listener {
@@ -18,6 +23,7 @@ final class GatewayLink implements GatewayConnector.Listener {
     void onClosed(GatewayLink link, String cause);
   }
 
+  private static final Logger logger = LoggerFactory.getLogger(GatewayLink.class);
   private static final long OVERDUE_AVOIDANCE_NANOS = SECONDS.toNanos(60);
 
   /** Keeps two gateways from taking a worker over from each other in a loop. */
@@ -29,6 +35,7 @@ final class GatewayLink implements GatewayConnector.Listener {
   private final WorkerMessage registration;
   private final Listener listener;
   private final long openedNanos;
+  private final LaunchUnpacker unpacker = new LaunchUnpacker();
 
   /** Null unless open. */
   private @Nullable Connection connection;
@@ -36,6 +43,7 @@ final class GatewayLink implements GatewayConnector.Listener {
   private boolean serving;
   private boolean awaitingStatus;
   private boolean answered;
+  private long observedSequence;
 
   /** Until then the worker returns to this connection only if its primary fails. */
   private long avoidedUntilNanos;
@@ -65,6 +73,11 @@ final class GatewayLink implements GatewayConnector.Listener {
     if (connection != null) {
       connection.sendMessage(message);
     }
+  }
+
+  void sendRenewal(Renew.Builder renew) {
+    sendMessage(
+        WorkerMessage.newBuilder().setRenew(renew.setObservedSequence(observedSequence)).build());
   }
 
   void requestStatus() {
@@ -122,6 +135,13 @@ final class GatewayLink implements GatewayConnector.Listener {
     if (connection == null) {
       return;
     }
+    if (message.hasAssignment()) {
+      deliverAssignment(message.getAssignment());
+      return;
+    }
+    observedSequence =
+        Longs.max(
+            observedSequence, message.getStatus().getSequence(), message.getGrant().getSequence());
     if (message.hasStatus()) {
       awaitingStatus = false;
       answered = true;
@@ -132,6 +152,18 @@ final class GatewayLink implements GatewayConnector.Listener {
       avoidBriefly();
     }
     listener.onMessage(this, message);
+  }
+
+  private void deliverAssignment(Assignment assignment) {
+    Assignment unpacked;
+    try {
+      unpacked = unpacker.unpackLaunches(assignment);
+    } catch (IllegalArgumentException | IllegalStateException exception) {
+      logger.error("the gateway at {} sent an invalid launch", gateway.address, exception);
+      onClosed(exception.toString());
+      return;
+    }
+    listener.onMessage(this, GatewayMessage.newBuilder().setAssignment(unpacked).build());
   }
 
   @Override

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.tiller.core.model.Registration;
 import dev.tiller.protocol.wire.GatewayMessage;
 import dev.tiller.protocol.wire.GatewayStatus;
+import dev.tiller.protocol.wire.Renew;
 import dev.tiller.protocol.wire.Standby;
 import dev.tiller.protocol.wire.WorkerMessage;
 import dev.tiller.worker.agent.ConnectAttempts.Need;
@@ -27,12 +28,16 @@ final class GatewayLinks {
     /** The next renewal makes the new connection primary at its gateway. */
     void onPrimaryChanged();
 
+    /** The primary gateway ignored a renewal as possibly delayed, and would accept a new one. */
+    void onRenewalExpired();
+
     /** Receives every message but GatewayStatus and Takeover, from any connection. */
     void onMessage(GatewayMessage message, Consumer<WorkerMessage> replySender);
   }
 
   private static final Logger logger = LoggerFactory.getLogger(GatewayLinks.class);
 
+  private static final int PROTOCOL_LEVEL = 1;
   private static final long MIN_REBALANCE_INTERVAL_NANOS = SECONDS.toNanos(20);
   private static final long MAX_REBALANCE_INTERVAL_NANOS = SECONDS.toNanos(60);
 
@@ -72,7 +77,8 @@ final class GatewayLinks {
             .setRegistration(
                 Registration.newBuilder()
                     .setInfo(config.info())
-                    .setIncarnation(config.incarnation()))
+                    .setIncarnation(config.incarnation())
+                    .setProtocolLevel(PROTOCOL_LEVEL))
             .build();
   }
 
@@ -91,6 +97,12 @@ final class GatewayLinks {
   void sendOnPrimary(WorkerMessage message) {
     if (primary != null) {
       primary.sendMessage(message);
+    }
+  }
+
+  void sendRenewal(Renew.Builder renew) {
+    if (primary != null) {
+      primary.sendRenewal(renew);
     }
   }
 
@@ -303,6 +315,9 @@ final class GatewayLinks {
     }
     if (attempts.recordAnswer(link)) {
       adoptCandidate(link);
+    }
+    if (link == primary && status.getRenewalExpired()) {
+      listener.onRenewalExpired();
     }
     updateLinks();
   }

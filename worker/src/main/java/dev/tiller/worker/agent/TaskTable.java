@@ -13,7 +13,10 @@ import dev.tiller.worker.driver.Driver;
 import dev.tiller.worker.driver.Driver.RetainedTask;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Reconciles the driver's tasks with the assignment, and tracks which reports are unrecorded. */
@@ -53,6 +56,9 @@ final class TaskTable {
     @Nullable TaskReport report;
     boolean queued;
 
+    /** The index in {@code tasks}. */
+    int position;
+
     /** The last renewal before the report was sent. */
     long precedingRequestId;
 
@@ -89,6 +95,7 @@ final class TaskTable {
   /** The values of tasksById, for iteration without allocation. */
   private final List<TrackedTask> tasks = new ArrayList<>();
 
+  private final Set<TrackedTask> absentTasks = new LinkedHashSet<>();
   private final List<TrackedTask> waitingTasks = new ArrayList<>();
   private final List<TrackedTask> reportQueue = new ArrayList<>();
   private int shortestLeaseMs = Integer.MAX_VALUE;
@@ -120,7 +127,17 @@ final class TaskTable {
       }
       recordListing(launch.getTaskId(), Listing.LAUNCH, version);
     }
-    removeAbsentTasks(version);
+    if (assignment.getBaseVersion() == 0) {
+      absentTasks.clear();
+      tasks.stream().filter(task -> task.listedVersion != version).forEach(absentTasks::add);
+    }
+    for (int index = 0; index < assignment.getRemovedTaskIdsCount(); index++) {
+      TrackedTask task = tasksById.get(assignment.getRemovedTaskIds(index));
+      if (task != null) {
+        absentTasks.add(task);
+      }
+    }
+    removeAbsentTasks();
   }
 
   /**
@@ -231,6 +248,7 @@ final class TaskTable {
   private TrackedTask addTask(long taskId, TaskLaunch launch) {
     var task = new TrackedTask(taskId, launch);
     tasksById.put(taskId, task);
+    task.position = tasks.size();
     tasks.add(task);
     includeLease(task);
     return task;
@@ -249,6 +267,7 @@ final class TaskTable {
       endUnstartedTask(task, StopReason.WORKER_STOPPED);
     }
     boolean newlyStopping = listing == Listing.STOPPING && task.listing != Listing.STOPPING;
+    absentTasks.remove(task);
     task.listing = listing;
     task.listedVersion = version;
     if (newlyStopping) {
@@ -275,13 +294,10 @@ final class TaskTable {
   }
 
   /** An absent task that still runs stays until it has exited, to hold back its successor. */
-  private void removeAbsentTasks(long version) {
+  private void removeAbsentTasks() {
     boolean removedShortestLease = false;
-    for (int index = tasks.size() - 1; index >= 0; index--) {
-      TrackedTask task = tasks.get(index);
-      if (task.listedVersion == version) {
-        continue;
-      }
+    for (Iterator<TrackedTask> iterator = absentTasks.iterator(); iterator.hasNext(); ) {
+      TrackedTask task = iterator.next();
       boolean newlyAbsent = task.listing != Listing.ABSENT;
       task.listing = Listing.ABSENT;
       if (newlyAbsent && task.phase == Phase.STARTED) {
@@ -291,7 +307,9 @@ final class TaskTable {
         task.phase = Phase.ENDED;
         driver.releaseTask(task.id);
         tasksById.remove(task.id);
-        tasks.set(index, tasks.getLast());
+        iterator.remove();
+        tasks.getLast().position = task.position;
+        tasks.set(task.position, tasks.getLast());
         tasks.removeLast();
         removedShortestLease |= task.launch.getTemplate().getLeaseMs() == shortestLeaseMs;
       }

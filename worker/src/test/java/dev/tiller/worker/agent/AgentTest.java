@@ -228,6 +228,25 @@ final class AgentTest {
     assertThat(observer.events).containsExactly("start 1");
   }
 
+  @Test
+  void deltaChangesOnlyTheTasksThatItNames() {
+    sendAssignment(createAssignment(1).addLaunches(createLaunch(1)).addLaunches(createLaunch(2)));
+    sendAssignment(
+        createAssignment(2).setBaseVersion(1).addRemovedTaskIds(1).addLaunches(createLaunch(3)));
+
+    assertThat(observer.events).containsExactly("start 1", "start 2", "stop 1 LOST", "start 3");
+  }
+
+  @Test
+  void deltaOnAnotherBaseIsIgnoredAndTheFullAssignmentIsRequested() {
+    sendAssignment(createAssignment(2).addLaunches(createLaunch(1)));
+    sendAssignment(createAssignment(3).setBaseVersion(1).addLaunches(createLaunch(2)));
+
+    assertThat(observer.events).containsExactly("start 1");
+    assertThat(getPrimary().received.getLast().getRenew().getNeedsFullAssignment()).isTrue();
+    assertThat(getPrimary().received.getLast().getRenew().getAssignmentVersion()).isEqualTo(2);
+  }
+
   private void restartAgent() {
     agent.close();
     loop.advanceMillis(1);

@@ -1,0 +1,41 @@
+package dev.tiller.core.model;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The first 128 bits of the SHA-256 of a chunk, so that no user can name another's content. */
+public record ContentId(long high, long low) {
+  static final int BYTES = 2 * Long.BYTES;
+
+  public static ContentId of(Content content) {
+    return new ContentId(content.getIdHigh(), content.getIdLow());
+  }
+
+  public static ContentId hashData(ByteString data) {
+    ByteBuffer hash =
+        ByteBuffer.wrap(Hashing.sha256().hashBytes(data.asReadOnlyByteBuffer()).asBytes());
+    return new ContentId(hash.getLong(), hash.getLong());
+  }
+
+  /** Returns the ids of the chunks of {@code template}, in order. An id may repeat. */
+  public static List<ContentId> listIds(TaskTemplate template) {
+    ByteBuffer bytes = template.getContentIds().asReadOnlyByteBuffer();
+    List<ContentId> ids = new ArrayList<>(bytes.remaining() / BYTES);
+    while (bytes.hasRemaining()) {
+      ids.add(new ContentId(bytes.getLong(), bytes.getLong()));
+    }
+    return ids;
+  }
+
+  public Content toContent(ByteString data) {
+    return Content.newBuilder().setIdHigh(high).setIdLow(low).setData(data).build();
+  }
+
+  @Override
+  public String toString() {
+    return "%016x%016x".formatted(high, low);
+  }
+}

@@ -1,0 +1,267 @@
+package dev.tiller.core.state;
+
+import dev.tiller.core.model.Slot;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The live tasks of one worker by id, each with its job's name, its slot and its usage. Immutable.
+ * A typical worker's tasks fit one leaf. More form a hash trie, so that a write, a search and the
+ * comparison of two versions cost about the same on any worker.
+ */
+sealed interface TaskIndex {
+  int BITS = 5;
+  int MAX_LEAF_SIZE = 64;
+  int RESOURCE_COUNT = 3;
+  Leaf EMPTY = new Leaf(new long[0], new String[0], new Slot[0], new int[0]);
+
+  /** Returns the resources of each task or child, {@link #RESOURCE_COUNT} values each. */
+  int[] getUsages();
+
+  Leaf findLeaf(long taskId, int shift);
+
+  /**
+   * Replaces the entry of {@code taskId} whose slot is the very object {@code oldSlot}, or adds one
+   * if there is none. A null {@code newSlot} removes it.
+   */
+  TaskIndex replaceEntry(
+      long taskId,
+      String jobName,
+      @Nullable Slot oldSlot,
+      @Nullable Slot newSlot,
+      WorkerUsage usage,
+      int shift);
+
+  Branch toBranch(int shift);
+
+  default WorkerUsage sumUsage() {
+    int[] usages = getUsages();
+    int cpuMillis = 0;
+    int memoryMib = 0;
+    int portCount = 0;
+    for (int offset = 0; offset < usages.length; offset += RESOURCE_COUNT) {
+      cpuMillis += usages[offset];
+      memoryMib += usages[offset + 1];
+      portCount += usages[offset + 2];
+    }
+    return new WorkerUsage(cpuMillis, memoryMib, portCount);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  static void visitChanges(
+      TaskIndex before, TaskIndex after, int shift, WorkerState.TaskChangeVisitor visitor) {
+    if (before == after) {
+      return;
+    }
+    if (before instanceof Leaf oldLeaf && after instanceof Leaf newLeaf) {
+      newLeaf.visitChanges(oldLeaf, visitor);
+      return;
+    }
+    TaskIndex[] oldChildren = before.toBranch(shift).children;
+    TaskIndex[] newChildren = after.toBranch(shift).children;
+    for (int index = 0; index < newChildren.length; index++) {
+      visitChanges(oldChildren[index], newChildren[index], shift + BITS, visitor);
+    }
+  }
+
+  private static int getChildIndex(long taskId, int shift) {
+    return (int) (HashCommon.mix(taskId) >>> shift) & ((1 << BITS) - 1);
+  }
+
+  private static void writeUsage(int[] usages, int position, WorkerUsage usage) {
+    usages[position * RESOURCE_COUNT] = usage.cpuMillis();
+    usages[position * RESOURCE_COUNT + 1] = usage.memoryMib();
+    usages[position * RESOURCE_COUNT + 2] = usage.portCount();
+  }
+
+  /** Parallel arrays in the order of the ids, so that a search loads no slot. */
+  final class Leaf implements TaskIndex {
+    final long[] taskIds;
+    final String[] jobNames;
+    final Slot[] slots;
+    private final int[] usages;
+
+    private Leaf(long[] taskIds, String[] jobNames, Slot[] slots, int[] usages) {
+      this.taskIds = taskIds;
+      this.jobNames = jobNames;
+      this.slots = slots;
+      this.usages = usages;
+    }
+
+    @Override
+    public int[] getUsages() {
+      return usages;
+    }
+
+    @Override
+    public Leaf findLeaf(long taskId, int shift) {
+      return this;
+    }
+
+    /** Returns the first position of {@code slot}, or -1. */
+    @SuppressWarnings("ReferenceEquality")
+    int findEntry(long taskId, @Nullable Slot slot) {
+      for (int index = 0; slot != null && index < slots.length; index++) {
+        if (slots[index] == slot && taskIds[index] == taskId) {
+          return index;
+        }
+      }
+      return -1;
+    }
+
+    @Override
+    public TaskIndex replaceEntry(
+        long taskId,
+        String jobName,
+        @Nullable Slot oldSlot,
+        @Nullable Slot newSlot,
+        WorkerUsage usage,
+        int shift) {
+      int position = findEntry(taskId, oldSlot);
+      if (newSlot == null) {
+        return position < 0 ? this : copyAround(position, -1);
+      }
+      if (position >= 0) {
+        Slot[] newSlots = slots.clone();
+        newSlots[position] = newSlot;
+        int[] newUsages = usages;
+        if (!usage.equals(getUsage(position))) {
+          newUsages = usages.clone();
+          writeUsage(newUsages, position, usage);
+        }
+        return new Leaf(taskIds, jobNames, newSlots, newUsages);
+      }
+      Leaf grown = insertEntry(taskId, jobName, newSlot, usage);
+      return grown.slots.length > MAX_LEAF_SIZE && shift < Long.SIZE
+          ? grown.toBranch(shift)
+          : grown;
+    }
+
+    private Leaf insertEntry(long taskId, String jobName, Slot slot, WorkerUsage usage) {
+      int position = taskIds.length;
+      while (position > 0 && taskIds[position - 1] > taskId) {
+        position--;
+      }
+      Leaf grown = copyAround(position, 1);
+      grown.taskIds[position] = taskId;
+      grown.jobNames[position] = jobName;
+      grown.slots[position] = slot;
+      writeUsage(grown.usages, position, usage);
+      return grown;
+    }
+
+    private WorkerUsage getUsage(int position) {
+      int offset = position * RESOURCE_COUNT;
+      return new WorkerUsage(usages[offset], usages[offset + 1], usages[offset + 2]);
+    }
+
+    /** Copies the entries with a gap at {@code position}, or without that entry. */
+    private Leaf copyAround(int position, int growth) {
+      int length = slots.length + growth;
+      Leaf copy =
+          new Leaf(
+              Arrays.copyOf(taskIds, length),
+              Arrays.copyOf(jobNames, length),
+              Arrays.copyOf(slots, length),
+              Arrays.copyOf(usages, length * RESOURCE_COUNT));
+      int source = growth > 0 ? position : position + 1;
+      int target = source + growth;
+      int count = slots.length - source;
+      System.arraycopy(taskIds, source, copy.taskIds, target, count);
+      System.arraycopy(jobNames, source, copy.jobNames, target, count);
+      System.arraycopy(slots, source, copy.slots, target, count);
+      System.arraycopy(
+          usages,
+          source * RESOURCE_COUNT,
+          copy.usages,
+          target * RESOURCE_COUNT,
+          count * RESOURCE_COUNT);
+      return copy;
+    }
+
+    @Override
+    public Branch toBranch(int shift) {
+      Leaf[] leaves = new Leaf[1 << BITS];
+      Arrays.fill(leaves, EMPTY);
+      for (int index = 0; index < slots.length; index++) {
+        int child = getChildIndex(taskIds[index], shift);
+        leaves[child] =
+            leaves[child].insertEntry(
+                taskIds[index], jobNames[index], slots[index], getUsage(index));
+      }
+      int[] childUsages = new int[leaves.length * RESOURCE_COUNT];
+      for (int child = 0; child < leaves.length; child++) {
+        writeUsage(childUsages, child, leaves[child].sumUsage());
+      }
+      return new Branch(Arrays.copyOf(leaves, leaves.length, TaskIndex[].class), childUsages);
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void visitChanges(Leaf old, WorkerState.TaskChangeVisitor visitor) {
+      int oldIndex = 0;
+      for (int index = 0; index < slots.length || oldIndex < old.slots.length; ) {
+        int order =
+            index == slots.length
+                ? 1
+                : oldIndex == old.slots.length
+                    ? -1
+                    : Long.compare(taskIds[index], old.taskIds[oldIndex]);
+        if (order > 0) {
+          visitor.visitChange(
+              old.taskIds[oldIndex], old.jobNames[oldIndex], old.slots[oldIndex], null);
+        } else if (order < 0 || slots[index] != old.slots[oldIndex]) {
+          visitor.visitChange(
+              taskIds[index],
+              jobNames[index],
+              order < 0 ? null : old.slots[oldIndex],
+              slots[index]);
+        }
+        index += order <= 0 ? 1 : 0;
+        oldIndex += order >= 0 ? 1 : 0;
+      }
+    }
+  }
+
+  /** Children by five bits of the hash of the id. */
+  final class Branch implements TaskIndex {
+    private final TaskIndex[] children;
+    private final int[] usages;
+
+    private Branch(TaskIndex[] children, int[] usages) {
+      this.children = children;
+      this.usages = usages;
+    }
+
+    @Override
+    public int[] getUsages() {
+      return usages;
+    }
+
+    @Override
+    public Leaf findLeaf(long taskId, int shift) {
+      return children[getChildIndex(taskId, shift)].findLeaf(taskId, shift + BITS);
+    }
+
+    @Override
+    public TaskIndex replaceEntry(
+        long taskId,
+        String jobName,
+        @Nullable Slot oldSlot,
+        @Nullable Slot newSlot,
+        WorkerUsage usage,
+        int shift) {
+      int index = getChildIndex(taskId, shift);
+      Branch copy = new Branch(children.clone(), usages.clone());
+      copy.children[index] =
+          children[index].replaceEntry(taskId, jobName, oldSlot, newSlot, usage, shift + BITS);
+      writeUsage(copy.usages, index, copy.children[index].sumUsage());
+      return copy;
+    }
+
+    @Override
+    public Branch toBranch(int shift) {
+      return this;
+    }
+  }
+}

@@ -1,0 +1,185 @@
+package dev.tiller.core.controller;
+
+import static dev.tiller.core.controller.ControllerFixture.createSpec;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import dev.tiller.core.model.Command;
+import dev.tiller.core.model.CommandResult;
+import dev.tiller.core.model.CommandResult.Code;
+import dev.tiller.core.model.EnrolWorker;
+import dev.tiller.core.model.InlineFile;
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.RevokeWorker;
+import dev.tiller.core.model.ScaleJob;
+import dev.tiller.core.model.StopReason;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.StateBudget;
+import java.util.Random;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class StateBudgetTest {
+  private static final long BUDGET_BYTES = 1 << 20;
+
+  private final Random random = new Random(1);
+  private final ControllerFixture fixture = new ControllerFixture();
+
+  @BeforeEach
+  void recordBudget() {
+    fixture.controller.recordStateBudget(BUDGET_BYTES);
+    fixture.registerWorker("a", 1000, 1);
+  }
+
+  private JobSpec.Builder createUniqueSpec(String name) {
+    JobSpec.Builder spec = createSpec(name, 0, 100);
+    String text = StoredContentTest.drawText(random, 100_000);
+    spec.getTaskBuilder().addFiles(InlineFile.newBuilder().setPath("data").setContent(text));
+    return spec;
+  }
+
+  private CommandResult scaleJob(String name, int count) {
+    return fixture.decideCommand(
+        Command.newBuilder().setScaleJob(ScaleJob.newBuilder().setName(name).setCount(count)));
+  }
+
+  /** As if a smaller server had joined. */
+  private void exhaustBudget() {
+    fixture.controller.recordStateBudget(1);
+    fixture.runUntilSettled();
+  }
+
+  @Test
+  void unrelatedContentIsRefusedUntilAJobIsPurged() {
+    for (int index = 0; index < 9; index++) {
+      assertThat(fixture.putJob(createUniqueSpec("job" + index)).getCode()).isEqualTo(Code.APPLIED);
+    }
+    JobSpec.Builder refused = createUniqueSpec("job9");
+    fixture.putJob(createUniqueSpec("last"));
+    long digest = fixture.getState().getDigest();
+
+    CommandResult result = fixture.putJob(refused);
+    assertThat(result.getCode()).isEqualTo(Code.CONFLICT);
+    assertThat(result.getMessage()).contains("state budget", "of 1048576 bytes");
+    assertThat(fixture.getState().getDigest()).isEqualTo(digest);
+
+    assertThat(fixture.stopJob("job0", true).getCode()).isEqualTo(Code.APPLIED);
+    assertThat(fixture.putJob(refused).getCode()).isEqualTo(Code.APPLIED);
+  }
+
+  @Test
+  void jobIsChargedForItsTasksBeforeTheyArePlaced() {
+    assertThat(fixture.putJob(createSpec("large", 100_000, 5000)).getCode())
+        .isEqualTo(Code.CONFLICT);
+    fixture.putJob(createSpec("job", 5, 5000));
+    assertThat(scaleJob("job", 100_000).getCode()).isEqualTo(Code.CONFLICT);
+    fixture.registerWorker("b", 1000, 1);
+    long chargeBytes = StateBudget.getChargeBytes(fixture.getState());
+
+    fixture.registerWorker("b", 100_000, 1);
+
+    assertThat(fixture.getTasks("job")).hasSize(5);
+    assertThat(StateBudget.getChargeBytes(fixture.getState()) - chargeBytes).isLessThan(10);
+  }
+
+  @Test
+  void systemJobIsChargedForEveryWorker() {
+    for (int index = 0; index < 200; index++) {
+      fixture.registerWorker("w" + index, 1, 1);
+    }
+    int acceptedCount = 0;
+    while (fixture
+            .putJob(createSpec("s" + acceptedCount, 0, 9000).setType(JobType.SYSTEM))
+            .getCode()
+        == Code.APPLIED) {
+      assertThat(++acceptedCount).isLessThan(10);
+    }
+    assertThat(acceptedCount).isPositive();
+  }
+
+  @Test
+  void exhaustedBudgetRefusesOnlyGrowth() {
+    fixture.putJob(createSpec("job", 3, 100));
+    exhaustBudget();
+
+    EnrolWorker.Builder enrolment = EnrolWorker.newBuilder().setName("b");
+    assertThat(fixture.decideCommand(Command.newBuilder().setEnrolWorker(enrolment)).getCode())
+        .isEqualTo(Code.CONFLICT);
+    fixture.registerWorker("c", 1000, 1);
+    assertThat(fixture.getState().getWorkers().size()).isEqualTo(1);
+
+    long failedId = fixture.getTasks("job").getFirst().getId();
+    fixture.reportTask(fixture.getTasks("job").getFirst(), StopReason.FAILED);
+    assertThat(fixture.getTasks("job")).hasSize(3).noneMatch(task -> task.getId() == failedId);
+    fixture.registerWorker("a", 1000, 2);
+    assertThat(fixture.getState().findWorker("a").incarnation()).isEqualTo(2);
+    RevokeWorker.Builder revocation = RevokeWorker.newBuilder().setName("a");
+    assertThat(fixture.decideCommand(Command.newBuilder().setRevokeWorker(revocation)).getCode())
+        .isEqualTo(Code.APPLIED);
+    assertThat(scaleJob("job", 2).getCode()).isEqualTo(Code.APPLIED);
+    assertThat(fixture.stopJob("job", false).getCode()).isEqualTo(Code.APPLIED);
+    assertThat(fixture.stopJob("job", true).getCode()).isEqualTo(Code.APPLIED);
+  }
+
+  @Test
+  void scheduledLaunchBeyondTheBudgetIsSkippedAndReported() {
+    JobSpec.Builder spec = createSpec("cron", 1, 100).setType(JobType.BATCH);
+    spec.getScheduleBuilder().setCron("* * * * *").setTimeZone("UTC");
+    fixture.putJob(spec);
+    exhaustBudget();
+
+    fixture.advanceBy(61_000);
+    assertThat(fixture.getState().getJobCount()).isEqualTo(1);
+    assertThat(fixture.getJob("cron").job().getBlockedReason()).contains("skipped", "state budget");
+
+    fixture.controller.recordStateBudget(BUDGET_BYTES);
+    fixture.advanceBy(61_000);
+    assertThat(fixture.getState().getJobCount()).isEqualTo(2);
+    assertThat(fixture.getJob("cron").job().getBlockedReason()).isEmpty();
+  }
+
+  /** An element takes far more heap than its few serialized bytes. */
+  @Test
+  void everyListOfASpecIsChargedByItsElements() {
+    JobSpec.Builder spec = createSpec("job", 0, 100);
+    checkLists(spec, edit -> edit.accept(spec), spec);
+  }
+
+  private interface Editor {
+    /** Applies {@code edit} to the builder of one message within the spec. */
+    void editMessage(Consumer<Message.Builder> edit);
+  }
+
+  private static void checkLists(Message.Builder message, Editor editor, JobSpec.Builder spec) {
+    for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
+      boolean nested = field.getJavaType() == FieldDescriptor.JavaType.MESSAGE;
+      Message.Builder child = nested ? message.newBuilderForField(field) : null;
+      if (field.isRepeated() && (nested || field.getType() == FieldDescriptor.Type.STRING)) {
+        long before = computeCharge(spec);
+        editor.editMessage(parent -> parent.addRepeatedField(field, nested ? child.build() : "x"));
+        assertThat(computeCharge(spec) - before).as(field.getFullName()).isGreaterThan(40);
+      }
+      if (nested) {
+        checkLists(
+            child, edit -> editor.editMessage(parent -> editChild(parent, field, edit)), spec);
+      }
+    }
+  }
+
+  private static void editChild(
+      Message.Builder parent, FieldDescriptor field, Consumer<Message.Builder> edit) {
+    edit.accept(
+        field.isRepeated()
+            ? parent.getRepeatedFieldBuilder(field, 0)
+            : parent.getFieldBuilder(field));
+  }
+
+  private static long computeCharge(JobSpec.Builder spec) {
+    Tip tip = new Tip(ClusterState.EMPTY, 1, 1);
+    tip.commitTransaction(JobVersions.writeSpec(tip, null, spec.build()));
+    return StateBudget.getChargeBytes(tip.getState());
+  }
+}

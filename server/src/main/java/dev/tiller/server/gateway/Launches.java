@@ -1,0 +1,71 @@
+package dev.tiller.server.gateway;
+
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobVersion;
+import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.Slots;
+import dev.tiller.core.model.Task;
+import dev.tiller.core.model.TaskTemplate;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.JobState;
+import dev.tiller.protocol.wire.TaskLaunch;
+import org.jspecify.annotations.Nullable;
+
+/** Builds what a worker needs to start a task. */
+final class Launches {
+  /** Bounds the job's name and the other fields beside the template and the ports. */
+  private static final int MAX_HEADER_BYTES = 320;
+
+  private static final int MAX_PORT_BYTES = 3;
+
+  private Launches() {}
+
+  /**
+   * Returns a launch with a packed template, or null if the task's spec is gone or its slot holds a
+   * second task by damage.
+   */
+  static @Nullable TaskLaunch createLaunch(
+      ClusterState state, String jobName, Slot slot, Task task) {
+    JobState job = state.findJob(jobName);
+    JobVersion version = job == null ? null : job.findRevision(task.getRevision());
+    if (version == null || !mayStart(slot, task)) {
+      return null;
+    }
+    JobSpec spec = version.getSpec();
+    if (spec.getTask().getLeaseMs() != task.getLeaseMs()) {
+      return null;
+    }
+    return TaskLaunch.newBuilder()
+        .setTaskId(task.getId())
+        .setJobName(jobName)
+        .setSlotIndex(slot.getIndex())
+        .setJobVersion(task.getJobVersion())
+        .setJobType(spec.getType())
+        .setTemplate(spec.getTask())
+        .addAllPorts(task.getPortsList())
+        .setMinHealthyMs(spec.getUpdate().getMinHealthyMs())
+        .build();
+  }
+
+  /** Bounds the size of {@code launch} with all its content. It is constant for a task. */
+  static int getMaxBytes(TaskLaunch launch) {
+    TaskTemplate template = launch.getTemplate();
+    return MAX_HEADER_BYTES
+        + MAX_PORT_BYTES * launch.getPortsCount()
+        + template.getSerializedSize()
+        + template.getContentBytes()
+        // The tag and length of a chunk take less than its id.
+        + template.getContentIds().size();
+  }
+
+  private static boolean mayStart(Slot slot, Task task) {
+    for (Task predecessor : slot.getPredecessorsList()) {
+      if (!Slots.isStopping(predecessor)
+          || predecessor.getWorkerId() != task.getWorkerId()
+          || predecessor.getIncarnation() != task.getIncarnation()) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

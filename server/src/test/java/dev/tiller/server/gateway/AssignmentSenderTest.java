@@ -1,0 +1,178 @@
+package dev.tiller.server.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.core.model.InlineFile;
+import dev.tiller.core.model.Job;
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobVersion;
+import dev.tiller.core.model.JobWrite;
+import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.Task;
+import dev.tiller.core.model.TaskTemplate;
+import dev.tiller.core.model.Transaction;
+import dev.tiller.core.model.Worker;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.TransactionApplier;
+import dev.tiller.protocol.transport.Limits;
+import dev.tiller.protocol.wire.Assignment;
+import dev.tiller.protocol.wire.GatewayMessage;
+import dev.tiller.protocol.wire.Renew;
+import dev.tiller.protocol.wire.TaskLaunch;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AssignmentSenderTest implements WorkerConnection {
+  private final List<Assignment> sent = new ArrayList<>();
+  private ClusterState state = ClusterState.EMPTY;
+  private long sequence;
+  private TaskTemplate template;
+
+  @Override
+  public String getWorkerName() {
+    return "";
+  }
+
+  @Override
+  public boolean checkAuthorization() {
+    return true;
+  }
+
+  @Override
+  public void sendToWorker(GatewayMessage message) {
+    assertThat(message.getSerializedSize()).isLessThan(Limits.WORKER.maxFrameBytes());
+    sent.add(message.getAssignment());
+  }
+
+  private void writeJob(JobWrite.Builder write) {
+    Transaction.Builder transaction =
+        Transaction.newBuilder()
+            .setRepair(true)
+            .addPutWorkers(Worker.getDefaultInstance())
+            .addJobWrites(write.setName("job"));
+    state = TransactionApplier.applyTransaction(state, transaction.build(), ++sequence);
+  }
+
+  private void placeTasks(int taskCount, int fileBytes) {
+    String text =
+        new Random(1)
+            .ints(fileBytes, 0, 10)
+            .mapToObj(Integer::toString)
+            .collect(Collectors.joining());
+    template = TaskTemplate.newBuilder().addFiles(InlineFile.newBuilder().setContent(text)).build();
+    JobWrite.Builder write =
+        JobWrite.newBuilder()
+            .setJob(Job.newBuilder().setVersion(1))
+            .addPutVersions(
+                JobVersion.newBuilder()
+                    .setVersion(1)
+                    .setSpec(JobSpec.newBuilder().setTask(template)));
+    for (int index = 0; index < taskCount; index++) {
+      write.addPutSlots(Slot.newBuilder().setIndex(index).setTask(Task.newBuilder().setId(index)));
+    }
+    writeJob(write);
+  }
+
+  private void recordStarts(List<Long> taskIds) {
+    JobWrite.Builder write = JobWrite.newBuilder();
+    for (long taskId : taskIds) {
+      write.addPutSlots(
+          Slot.newBuilder()
+              .setIndex((int) taskId)
+              .setTask(Task.newBuilder().setId(taskId).setStartedAtMs(1).setHealthy(true)));
+    }
+    writeJob(write);
+  }
+
+  private List<Long> getLaunchedIds() {
+    return sent.getLast().getLaunchesList().stream().map(TaskLaunch::getTaskId).toList();
+  }
+
+  private void confirmAndSend(AssignmentSender sender) {
+    long version = sent.isEmpty() ? 0 : sent.getLast().getVersion();
+    sender.recordRenewal(Renew.newBuilder().setAssignmentVersion(version).build(), false);
+    sender.sendIfNewer(state, state.findWorker(0));
+    sender.recordGrant();
+  }
+
+  private long getSentBytes() {
+    return sent.stream().mapToLong(Assignment::getSerializedSize).sum();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void launchesBeyondAFrameArriveInTurn(boolean acceptsDeltas) {
+    placeTasks(90, 200 << 10);
+    var sender = new AssignmentSender(this, acceptsDeltas);
+    Set<Long> startedIds = new HashSet<>();
+    for (int round = 0; round < 3; round++) {
+      confirmAndSend(sender);
+      assertThat(sent.getLast().getUnhealthyTaskIdsList()).isEmpty();
+      startedIds.addAll(getLaunchedIds());
+      recordStarts(getLaunchedIds());
+    }
+
+    assertThat(startedIds).hasSize(90);
+    if (acceptsDeltas) {
+      assertThat(getSentBytes()).isLessThan(300 << 10);
+    } else {
+      assertThat(sent.getLast().getLaunches(0).getTemplate()).isEqualTo(template);
+    }
+  }
+
+  /** An agent kills a task that a later assignment omits. */
+  @Test
+  void anotherGatewayListsEveryLaunchThatWasListed() {
+    placeTasks(90, 200 << 10);
+    confirmAndSend(new AssignmentSender(this, true));
+    List<Long> listedIds = getLaunchedIds();
+    recordStarts(listedIds.subList(10, 20));
+
+    confirmAndSend(new AssignmentSender(this, false));
+
+    assertThat(getLaunchedIds())
+        .containsAll(listedIds.subList(0, 10))
+        .containsAll(listedIds.subList(20, listedIds.size()));
+  }
+
+  @Test
+  void unconfirmedAssignmentsStayWithinTheSendQueue() {
+    placeTasks(200, 200 << 10);
+    var sender = new AssignmentSender(this, false);
+    for (long taskId = 0; taskId < 100; taskId++) {
+      recordStarts(List.of(taskId));
+      sender.sendIfUrgent(state, state.findWorker(0), null);
+    }
+    assertThat(getSentBytes()).isLessThan(Limits.WORKER.maxQueuedBytes());
+
+    confirmAndSend(sender);
+    assertThat(getLaunchedIds()).startsWith(100L);
+  }
+
+  @Test
+  void changeOfOneAmongThousandsOfTasksIsSentAlone() {
+    placeTasks(5_000, 0);
+    var sender = new AssignmentSender(this, true);
+    confirmAndSend(sender);
+    recordStarts(List.of(7L));
+    writeJob(JobWrite.newBuilder().addDeletedSlotIndexes(8));
+
+    confirmAndSend(sender);
+
+    assertThat(sent.getLast())
+        .isEqualTo(
+            Assignment.newBuilder()
+                .setVersion(3)
+                .setBaseVersion(1)
+                .addHealthyTaskIds(7)
+                .addRemovedTaskIds(8)
+                .build());
+  }
+}
