@@ -1,23 +1,20 @@
 package dev.tiller.worker;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.hash.Hashing;
+import com.google.common.base.Splitter;
 import com.sun.management.OperatingSystemMXBean;
+import dev.tiller.core.model.Capabilities;
 import dev.tiller.core.model.Variable;
 import dev.tiller.core.model.WorkerInfo;
-import dev.tiller.worker.agent.GatewayConnector.GatewayAddress;
-import dev.tiller.worker.exec.CgroupDetector;
+import dev.tiller.worker.exec.ExecDriver;
 import dev.tiller.worker.supervisor.Linux;
-import dev.tiller.worker.supervisor.WorkerDirectory;
-import dev.tiller.worker.wire.CgroupSettings;
+import dev.tiller.worker.supervisor.Programs;
+import dev.tiller.worker.supervisor.SupervisorProcess;
 import dev.tiller.worker.wire.ExecSettings;
+import dev.tiller.worker.wire.HostPath;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.net.DatagramSocket;
-import java.net.InetSocketAddress;
-import java.net.SocketException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,8 +32,7 @@ final class MachineDetector {
 
   private MachineDetector() {}
 
-  static ExecSettings detectSettings(WorkerConfig config, WorkerDirectory directory)
-      throws IOException, InterruptedException {
+  static ExecSettings detectSettings(WorkerConfig config) throws IOException {
     boolean root = Linux.isRoot();
     String user = config.isolation().taskUser();
     if (root) {
@@ -50,29 +46,51 @@ final class MachineDetector {
     ExecSettings.Builder settings =
         ExecSettings.newBuilder()
             .setWorkerName(config.name())
-            .setWorkerAddress(address != null ? address : detectAddress(config.servers()))
+            .setWorkerAddress(
+                address != null ? address : AddressDetector.detectAddress(config.servers()))
             .setSearchPath(requireNonNullElse(System.getenv("PATH"), DEFAULT_SEARCH_PATH))
             .setUserId(readId("-u", users))
             .setGroupId(readId("-g", users))
             .setRootless(!root)
-            .setCgroups(detectCgroups(directory.root()))
             .setLogSegmentBytes(LOG_SEGMENT_BYTES)
             .setLogSegmentCount(LOG_SEGMENT_COUNT);
     for (Path path : config.isolation().hiddenPaths()) {
       settings.addHiddenPaths(path.toAbsolutePath().toString());
     }
+    for (WorkerConfig.HostPath exposed : config.isolation().exposedPaths()) {
+      settings.addExposedPaths(convertHostPath(exposed));
+    }
+    if (!root) {
+      for (Path path : findOwnPaths(settings.getUserId())) {
+        if (settings.getExposedPathsList().stream().noneMatch(e -> path.startsWith(e.getPath()))) {
+          settings.addHiddenPaths(path.toString());
+        }
+      }
+    }
     return settings.build();
   }
 
-  /** Workers that share a cgroup get different prefixes. */
-  static CgroupSettings detectCgroups(Path dataDirectory) {
-    return CgroupDetector.forThisProcess()
-        .detectCgroups(
-            "tiller-%s-"
-                .formatted(Hashing.murmur3_32_fixed().hashString(dataDirectory.toString(), UTF_8)));
+  private static HostPath convertHostPath(WorkerConfig.HostPath hostPath) throws IOException {
+    return HostPath.newBuilder()
+        .setPath(hostPath.path().toRealPath().toString())
+        .setReadOnly(hostPath.readOnly())
+        .build();
   }
 
-  static WorkerInfo describeWorker(WorkerConfig config, ExecSettings settings) {
+  /** Returns what the user owns in the system directories that its tasks see. */
+  private static List<Path> findOwnPaths(long userId) throws IOException {
+    String paths =
+        Programs.runProgram(
+            List.of(
+                "/bin/sh",
+                "-c",
+                "find /etc /opt /usr -maxdepth 4 -uid \"$0\" ! -type l -prune -print0 2>/dev/null; :",
+                Long.toString(userId)));
+    return Splitter.on('\0').omitEmptyStrings().splitToStream(paths).map(Path::of).toList();
+  }
+
+  static WorkerInfo describeWorker(WorkerConfig config, ExecDriver driver) {
+    ExecSettings settings = driver.getSettings();
     Map<String, String> attributes = new TreeMap<>();
     config.meta().forEach((key, value) -> attributes.put("meta." + key, value));
     int cgroupVersion = settings.getCgroups().getVersion();
@@ -81,6 +99,13 @@ final class MachineDetector {
     attributes.put("os", System.getProperty("os.name").toLowerCase(Locale.ROOT));
     attributes.put("arch", System.getProperty("os.arch"));
     attributes.put("kernel", System.getProperty("os.version"));
+    attributes.put("version", SupervisorProcess.VERSION);
+    if (!driver.getSupervisorVersion().isEmpty()) {
+      attributes.put("supervisor_version", driver.getSupervisorVersion());
+    }
+    for (String capability : CapabilityDetector.listCapabilities(driver)) {
+      attributes.put(Capabilities.ATTRIBUTE_PREFIX + capability, Capabilities.ATTRIBUTE_VALUE);
+    }
     WorkerConfig.Capacity capacity = config.capacity();
     WorkerInfo.Builder info =
         WorkerInfo.newBuilder()
@@ -105,30 +130,10 @@ final class MachineDetector {
     return Math.toIntExact(totalMib - Math.min(totalMib / 10, MAX_RESERVED_MEMORY_MIB));
   }
 
-  /** Connecting a datagram socket selects a route, and sends nothing. */
-  private static String detectAddress(List<GatewayAddress> servers) throws IOException {
-    List<String> errors = new ArrayList<>();
-    for (GatewayAddress server : servers) {
-      try (var socket = new DatagramSocket()) {
-        socket.connect(new InetSocketAddress(server.host(), server.port()));
-        return socket.getLocalAddress().getHostAddress();
-      } catch (SocketException e) {
-        errors.add(server + ": " + e.getMessage());
-      }
-    }
-    throw new IOException("cannot detect the worker's address from a route to a server: " + errors);
-  }
-
   /** Returns an id of the one user in {@code users}, or of this process if there is none. */
-  private static long readId(String option, List<String> users)
-      throws IOException, InterruptedException {
+  private static long readId(String option, List<String> users) throws IOException {
     List<String> command = new ArrayList<>(List.of("id", option, "--"));
     command.addAll(users);
-    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
-    String output = new String(process.getInputStream().readAllBytes(), UTF_8).strip();
-    if (process.waitFor() != 0) {
-      throw new IOException("cannot look up the task user: " + output);
-    }
-    return Long.parseLong(output);
+    return Long.parseLong(Programs.runProgram(command));
   }
 }

@@ -37,7 +37,6 @@ public final class TillerWorker implements AutoCloseable {
   private final WorkerDirectory directory;
   private final Closer resources;
   private final ExecSettings settings;
-  private final WorkerInfo info;
   private final ExecutorEventLoop loop;
   private final TlsConnector connector;
   private final Thread attachmentThread;
@@ -56,8 +55,7 @@ public final class TillerWorker implements AutoCloseable {
       throw new IOException("another worker uses the data directory " + directory.root());
     }
     resources.register(lock);
-    settings = MachineDetector.detectSettings(config, directory);
-    info = MachineDetector.describeWorker(config, settings);
+    settings = MachineDetector.detectSettings(config);
     var transport = new Transport("worker", 1);
     resources.register(transport::close);
     List<InetSocketAddress> servers =
@@ -131,6 +129,7 @@ public final class TillerWorker implements AutoCloseable {
 
   /** Blocks until the driver's connection closes, and returns false if the worker is closing. */
   private boolean runAgent(ExecDriver driver) {
+    WorkerInfo info = MachineDetector.describeWorker(config, driver);
     var agent =
         new Agent(
             new AgentConfig(info, driver.getIncarnation(), config.servers(), config.useStandby()),

@@ -62,9 +62,17 @@ public record WorkerConfig(
    * @param taskUser by default "nobody" on a root worker, and otherwise the worker's own user
    * @param hiddenPaths files and directories that tasks must not see, besides the data directory,
    *     such as the file that holds the join token
+   * @param exposedPaths files and directories that tasks see although they are hidden by default
    */
-  public record Isolation(@Nullable String taskUser, List<Path> hiddenPaths) {
-    public static final Isolation DEFAULT = new Isolation(null, List.of());
+  public record Isolation(
+      @Nullable String taskUser, List<Path> hiddenPaths, List<HostPath> exposedPaths) {}
+
+  /** A file or directory of the worker's machine that tasks may use. */
+  public record HostPath(Path path, boolean readOnly) {
+    /** Parses "PATH" or "PATH:ro". */
+    public static HostPath parse(String text) {
+      return new HostPath(Path.of(text.replaceFirst(":ro$", "")), text.endsWith(":ro"));
+    }
   }
 
   public WorkerConfig {

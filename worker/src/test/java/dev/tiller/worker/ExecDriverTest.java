@@ -5,6 +5,7 @@ import static dev.tiller.worker.Launches.createLaunch;
 import static dev.tiller.worker.TestGateway.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.tiller.core.model.HealthCheck;
@@ -21,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -113,6 +115,71 @@ record ExecDriverTest(User user) {
 
     assertThat(gateway.readStdout(lastTaskId))
         .isEqualTo("unprivileged\nCapEff:\t0000000000000000\n");
+  }
+
+  @Test
+  void temporaryDirectoriesAndIpcArePrivate() throws Exception {
+    String files = "/tmp/$0 /var/tmp/$0 /dev/shm/$0";
+    String name = "private-" + UUID.randomUUID();
+    String script = "touch %s && ipcmk -Q >/dev/null && echo ready && exec sleep 1000";
+    gateway.launchTask(createTask("sh", "-c", script.formatted(files), name));
+    long firstTaskId = lastTaskId;
+    waitUntil("the files", () -> gateway.readStdout(firstTaskId).equals("ready\n"));
+
+    runTask(createTask("sh", "-c", "ls " + files + "; tail -n +2 /proc/sysvipc/msg", name));
+
+    gateway.stopTask(firstTaskId);
+    gateway.waitForEnd(firstTaskId);
+    assertThat(gateway.readStdout(lastTaskId)).isEmpty();
+    assertThat(Path.of("/tmp", name)).doesNotExist();
+  }
+
+  @Test
+  void taskCanOpenItsOutputByName() throws Exception {
+    runTask(createTask("sh", "-c", "echo out >/dev/stdout; echo error >/dev/stderr"));
+
+    assertThat(gateway.readStdout(lastTaskId)).isEqualTo("out\n");
+    assertThat(gateway.readLog(lastTaskId, true).getData().toStringUtf8()).isEqualTo("error\n");
+  }
+
+  @Test
+  void filesOfTheWorkersUserAreHiddenUnlessExposed() throws Exception {
+    Path home = worker.tokenFile.getParent();
+    Files.writeString(home.resolve("read only/map"), "map\n");
+    String script =
+        """
+        cd "$0"
+        cat agent.log "read only/map"
+        for file in agent.log exposed/new "read only/new"; do echo overwritten >"$file"; done
+        """;
+
+    runTask(createTask("sh", "-c", script, home.toString()));
+
+    assertThat(gateway.readStdout(lastTaskId)).isEqualTo("map\n");
+    assertThat(worker.readAgentLog()).doesNotContain("overwritten");
+    assertThat(home.resolve("exposed/new")).hasContent("overwritten");
+    assertThat(home.resolve("read only/new")).doesNotExist();
+  }
+
+  @Test
+  void taskWithTheWorkersUserIdSeesOnlyReadOnlySystemDirectories() throws Exception {
+    assumeTrue(user == User.ORDINARY);
+    String script = "ls -d /home /root /srv /var/lib; findmnt -no OPTIONS -T /usr/bin | cut -c1-2";
+
+    runTask(createTask("sh", "-c", script));
+
+    assertThat(gateway.readStdout(lastTaskId)).isEqualTo("ro\n");
+  }
+
+  @Test
+  void processCountIsLimited() throws Exception {
+    assumeTrue(user == User.ORDINARY || !worker.getAttribute("cgroups").equals("none"));
+    String script = "for count in 2 3 4 5 6 7 8 9; do sleep 1000 & echo $count; done";
+    TaskLaunch.Builder launch = createTask("dash", "-c", script);
+    launch.getTemplateBuilder().getResourcesBuilder().setProcessCount(5);
+
+    assertThat(runTask(launch).getStopReason()).isEqualTo(StopReason.FAILED);
+    assertThat(gateway.readStdout(lastTaskId)).isEqualTo("2\n3\n4\n5\n");
   }
 
   @Test

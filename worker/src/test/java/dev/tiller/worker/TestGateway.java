@@ -88,6 +88,11 @@ public final class TestGateway implements AutoCloseable {
     publishAssignment();
   }
 
+  public synchronized void launchTasks(List<TaskLaunch> launches) {
+    assignment.addAllLaunches(launches);
+    publishAssignment();
+  }
+
   public synchronized void stopTask(long taskId) {
     assignment.removeLaunches(
         assignment.getLaunchesList().stream().map(TaskLaunch::getTaskId).toList().indexOf(taskId));

@@ -6,8 +6,11 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.base.Splitter;
 import dev.tiller.core.model.Variable;
+import dev.tiller.worker.exec.ExecDriver;
 import dev.tiller.worker.supervisor.Linux;
 import dev.tiller.worker.supervisor.TaskCgroup;
+import dev.tiller.worker.supervisor.WorkerDirectory;
+import dev.tiller.worker.wire.CgroupSettings;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,6 +37,7 @@ final class TestWorker implements AutoCloseable {
   private final List<String> commandPrefix;
   private final String classPath;
   private final List<ProcessHandle> supervisorRoots = new ArrayList<>();
+  private final CgroupSettings cgroups;
   private Process agent;
 
   /** Skips the test if this machine does not let {@code user} create the namespaces. */
@@ -57,6 +61,9 @@ final class TestWorker implements AutoCloseable {
     dataDirectory = directory.resolve("it's a " + "long".repeat(25));
     gateway.issueCredentials("w1").writeTo(dataDirectory.resolve("tls"));
     tokenFile = Files.writeString(directory.resolve("token"), "secret");
+    for (String name : List.of("exposed", "read only")) {
+      Files.setAttribute(Files.createDirectory(directory.resolve(name)), "unix:mode", 0777);
+    }
     classPath = dropsRoot ? copyClassPath(directory) : System.getProperty("java.class.path");
     if (dropsRoot) {
       assertThat(runCommand(List.of("chown", "-R", NOBODY_ID + ":" + NOBODY_ID, "" + directory)))
@@ -64,6 +71,7 @@ final class TestWorker implements AutoCloseable {
     }
     startAgent(stopTasksOnExit);
     recordSupervisor();
+    cgroups = ExecDriver.detectCgroups(new WorkerDirectory(dataDirectory.toRealPath()));
   }
 
   void startAgent(boolean stopTasksOnExit) throws IOException {
@@ -150,9 +158,7 @@ final class TestWorker implements AutoCloseable {
     waitUntil(
         "the end of all processes", () -> processes.stream().noneMatch(TestWorker::isRunning));
     gateway.close();
-    if (!getAttribute("cgroups").equals("none")) {
-      TaskCgroup.deleteAll(MachineDetector.detectCgroups(dataDirectory.toRealPath()));
-    }
+    TaskCgroup.deleteAll(cgroups);
   }
 
   /** A zombie is alive for ProcessHandle, but has no command. */

@@ -1,5 +1,6 @@
 package dev.tiller.worker;
 
+import dev.tiller.worker.WorkerConfig.HostPath;
 import dev.tiller.worker.agent.GatewayConnector.GatewayAddress;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,6 +13,7 @@ public final class WorkerMain {
   private WorkerMain() {}
 
   public static void main(String[] arguments) throws Exception {
+    Path tokenFile = Path.of(arguments[1]);
     var worker =
         TillerWorker.start(
             new WorkerConfig(
@@ -22,7 +24,12 @@ public final class WorkerMain {
                 Path.of(arguments[0]),
                 Map.of("rack", "r1"),
                 WorkerConfig.Capacity.DEFAULT,
-                new WorkerConfig.Isolation(null, List.of(Path.of(arguments[1]))),
+                new WorkerConfig.Isolation(
+                    null,
+                    List.of(tokenFile),
+                    List.of(
+                        new HostPath(tokenFile.resolveSibling("exposed"), false),
+                        new HostPath(tokenFile.resolveSibling("read only"), true))),
                 true,
                 Boolean.parseBoolean(arguments[3])));
     Runtime.getRuntime()

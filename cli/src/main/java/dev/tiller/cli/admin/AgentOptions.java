@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tiller.cli.support.CommandException;
 import dev.tiller.cli.support.ServerPorts;
+import dev.tiller.protocol.tls.Credentials;
 import dev.tiller.protocol.tls.JoinToken;
 import dev.tiller.server.jobspec.Units;
 import dev.tiller.worker.WorkerConfig;
 import dev.tiller.worker.agent.GatewayConnector.GatewayAddress;
+import dev.tiller.worker.supervisor.WorkerDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,7 +42,7 @@ final class AgentOptions {
   @Option(
       names = "--join-token-file",
       paramLabel = "FILE",
-      description = "Required for the first start.")
+      description = "Required for the first start, after which it may be deleted.")
   @Nullable Path joinTokenFile;
 
   @Option(
@@ -94,6 +96,12 @@ final class AgentOptions {
       description = "A file or directory that tasks must not see. Repeatable.")
   List<Path> hiddenPaths = new ArrayList<>();
 
+  @Option(
+      names = "--expose-path",
+      paramLabel = "PATH[:ro]",
+      description = "A file or directory that tasks see although it is private. Repeatable.")
+  List<String> exposedPaths = new ArrayList<>();
+
   @Option(names = "--no-standby", description = "Keep no second connection for immediate failover.")
   boolean noStandby;
 
@@ -111,7 +119,7 @@ final class AgentOptions {
     List<Path> allHiddenPaths = new ArrayList<>(hiddenPaths);
     JoinToken joinToken = null;
     if (joinTokenFile != null) {
-      joinToken = JoinToken.parse(Files.readString(joinTokenFile));
+      joinToken = readJoinToken(joinTokenFile);
       allHiddenPaths.add(joinTokenFile);
     }
     return new WorkerConfig(
@@ -127,9 +135,22 @@ final class AgentOptions {
         requireNonNull(dataDirectory),
         meta,
         createCapacity(),
-        new WorkerConfig.Isolation(taskUser, allHiddenPaths),
+        new WorkerConfig.Isolation(
+            taskUser,
+            allHiddenPaths,
+            exposedPaths.stream().map(WorkerConfig.HostPath::parse).toList()),
         !noStandby,
         stopTasksOnExit);
+  }
+
+  /** Returns null if the worker is enrolled, and the file has since been deleted or emptied. */
+  private @Nullable JoinToken readJoinToken(Path file) throws IOException {
+    boolean isEnrolled =
+        Credentials.existIn(new WorkerDirectory(requireNonNull(dataDirectory)).getTlsDirectory());
+    if (isEnrolled && (!Files.exists(file) || Files.readString(file).isBlank())) {
+      return null;
+    }
+    return JoinToken.parse(Files.readString(file));
   }
 
   private WorkerConfig.Capacity createCapacity() {

@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeoutException;
@@ -63,6 +64,13 @@ public final class DevCommand implements Callable<Integer> {
           "Servers use 4 ports each from PORT, and workers 100 each from PORT+100. Default: 7400.")
   @Nullable Integer basePort;
 
+  @Option(
+      names = "--worker-option",
+      paramLabel = "OPTION",
+      description =
+          "Passed to each real worker, such as --worker-option=--expose-path=/srv. Repeatable.")
+  List<String> workerOptions = new ArrayList<>();
+
   @Mixin Output output = new Output();
 
   /** What is printed once the cluster is ready. */
@@ -89,7 +97,7 @@ public final class DevCommand implements Callable<Integer> {
       Output.printProgress("Starting; the logs are in " + directory.resolve("logs"));
       cluster.startServers();
       cluster.waitUntilServing(START_TIMEOUT);
-      new LocalWorkers(cluster, directory)
+      new LocalWorkers(cluster, directory, workerOptions)
           .startWorkers(realWorkerCount, simulatedWorkerCount, START_TIMEOUT);
       printReadyMessage(cluster, realWorkerCount + simulatedWorkerCount);
       Thread.currentThread().join();

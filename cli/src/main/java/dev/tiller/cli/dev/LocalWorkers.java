@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 
@@ -20,8 +21,10 @@ final class LocalWorkers {
 
   private final LocalCluster cluster;
   private final Path directory;
+  private final List<String> workerOptions;
 
-  LocalWorkers(LocalCluster cluster, Path directory) {
+  LocalWorkers(LocalCluster cluster, Path directory, List<String> workerOptions) {
+    this.workerOptions = workerOptions;
     this.cluster = cluster;
     this.directory = directory;
   }
@@ -59,17 +62,18 @@ final class LocalWorkers {
     startProcess(
         name,
         JavaCommand.ofTiller(
-            JvmProfile.WORKER,
-            "worker",
-            "--name=" + name,
-            "--servers=" + servers,
-            "--join-token-file=" + tokenFile,
-            "--data-dir=" + directory.resolve("workers").resolve(name),
-            "--address=" + LocalCluster.LOOPBACK_ADDRESS,
-            "--ports=%d-%d".formatted(firstPort, firstPort + PORTS_PER_WORKER - 1),
-            "--meta=rack=r" + number,
-            "--hide-path=" + directory,
-            "--stop-tasks-on-exit"));
+                JvmProfile.WORKER,
+                "worker",
+                "--name=" + name,
+                "--servers=" + servers,
+                "--join-token-file=" + tokenFile,
+                "--data-dir=" + directory.resolve("workers").resolve(name),
+                "--address=" + LocalCluster.LOOPBACK_ADDRESS,
+                "--ports=%d-%d".formatted(firstPort, firstPort + PORTS_PER_WORKER - 1),
+                "--meta=rack=r" + number,
+                "--hide-path=" + directory,
+                "--stop-tasks-on-exit")
+            .appendArguments(workerOptions));
   }
 
   private void startSimulatedWorkers(int count) throws IOException {

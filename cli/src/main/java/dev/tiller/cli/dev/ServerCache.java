@@ -92,7 +92,7 @@ public final class ServerCache {
         var client = new TillerClient(cluster.getClientConfig().withTimeout(TIMEOUT))) {
       cluster.startServers();
       cluster.waitUntilServing(TIMEOUT);
-      new LocalWorkers(cluster, directory).startWorkers(0, WORKER_COUNT, TIMEOUT);
+      new LocalWorkers(cluster, directory, List.of()).startWorkers(0, WORKER_COUNT, TIMEOUT);
       var workload = new TrainingWorkload(client);
 
       client.execute(Api.transferLeader(FAILING_SERVER_ID));

@@ -1,5 +1,6 @@
 package dev.tiller.cli.dev;
 
+import dev.tiller.core.model.Capabilities;
 import dev.tiller.core.model.Variable;
 import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.protocol.tls.CertificateAuthority;
@@ -63,6 +64,8 @@ final class SimulatedWorkersMain {
         .setMemoryMib(128 * 1024)
         .setFirstPort(20_000)
         .setPortCount(10_000)
+        .addAllAttributes(
+            Capabilities.FEATURES.stream().sorted().map(Capabilities::createAttribute).toList())
         .addAttributes(Variable.newBuilder().setName("driver").setValue("simulated"))
         .addAttributes(
             Variable.newBuilder()

@@ -132,11 +132,11 @@ public final class WorkerCredentials implements AutoCloseable {
       credentials = retryUntilAnswered(request);
       tlsContext.updateCredentials(credentials);
       credentials.writeTo(directory);
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException e) {
       logger
           .atError()
           .addKeyValue("worker", workerName)
-          .addKeyValue("error", e.getMessage())
+          .addKeyValue("error", e.toString())
           .log("cannot renew the certificate");
     }
   }

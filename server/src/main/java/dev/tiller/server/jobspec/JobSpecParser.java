@@ -18,6 +18,7 @@ import dev.tiller.core.model.Leases;
 import dev.tiller.core.model.Parameters;
 import dev.tiller.core.model.RestartPolicy;
 import dev.tiller.core.model.Schedule;
+import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.UpdatePolicy;
 import dev.tiller.core.scheduler.CronSchedule;
 import java.time.DateTimeException;
@@ -51,14 +52,15 @@ public final class JobSpecParser {
               .formatted(quoteValue(job.name()), quoteValue(name)));
     }
     JobType type = job.type() == null ? JobType.SERVICE : JobType.valueOf(job.type().name());
+    TaskTemplate task = TaskTemplateParser.parseTask(job);
     JobSpec.Builder builder =
         JobSpec.newBuilder()
             .setName(Fields.parseName("name", name))
             .setType(type)
             .setCount(parseCount(type, job.count()))
             .setPriority(parseInteger("priority", job.priority(), 50, 0, 1000))
-            .setTask(TaskTemplateParser.parseTask(job))
-            .setPlacement(PlacementParser.parsePlacement(job))
+            .setTask(task)
+            .setPlacement(PlacementParser.parsePlacement(job, task))
             .setUpdate(parseUpdate(requireNonNullElse(job.update(), DEFAULT_UPDATE)))
             .setRestart(parseRestart(type, requireNonNullElse(job.restart(), DEFAULT_RESTART)))
             .setMaxUnavailable(

@@ -6,9 +6,11 @@ import com.google.common.collect.ImmutableBiMap;
 import com.google.re2j.PatternSyntaxException;
 import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.client.model.JobDefinition;
+import dev.tiller.core.model.Capabilities;
 import dev.tiller.core.model.Constraint;
 import dev.tiller.core.model.Constraint.Operator;
 import dev.tiller.core.model.Placement;
+import dev.tiller.core.model.TaskTemplate;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -30,7 +32,7 @@ final class PlacementParser {
           Operator.DISTINCT_HOSTS);
 
   private static final List<String> DETECTED_ATTRIBUTES =
-      List.of("name", "datacenter", "driver", "cgroups", "os", "arch");
+      List.of("name", "datacenter", "driver", "cgroups", "os", "arch", "version");
   private static final Pattern META_ATTRIBUTE = Pattern.compile("meta\\.[A-Za-z0-9._/-]{1,128}");
   private static final int MAX_VALUE_BYTES = 256;
   private static final int MAX_REPETITION_COUNT = 1000;
@@ -41,12 +43,13 @@ final class PlacementParser {
 
   private PlacementParser() {}
 
-  static Placement parsePlacement(JobDefinition job) {
+  static Placement parsePlacement(JobDefinition job, TaskTemplate task) {
     return Placement.newBuilder()
         .addAllDatacenters(Fields.parseSet("datacenters", job.datacenters(), 64, Fields::parseName))
         .addAllConstraints(
             Fields.parseList(
                 "constraints", job.constraints(), 32, PlacementParser::parseConstraint))
+        .addAllConstraints(Capabilities.listImpliedConstraints(task))
         .setSpread(job.spread() == null ? "" : parseAttribute("spread", job.spread()))
         .build();
   }

@@ -8,27 +8,38 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds out whether this process may create cgroups below its own. Tasks stay inside the limits
+ * Finds out whether cgroups may be created below the supervisor's. Tasks stay inside the limits
  * that were set for the worker, and no other process is ever moved.
  *
  * @param mountPoint normally /sys/fs/cgroup
- * @param membershipFile normally /proc/self/cgroup
+ * @param membershipFile the supervisor's /proc/PID/cgroup
+ * @param workerPids the agent, the supervisor and the supervisor's wrapper processes
  */
-public record CgroupDetector(Path mountPoint, Path membershipFile) {
+public record CgroupDetector(Path mountPoint, Path membershipFile, Set<Long> workerPids) {
   private static final Logger logger = LoggerFactory.getLogger(CgroupDetector.class);
 
   /** No task has this id. */
   private static final long PROBE_TASK_ID = 0;
 
-  public static CgroupDetector forThisProcess() {
-    return new CgroupDetector(Path.of("/sys/fs/cgroup"), Path.of("/proc/self/cgroup"));
+  public static CgroupDetector forSupervisor(ProcessHandle supervisor) {
+    Set<Long> pids = new HashSet<>(Set.of(ProcessHandle.current().pid()));
+    Stream.iterate(Optional.of(supervisor), process -> process.flatMap(ProcessHandle::parent))
+        .limit(SupervisorLauncher.PROCESS_COUNT)
+        .flatMap(Optional::stream)
+        .forEach(process -> pids.add(process.pid()));
+    return new CgroupDetector(
+        Path.of("/sys/fs/cgroup"), Path.of("/proc", "" + supervisor.pid(), "cgroup"), pids);
   }
 
   /** Returns version 0, and logs why, if cgroups named {@code namePrefix}* cannot be used. */
@@ -59,10 +70,12 @@ public record CgroupDetector(Path mountPoint, Path membershipFile) {
       }
     }
     if (pathsByController.containsKey("memory")) {
+      Path pids = mountPoint.resolve("pids", pathsByController.getOrDefault("pids", ""));
       return CgroupSettings.newBuilder()
           .setVersion(1)
           .setCpuPrefix(findCgroup(pathsByController, "cpu").resolve(namePrefix).toString())
           .setMemoryPrefix(findCgroup(pathsByController, "memory").resolve(namePrefix).toString())
+          .setPidsPrefix(Files.isWritable(pids) ? pids.resolve(namePrefix).toString() : "")
           .build();
     }
     String prefix =
@@ -71,6 +84,7 @@ public record CgroupDetector(Path mountPoint, Path membershipFile) {
         .setVersion(2)
         .setCpuPrefix(prefix)
         .setMemoryPrefix(prefix)
+        .setPidsPrefix(prefix)
         .build();
   }
 
@@ -79,25 +93,31 @@ public record CgroupDetector(Path mountPoint, Path membershipFile) {
     String path = pathsByController.get(controller);
     if (path == null || !Files.exists(mountPoint.resolve(controller, path, "cgroup.procs"))) {
       throw new IOException(
-          "the cgroup of this process is not mounted below " + mountPoint.resolve(controller));
+          "the supervisor's cgroup is not mounted below " + mountPoint.resolve(controller));
     }
     return mountPoint.resolve(controller, path);
   }
 
   /**
-   * Returns the parent of the tasks' cgroups. In version 2 it must hold no process itself, so an
-   * agent that is alone in its cgroup moves to a child.
+   * Returns the parent of the tasks' cgroups. In version 2 it must hold no process itself, so the
+   * worker's processes move to a child if they are alone in it.
    */
-  private static Path enableControllers(Path ownCgroup) throws IOException {
-    Path parent = ownCgroup;
-    String pid = Long.toString(ProcessHandle.current().pid());
-    if (ownCgroup.endsWith(TaskCgroup.AGENT_CGROUP)) {
-      parent = Objects.requireNonNull(ownCgroup.getParent());
-    } else if (Files.readAllLines(ownCgroup.resolve("cgroup.procs")).equals(List.of(pid))) {
-      Path agentCgroup = Files.createDirectories(ownCgroup.resolve(TaskCgroup.AGENT_CGROUP));
-      Files.writeString(agentCgroup.resolve("cgroup.procs"), pid);
+  private Path enableControllers(Path ownCgroup) throws IOException {
+    boolean hasMoved = ownCgroup.endsWith(TaskCgroup.AGENT_CGROUP);
+    Path parent = hasMoved ? Objects.requireNonNull(ownCgroup.getParent()) : ownCgroup;
+    if (parent.toString().endsWith(".service")) {
+      throw new IOException(
+          "the supervisor is not in a scope of its own, and systemd resets %s when it restarts the agent"
+              .formatted(parent));
     }
-    Files.writeString(parent.resolve("cgroup.subtree_control"), "+cpu +memory");
+    List<String> pids = Files.readAllLines(ownCgroup.resolve("cgroup.procs"));
+    if (!hasMoved && pids.stream().map(Long::valueOf).allMatch(workerPids::contains)) {
+      Path child = Files.createDirectories(ownCgroup.resolve(TaskCgroup.AGENT_CGROUP));
+      for (String pid : pids) {
+        Files.writeString(child.resolve("cgroup.procs"), pid);
+      }
+    }
+    Files.writeString(parent.resolve("cgroup.subtree_control"), "+cpu +memory +pids");
     return parent;
   }
 }

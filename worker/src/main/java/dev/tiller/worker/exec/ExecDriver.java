@@ -1,5 +1,8 @@
 package dev.tiller.worker.exec;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskReport;
 import dev.tiller.protocol.wire.TaskLaunch;
@@ -8,11 +11,13 @@ import dev.tiller.worker.supervisor.MessageChannel;
 import dev.tiller.worker.supervisor.SupervisorProcess;
 import dev.tiller.worker.supervisor.WorkerDirectory;
 import dev.tiller.worker.wire.Attached;
+import dev.tiller.worker.wire.CgroupSettings;
 import dev.tiller.worker.wire.EndTask;
 import dev.tiller.worker.wire.ExecSettings;
 import dev.tiller.worker.wire.SupervisorEvent;
 import dev.tiller.worker.wire.SupervisorRequest;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -24,25 +29,55 @@ import org.slf4j.LoggerFactory;
 public final class ExecDriver implements Driver, AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(ExecDriver.class);
 
-  /** Past this, the agent must stop renewing, or it would attract tasks that cannot start. */
+  /** Past both, the agent must stop renewing, or it would attract tasks that cannot start. */
   private static final int MAX_UNANSWERED_EXTENSIONS = 5;
+
+  private static final Duration MAX_SILENCE = Duration.ofSeconds(5);
 
   private final MessageChannel<SupervisorEvent> channel;
   private final Attached attached;
+  private final ExecSettings settings;
   private final AtomicInteger unansweredExtensionCount = new AtomicInteger();
+  private volatile long lastEventNanos = System.nanoTime();
   private Consumer<TaskReport> listener = _ -> {};
 
-  private ExecDriver(MessageChannel<SupervisorEvent> channel, Attached attached) {
+  private ExecDriver(
+      MessageChannel<SupervisorEvent> channel, Attached attached, ExecSettings settings) {
     this.channel = channel;
     this.attached = attached;
+    this.settings = settings;
   }
 
-  /** Starts a supervisor if none runs, and blocks until it answers or the thread is interrupted. */
+  /**
+   * Starts a supervisor if none runs, or if that of another release has no task. Blocks until it
+   * answers or the thread is interrupted.
+   */
   public static ExecDriver attachToSupervisor(WorkerDirectory directory, ExecSettings settings)
+      throws IOException, InterruptedException {
+    ExecDriver driver = openDriver(directory, settings);
+    if (driver.attached.getTasksCount() > 0
+        || driver.getSupervisorVersion().equals(SupervisorProcess.VERSION)) {
+      return driver;
+    }
+    ProcessHandle supervisor = directory.findSupervisor();
+    driver.exitSupervisor();
+    supervisor.onExit().join();
+    driver.close();
+    return openDriver(directory, settings);
+  }
+
+  private static ExecDriver openDriver(WorkerDirectory directory, ExecSettings baseSettings)
       throws IOException, InterruptedException {
     var channel =
         new MessageChannel<>(
             SupervisorLauncher.openConnection(directory), SupervisorEvent.parser());
+    ExecSettings settings;
+    try {
+      settings = baseSettings.toBuilder().setCgroups(detectCgroups(directory)).build();
+    } catch (IOException e) {
+      channel.close();
+      throw e;
+    }
     channel.sendMessage(SupervisorRequest.newBuilder().setAttach(settings).build());
     SupervisorEvent event = channel.receiveMessage();
     if (event == null) {
@@ -56,7 +91,29 @@ public final class ExecDriver implements Driver, AutoCloseable {
           "the running supervisor has protocol version %s, expected %s; drain the worker and end that process"
               .formatted(version, SupervisorProcess.PROTOCOL_VERSION));
     }
-    return new ExecDriver(channel, event.getAttached());
+    return new ExecDriver(channel, event.getAttached(), settings);
+  }
+
+  /** Workers that share a cgroup get different prefixes. */
+  public static CgroupSettings detectCgroups(WorkerDirectory directory) throws IOException {
+    return CgroupDetector.forSupervisor(directory.findSupervisor())
+        .detectCgroups(
+            "tiller-%s-"
+                .formatted(Hashing.murmur3_32_fixed().hashString("" + directory.root(), UTF_8)));
+  }
+
+  /** Returns the settings that the supervisor has received, which include its cgroups. */
+  public ExecSettings getSettings() {
+    return settings;
+  }
+
+  /** Returns an empty string for a supervisor that reports none. */
+  public String getSupervisorVersion() {
+    return attached.getVersion();
+  }
+
+  public List<String> getSupervisorFeatures() {
+    return attached.getFeaturesList();
   }
 
   public long getIncarnation() {
@@ -67,6 +124,7 @@ public final class ExecDriver implements Driver, AutoCloseable {
   public void deliverReports(Executor loop) {
     SupervisorEvent event;
     while ((event = channel.receiveMessage()) != null) {
+      lastEventNanos = System.nanoTime();
       if (event.hasReport()) {
         TaskReport report = event.getReport();
         loop.execute(() -> listener.accept(report));
@@ -91,8 +149,9 @@ public final class ExecDriver implements Driver, AutoCloseable {
 
   @Override
   public void extendLeases(long renewalSentNanos) {
-    if (unansweredExtensionCount.getAndIncrement() == MAX_UNANSWERED_EXTENSIONS) {
-      logger.error("the supervisor left {} lease extensions unanswered", MAX_UNANSWERED_EXTENSIONS);
+    if (unansweredExtensionCount.getAndIncrement() >= MAX_UNANSWERED_EXTENSIONS
+        && System.nanoTime() - lastEventNanos > MAX_SILENCE.toNanos()) {
+      logger.error("the supervisor left {} lease extensions unanswered", unansweredExtensionCount);
       close();
     }
     sendRequest(SupervisorRequest.newBuilder().setExtendLeasesNanos(renewalSentNanos));

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects to the supervisor of a data directory, and starts one if none runs. */
 final class SupervisorLauncher {
+  /** The JVM, PID 1 of its namespace, and unshare. */
+  static final int PROCESS_COUNT = 3;
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final String SYSTEM_PATH = "/usr/sbin:/usr/bin:/sbin:/bin";
 
@@ -71,7 +74,9 @@ final class SupervisorLauncher {
 
   private static Process startSupervisor(WorkerDirectory directory) throws IOException {
     // A new session keeps the signals of the agent's terminal away.
-    List<String> command = new ArrayList<>(List.of("setsid", "unshare"));
+    List<String> command = new ArrayList<>(List.of("setsid"));
+    addScopeCommand(command);
+    command.add("unshare");
     if (!Linux.isRoot()) {
       command.add("--map-root-user");
     }
@@ -100,6 +105,28 @@ final class SupervisorLauncher {
     builder.environment().put("LC_ALL", "C.UTF-8");
     builder.environment().put("CLASSPATH", getAbsoluteClassPath());
     return builder.start();
+  }
+
+  /**
+   * If systemd runs the agent, moves the supervisor to a scope unit, which a restart of the agent's
+   * unit does not touch. An ordinary user can create one only in its own service manager.
+   */
+  private static void addScopeCommand(List<String> command) {
+    String runtimeDirectory = System.getenv("XDG_RUNTIME_DIR");
+    if (!Long.toString(ProcessHandle.current().pid()).equals(System.getenv("SYSTEMD_EXEC_PID"))
+        || (!Linux.isRoot() && runtimeDirectory == null)) {
+      return;
+    }
+    if (Linux.isRoot()) {
+      command.add("systemd-run");
+    } else {
+      Collections.addAll(
+          command, "env", "XDG_RUNTIME_DIR=" + runtimeDirectory, "systemd-run", "--user");
+    }
+    Collections.addAll(command, "--scope", "--collect", "--quiet", "--description=Tiller tasks");
+    // The scope of the previous supervisor may still be ending.
+    command.add("--unit=tiller-tasks-" + System.currentTimeMillis());
+    Collections.addAll(command, "--property=Delegate=yes", "--property=TasksMax=infinity", "--");
   }
 
   private static String getAbsoluteClassPath() {

@@ -88,6 +88,9 @@ public final class ExecutorEventLoop implements EventLoop, Executor {
     } catch (RuntimeException e) {
       // A scheduled future would hide the exception.
       logger.error("event loop action failed", e);
+    } catch (Error e) {
+      Thread thread = Thread.currentThread();
+      thread.getUncaughtExceptionHandler().uncaughtException(thread, e);
     }
   }
 

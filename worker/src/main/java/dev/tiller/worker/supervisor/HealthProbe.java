@@ -5,32 +5,57 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Bytes;
 import dev.tiller.core.model.HealthCheck;
-import dev.tiller.protocol.wire.TaskLaunch;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.math.BigDecimal;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
-/** Runs one task's health check once. Blocks until it has a result or its thread is interrupted. */
-record HealthProbe(TaskLaunch launch, String address, TaskSandbox sandbox, TaskCgroup cgroup) {
+/** Runs the health check of one task, whose PID 1 is {@code initPid}. */
+record HealthProbe(
+    TaskContext task, TaskCommand command, Sandbox sandbox, long initPid, TaskCgroup cgroup) {
   private static final int MAX_OUTPUT_BYTES = 200;
   private static final Duration OUTPUT_POLL_INTERVAL = Duration.ofMillis(20);
 
-  /**
-   * Returns normally if the check passes.
-   *
-   * @throws IOException whose message says why the check failed
-   */
-  void runCheck(long initPid) throws IOException, InterruptedException {
-    HealthCheck check = launch.getTemplate().getHealthCheck();
+  /** Runs the check once, and returns why it failed or null. Blocks for at most its timeout. */
+  @Nullable String findFailure() {
+    var check =
+        new FutureTask<Boolean>(() -> {
+          runCheck();
+          return true;
+        });
+    Thread.startVirtualThread(check);
+    int timeoutMs = task.getTemplate().getHealthCheck().getTimeoutMs();
+    try {
+      check.get(timeoutMs, TimeUnit.MILLISECONDS);
+      return null;
+    } catch (ExecutionException e) {
+      return TaskExecution.describeError(e.getCause() == null ? e : e.getCause());
+    } catch (TimeoutException | InterruptedException e) {
+      // An interrupt closes the socket of a virtual thread.
+      check.cancel(true);
+      return "no result within %s ms".formatted(timeoutMs);
+    }
+  }
+
+  private void runCheck() throws IOException, InterruptedException {
+    HealthCheck check = task.getTemplate().getHealthCheck();
     switch (check.getKind()) {
       case HTTP -> checkHttp(check);
-      case TCP -> new Socket(address, getPort(check)).close();
-      case COMMAND -> checkCommand(initPid);
+      case TCP -> new Socket(task.settings().getWorkerAddress(), getPort(check)).close();
+      case COMMAND -> checkCommand(check);
       case UNRECOGNIZED -> throw new IOException("unknown check kind " + check.getKindValue());
     }
   }
@@ -38,7 +63,11 @@ record HealthProbe(TaskLaunch launch, String address, TaskSandbox sandbox, TaskC
   private void checkHttp(HealthCheck check) throws IOException {
     // Without its leading slash, a path could change the host.
     String path = check.getPath().startsWith("/") ? check.getPath() : "/" + check.getPath();
-    URI uri = URI.create("http://" + HostAndPort.fromParts(address, getPort(check)) + path);
+    URI uri =
+        URI.create(
+            "http://"
+                + HostAndPort.fromParts(task.settings().getWorkerAddress(), getPort(check))
+                + path);
     var connection =
         (HttpURLConnection) URI.create(uri.toASCIIString()).toURL().openConnection(Proxy.NO_PROXY);
     try {
@@ -53,10 +82,18 @@ record HealthProbe(TaskLaunch launch, String address, TaskSandbox sandbox, TaskC
     }
   }
 
-  private void checkCommand(long initPid) throws IOException, InterruptedException {
-    Process process =
-        new ProcessBuilder(sandbox.createCheckCommand(initPid)).redirectErrorStream(true).start();
+  private void checkCommand(HealthCheck check) throws IOException, InterruptedException {
+    List<String> arguments = new ArrayList<>();
+    Collections.addAll(arguments, "/bin/sh", "-c", "read -r _ && exec \"$@\" <\"$0\"");
+    arguments.add(task.getSandboxDirectory(command).resolve("check").toString());
+    Collections.addAll(arguments, "nsenter", "--target=" + initPid, "--pid", "--mount", "--ipc");
+    // timeout makes its own process group, and kills all of it.
+    String timeoutSeconds = BigDecimal.valueOf(check.getTimeoutMs(), 3).toPlainString();
+    Collections.addAll(arguments, "timeout", "--signal=KILL", timeoutSeconds);
+    arguments.addAll(sandbox.createCheckCommand());
+    Process process = new ProcessBuilder(arguments).redirectErrorStream(true).start();
     try (OutputStream gate = process.getOutputStream()) {
+      CommandProcess.shareOutputPipes(process.pid());
       cgroup.addProcess(process.pid());
       gate.write('\n');
     }
@@ -79,10 +116,10 @@ record HealthProbe(TaskLaunch launch, String address, TaskSandbox sandbox, TaskC
   }
 
   private int getPort(HealthCheck check) throws IOException {
-    int index = launch.getTemplate().getResources().getPortNamesList().indexOf(check.getPortName());
+    int index = task.getTemplate().getResources().getPortNamesList().indexOf(check.getPortName());
     if (index < 0) {
       throw new IOException("the task has no port named " + check.getPortName());
     }
-    return launch.getPorts(index);
+    return task.launch().getPorts(index);
   }
 }

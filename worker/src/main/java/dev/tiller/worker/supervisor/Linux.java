@@ -11,8 +11,10 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SymbolLookup;
+import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
+import java.util.Map;
 
 /** The calls to glibc on 64-bit Linux that the JDK does not offer. Thread-safe. */
 public final class Linux {
@@ -22,6 +24,15 @@ public final class Linux {
   private static final int SIGEVENT_BYTES = 64;
   private static final int SIGEVENT_SIGNO_OFFSET = 8;
   private static final int O_RDONLY_CLOEXEC = 0x80000;
+  private static final int F_GETLK = 5;
+  private static final short F_WRLCK = 1;
+  private static final int FLOCK_BYTES = 32;
+  private static final int FLOCK_PID_OFFSET = 24;
+  private static final int RLIMIT_NPROC = 6;
+  private static final Map<String, Integer> SIGNAL_NUMBERS =
+      Map.of(
+          "SIGHUP", 1, "SIGINT", 2, "SIGQUIT", 3, "SIGKILL", SIGKILL, "SIGUSR1", 10, "SIGUSR2", 12,
+          "SIGTERM", 15);
   private static final long NANOS_PER_SECOND = 1_000_000_000;
 
   /** Holds the timer functions before glibc 2.34. A lookup in it also searches libc. */
@@ -37,6 +48,9 @@ public final class Linux {
   private static final MethodHandle GETEUID = linkFunction("geteuid");
   private static final MethodHandle OPEN = linkFunction("open", ADDRESS, JAVA_INT);
   private static final MethodHandle CLOSE = linkFunction("close", JAVA_INT);
+  private static final MethodHandle FCNTL = linkFunction("fcntl", JAVA_INT, JAVA_INT, ADDRESS);
+  private static final MethodHandle KILL = linkFunction("kill", JAVA_INT, JAVA_INT);
+  private static final MethodHandle GETRLIMIT = linkFunction("getrlimit", JAVA_INT, ADDRESS);
 
   private Linux() {}
 
@@ -81,12 +95,7 @@ public final class Linux {
     private final int descriptor;
 
     public DirectoryHandle(Path directory) throws IOException {
-      try (var arena = Arena.ofConfined()) {
-        descriptor = callFunction(OPEN, arena.allocateFrom(directory.toString()), O_RDONLY_CLOEXEC);
-      }
-      if (descriptor < 0) {
-        throw new IOException("cannot open directory " + directory);
-      }
+      descriptor = openPath(directory);
     }
 
     public Path resolveFile(String name) {
@@ -111,6 +120,44 @@ public final class Linux {
 
   public static boolean isRoot() {
     return callFunction(GETEUID) == 0;
+  }
+
+  /** Does nothing if the process has exited. */
+  static void sendSignal(long pid, String signalName) {
+    var _ = callFunction(KILL, (int) pid, SIGNAL_NUMBERS.getOrDefault(signalName, SIGKILL));
+  }
+
+  /** Returns the hard RLIMIT_NPROC of this process. */
+  static long readProcessRlimit() {
+    try (var arena = Arena.ofConfined()) {
+      MemorySegment rlimit = arena.allocate(JAVA_LONG, 2);
+      requireSuccess("getrlimit", callFunction(GETRLIMIT, RLIMIT_NPROC, rlimit));
+      long limit = rlimit.getAtIndex(JAVA_LONG, 1);
+      return limit < 0 ? Long.MAX_VALUE : limit;
+    }
+  }
+
+  /** Returns the PID of the other process that has locked {@code file}, or 0. */
+  static long findLockOwner(Path file) throws IOException {
+    int descriptor = openPath(file);
+    try (var arena = Arena.ofConfined()) {
+      MemorySegment flock = arena.allocate(FLOCK_BYTES, Long.BYTES);
+      flock.set(ValueLayout.JAVA_SHORT, 0, F_WRLCK);
+      requireSuccess("fcntl", callFunction(FCNTL, descriptor, F_GETLK, flock));
+      return flock.get(JAVA_INT, FLOCK_PID_OFFSET);
+    } finally {
+      requireSuccess("close", callFunction(CLOSE, descriptor));
+    }
+  }
+
+  private static int openPath(Path path) throws IOException {
+    try (var arena = Arena.ofConfined()) {
+      int descriptor = callFunction(OPEN, arena.allocateFrom(path.toString()), O_RDONLY_CLOEXEC);
+      if (descriptor < 0) {
+        throw new IOException("cannot open " + path);
+      }
+      return descriptor;
+    }
   }
 
   private static MethodHandle linkFunction(String name, MemoryLayout... parameters) {

@@ -1,5 +1,7 @@
 package dev.tiller.worker.supervisor;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tiller.core.model.Capabilities;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.protocol.wire.TaskLaunch;
@@ -23,8 +25,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,12 +37,17 @@ import org.slf4j.LoggerFactory;
 public final class SupervisorProcess implements TaskRuntime {
   public static final int PROTOCOL_VERSION = 1;
 
+  /** The release of this code. Only a jar records it. */
+  public static final String VERSION =
+      Objects.requireNonNullElse(
+          SupervisorProcess.class.getPackage().getImplementationVersion(), "unknown");
+
   private static final Logger logger = LoggerFactory.getLogger(SupervisorProcess.class);
   private static final Duration IDLE_CHECK_INTERVAL = Duration.ofSeconds(15);
-  private static final long COLLECTION_INTERVAL_SECONDS = 30;
+  private static final Duration COLLECTION_INTERVAL = Duration.ofSeconds(30);
 
   private final WorkerDirectory directory;
-  private final TaskDirectoryCollector collector;
+  private final TaskServices services;
   private final long incarnation = new SecureRandom().nextLong() | 1;
   private final Linux.KillTimer killTimer = new Linux.KillTimer();
   private final ExecutorEventLoop loop =
@@ -55,7 +61,7 @@ public final class SupervisorProcess implements TaskRuntime {
 
   private SupervisorProcess(WorkerDirectory directory) {
     this.directory = directory;
-    this.collector = new TaskDirectoryCollector(directory);
+    this.services = TaskServices.create(loop, directory);
   }
 
   /** The only argument is the worker's data directory. */
@@ -81,7 +87,7 @@ public final class SupervisorProcess implements TaskRuntime {
 
   @Override
   public TaskProcess createProcess(TaskLaunch launch, ProcessListener listener) {
-    return new ExecProcess(launch, settings, directory, collector, loop, listener);
+    return new TaskExecution(new TaskContext(launch, settings, directory), services, listener);
   }
 
   @Override
@@ -95,11 +101,7 @@ public final class SupervisorProcess implements TaskRuntime {
   }
 
   private void serveAgents() throws IOException {
-
-    var _ =
-        Executors.newSingleThreadScheduledExecutor()
-            .scheduleWithFixedDelay(
-                this::collectDirectories, 0, COLLECTION_INTERVAL_SECONDS, TimeUnit.SECONDS);
+    Thread.ofPlatform().daemon().name("collector").start(this::collectDirectories);
     loop.execute(this::exitIfIdle);
     try (var handle = new Linux.DirectoryHandle(directory.getRunDirectory());
         var server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
@@ -153,7 +155,11 @@ public final class SupervisorProcess implements TaskRuntime {
     agent = channel;
     idleAtLastCheck = false;
     Attached.Builder attached =
-        Attached.newBuilder().setProtocolVersion(PROTOCOL_VERSION).setIncarnation(incarnation);
+        Attached.newBuilder()
+            .setProtocolVersion(PROTOCOL_VERSION)
+            .setIncarnation(incarnation)
+            .setVersion(VERSION)
+            .addAllFeatures(Capabilities.FEATURES);
     for (RetainedTask task :
         tasks.attachListener(report -> sendEvent(SupervisorEvent.newBuilder().setReport(report)))) {
       attached.addTasks(
@@ -192,11 +198,15 @@ public final class SupervisorProcess implements TaskRuntime {
         && task.report().getStopReason() != StopReason.LEASE_EXPIRED;
   }
 
+  /** An Error ends the supervisor, through the handler of uncaught exceptions. */
   private void collectDirectories() {
-    try {
-      collector.deleteOldDirectories(Instant.now());
-    } catch (IOException | RuntimeException e) {
-      logger.warn("cannot collect task directories: {}", e.toString());
+    while (true) {
+      try {
+        services.collector().deleteOldDirectories(Instant.now());
+      } catch (IOException | RuntimeException e) {
+        logger.warn("cannot collect task directories: {}", e.toString());
+      }
+      Uninterruptibles.sleepUninterruptibly(COLLECTION_INTERVAL);
     }
   }
 }

@@ -9,37 +9,49 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The CPU and memory limits of one task. Does nothing where the worker has no cgroups. */
+/** The CPU, memory and process limits of one task. Does nothing where the worker has no cgroups. */
 public final class TaskCgroup {
-  /** In version 2, the sibling of the tasks' cgroups that holds the agent. */
+  /** In version 2, the sibling of the tasks' cgroups that holds the supervisor. */
   public static final String AGENT_CGROUP = "tiller-agent";
 
   private static final Logger logger = LoggerFactory.getLogger(TaskCgroup.class);
   private static final int CPU_PERIOD_MICROS = 100_000;
   private static final int MIN_CPU_QUOTA_MICROS = 1_000;
+  private static final int DEFAULT_PROCESS_LIMIT = 4096;
 
   private final int version;
   private final Path cpuDirectory;
   private final Path memoryDirectory;
+  private final @Nullable Path pidsDirectory;
   private final List<Path> directories;
 
   public TaskCgroup(CgroupSettings settings, long taskId) {
     version = settings.getVersion();
     cpuDirectory = Path.of(settings.getCpuPrefix() + taskId);
     memoryDirectory = Path.of(settings.getMemoryPrefix() + taskId);
-    directories =
-        version == 0 ? List.of() : Stream.of(cpuDirectory, memoryDirectory).distinct().toList();
+    pidsDirectory =
+        settings.getPidsPrefix().isEmpty() ? null : Path.of(settings.getPidsPrefix() + taskId);
+    directories = listPrefixes(settings).stream().map(prefix -> Path.of(prefix + taskId)).toList();
+  }
+
+  static int getProcessLimit(Resources resources) {
+    return resources.getProcessCount() == 0 ? DEFAULT_PROCESS_LIMIT : resources.getProcessCount();
+  }
+
+  private static List<String> listPrefixes(CgroupSettings settings) {
+    return Stream.of(settings.getCpuPrefix(), settings.getMemoryPrefix(), settings.getPidsPrefix())
+        .filter(prefix -> !prefix.isEmpty())
+        .distinct()
+        .toList();
   }
 
   /** Deletes the cgroups that a killed supervisor left behind. */
   public static void deleteAll(CgroupSettings settings) {
-    if (settings.getVersion() == 0) {
-      return;
-    }
-    for (String prefix : List.of(settings.getCpuPrefix(), settings.getMemoryPrefix())) {
+    for (String prefix : listPrefixes(settings)) {
       try (DirectoryStream<Path> stale =
           Files.newDirectoryStream(
               Objects.requireNonNull(Path.of(prefix).getParent()),
@@ -68,28 +80,14 @@ public final class TaskCgroup {
       Files.writeString(memoryDirectory.resolve("memory.max"), memoryBytes);
       writeSwapLimit("memory.swap.max", "0");
     }
+    if (pidsDirectory != null) {
+      Files.writeString(pidsDirectory.resolve("pids.max"), "" + getProcessLimit(resources));
+    }
   }
 
   void addProcess(long pid) throws IOException {
     for (Path directory : directories) {
       Files.writeString(directory.resolve("cgroup.procs"), Long.toString(pid));
-    }
-  }
-
-  /** Moves {@code pid}, without its children, out of the CPU limit. */
-  void exemptProcess(long pid) {
-    if (version == 0) {
-      return;
-    }
-    Path agentDirectory = cpuDirectory.resolveSibling(AGENT_CGROUP);
-    try {
-      Files.writeString(
-          Files.isDirectory(agentDirectory)
-              ? agentDirectory.resolve("cgroup.procs")
-              : cpuDirectory.resolveSibling("cgroup.procs"),
-          Long.toString(pid));
-    } catch (IOException e) {
-      logger.debug("cannot move pid={} out of {}; it may have exited", pid, cpuDirectory, e);
     }
   }
 
@@ -99,6 +97,11 @@ public final class TaskCgroup {
                 memoryDirectory.resolve(version == 1 ? "memory.oom_control" : "memory.events"))
             .stream()
             .anyMatch(line -> line.startsWith("oom_kill ") && !line.equals("oom_kill 0"));
+  }
+
+  boolean hasRefusedProcess() throws IOException {
+    return pidsDirectory != null
+        && !Files.readAllLines(pidsDirectory.resolve("pids.events")).contains("max 0");
   }
 
   public void deleteDirectories() {

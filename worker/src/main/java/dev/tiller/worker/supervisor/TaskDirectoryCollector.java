@@ -1,9 +1,9 @@
 package dev.tiller.worker.supervisor;
 
-import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
@@ -41,6 +41,8 @@ final class TaskDirectoryCollector {
   void releaseDirectory(long taskId) {
     try {
       Files.setLastModifiedTime(directory.getTaskDirectory(taskId), FileTime.from(Instant.now()));
+    } catch (NoSuchFileException e) {
+      logger.debug("task {} ended before its directory was created", taskId, e);
     } catch (IOException e) {
       logger.warn("cannot record the end of task {}: {}", taskId, e.toString());
     }
@@ -62,7 +64,7 @@ final class TaskDirectoryCollector {
       EndedTask task = endedTasks.get(index);
       if (index >= MAX_ENDED_TASK_COUNT || task.endedAt().plus(MAX_AGE).isBefore(now)) {
         try {
-          MoreFiles.deleteRecursively(task.directory());
+          Directories.deleteTree(task.directory());
         } catch (IOException e) {
           logger.warn("cannot delete {}: {}", task.directory(), e.toString());
         }

@@ -17,10 +17,12 @@ import java.util.regex.Pattern;
 final class TaskEnvironment {
   private static final Pattern NAME = Pattern.compile("[A-Za-z_][A-Za-z0-9_]*");
   private static final Pattern REFERENCE = Pattern.compile("(\\$?)\\$\\{(" + NAME + ")}");
-  private static final Pattern SHELL = Pattern.compile("(.*/)?(a|ba|da|k|z)?sh");
-  private static final Pattern SHELL_COMMAND_OPTION = Pattern.compile("-[a-z]*c[a-z]*");
 
   private final Map<String, String> variables = new LinkedHashMap<>();
+
+  static TaskEnvironment forHost(TaskContext task, TaskCommand command) {
+    return new TaskEnvironment(task.launch(), task.settings(), task.getWorkDirectory());
+  }
 
   TaskEnvironment(TaskLaunch launch, ExecSettings settings, Path workDirectory) {
     variables.put("PATH", settings.getSearchPath());
@@ -63,7 +65,7 @@ final class TaskEnvironment {
       }
       script.append("export %s=%s\n".formatted(variable.getKey(), quoteWord(variable.getValue())));
     }
-    script.append("set --");
+    script.append("cd \"$TILLER_TASK_DIR\" || exit\nunset OLDPWD\nset --");
     for (String argument : expandCommand(command)) {
       script.append(' ').append(quoteWord(argument));
     }
@@ -80,27 +82,16 @@ final class TaskEnvironment {
   }
 
   /**
-   * Replaces each {@code ${NAME}} of a defined variable. What follows {@code sh -c} is left to the
-   * shell, which has the same variables and does not parse their values as code.
+   * Replaces each {@code ${NAME}} of a defined variable. A shell's script is left to the shell,
+   * which has the same variables and does not parse their values as code.
    */
   List<String> expandCommand(List<String> command) {
     List<String> expanded = new ArrayList<>();
-    boolean inShellOptions = false;
-    boolean scriptFollows = false;
-    String previous = "";
     for (String argument : command) {
-      boolean isScript = scriptFollows && !argument.startsWith("-");
-      expanded.add(
-          isScript ? argument : REFERENCE.matcher(argument).replaceAll(this::getReplacement));
-      scriptFollows =
-          !isScript
-              && (scriptFollows
-                  || (inShellOptions && SHELL_COMMAND_OPTION.matcher(argument).matches()));
-      boolean isOption = argument.startsWith("-") || previous.matches("-[a-z]*o");
-      inShellOptions =
-          !isScript && ((inShellOptions && isOption) || SHELL.matcher(argument).matches());
-      previous = argument;
+      expanded.add(REFERENCE.matcher(argument).replaceAll(this::getReplacement));
     }
+    ShellScripts.findScripts(command, expanded).stream()
+        .forEach(index -> expanded.set(index, command.get(index)));
     return expanded;
   }
 

@@ -49,23 +49,8 @@ public record TaskLog(Path directory, String streamName) {
     }
   }
 
-  /** Stores {@code input} until its end. Output that the disk refuses is dropped. */
-  void copyFrom(InputStream input, long segmentBytes, int segmentCount) throws IOException {
-    byte[] buffer = new byte[BUFFER_BYTES];
-    boolean warned = false;
-    try (var writer = new SegmentWriter(segmentBytes, segmentCount)) {
-      int length;
-      while ((length = input.read(buffer)) >= 0) {
-        try {
-          writer.appendBytes(ByteBuffer.wrap(buffer, 0, length));
-        } catch (IOException e) {
-          if (!warned) {
-            logger.warn("dropping {} output in {}: {}", streamName, directory, e.toString());
-          }
-          warned = true;
-        }
-      }
-    }
+  Writer createWriter(long segmentBytes, int segmentCount) {
+    return new Writer(segmentBytes, segmentCount);
   }
 
   private Chunk readSegments(NavigableSet<Long> segments, long offset, int maxBytes)
@@ -98,18 +83,40 @@ public record TaskLog(Path directory, String streamName) {
     return directory.resolve(streamName + "." + offset);
   }
 
-  private final class SegmentWriter implements AutoCloseable {
+  /** Appends to the stream. Thread-safe. */
+  final class Writer implements AutoCloseable {
     private final long segmentBytes;
     private final int segmentCount;
     private @Nullable FileChannel segment;
     private long offset;
+    private boolean warned;
 
-    SegmentWriter(long segmentBytes, int segmentCount) {
+    private Writer(long segmentBytes, int segmentCount) {
       this.segmentBytes = segmentBytes;
       this.segmentCount = segmentCount;
     }
 
-    void appendBytes(ByteBuffer data) throws IOException {
+    /** Stores {@code input} until its end. Output that the disk refuses is dropped. */
+    void copyFrom(InputStream input) throws IOException {
+      byte[] buffer = new byte[BUFFER_BYTES];
+      int length;
+      while ((length = input.read(buffer)) >= 0) {
+        appendOrDropBytes(ByteBuffer.wrap(buffer, 0, length));
+      }
+    }
+
+    private synchronized void appendOrDropBytes(ByteBuffer data) {
+      try {
+        appendBytes(data);
+      } catch (IOException e) {
+        if (!warned) {
+          logger.warn("dropping {} output in {}: {}", streamName, directory, e.toString());
+        }
+        warned = true;
+      }
+    }
+
+    private void appendBytes(ByteBuffer data) throws IOException {
       while (data.hasRemaining()) {
         if (segment == null) {
           Files.deleteIfExists(getSegment(offset - segmentCount * segmentBytes));
@@ -128,7 +135,7 @@ public record TaskLog(Path directory, String streamName) {
     }
 
     @Override
-    public void close() throws IOException {
+    public synchronized void close() throws IOException {
       FileChannel fullSegment = segment;
       segment = null;
       if (fullSegment != null) {

@@ -51,6 +51,13 @@ public record WorkerDirectory(Path root) {
     return new TaskLog(getTaskDirectory(taskId), stderr ? "stderr" : "stdout");
   }
 
+  /** Returns the supervisor's JVM. It must be called from another process. */
+  public ProcessHandle findSupervisor() throws IOException {
+    long pid = Linux.findLockOwner(getRunDirectory().resolve("supervisor.lock"));
+    return ProcessHandle.of(pid)
+        .orElseThrow(() -> new IOException("the supervisor exited; see " + getSupervisorLog()));
+  }
+
   /**
    * Returns a channel that holds the lock until it is closed, or null if a process has the lock.
    */

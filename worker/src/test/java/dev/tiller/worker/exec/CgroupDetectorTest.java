@@ -8,6 +8,7 @@ import dev.tiller.worker.wire.CgroupSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,9 +25,10 @@ final class CgroupDetectorTest {
         .create(Resources.newBuilder().setCpuMillis(500).setMemoryMib(2).build());
 
     assertThat(root.resolve("unit/tiller-agent/cgroup.procs")).hasContent(PID);
-    assertThat(root.resolve("unit/cgroup.subtree_control")).hasContent("+cpu +memory");
+    assertThat(root.resolve("unit/cgroup.subtree_control")).hasContent("+cpu +memory +pids");
     assertThat(root.resolve("unit/t-7/cpu.max")).hasContent("50000 100000");
     assertThat(root.resolve("unit/t-7/memory.max")).hasContent("2097152");
+    assertThat(root.resolve("unit/t-7/pids.max")).hasContent("4096");
   }
 
   @Test
@@ -35,17 +37,28 @@ final class CgroupDetectorTest {
         .isEqualTo(root.resolve("unit/t-").toString());
   }
 
+  /** With controllers enabled in it, systemd 252 cannot start the service again. */
+  @Test
+  void cgroupOfAServiceIsLeftAlone() throws IOException {
+    assertThat(detectCgroups("tiller-worker.service", PID + "\n").getVersion()).isZero();
+    assertThat(root.resolve("tiller-worker.service/cgroup.subtree_control")).doesNotExist();
+  }
+
   @Test
   void cgroupThatIsNotMountedIsUnusable() throws IOException {
     Path membership = Files.writeString(root.resolve("membership"), "0::/absent\n");
 
-    assertThat(new CgroupDetector(root, membership).detectCgroups("t-").getVersion()).isZero();
+    assertThat(
+            new CgroupDetector(root, membership, Set.of(Long.valueOf(PID)))
+                .detectCgroups("t-")
+                .getVersion())
+        .isZero();
   }
 
   private CgroupSettings detectCgroups(String cgroup, String processes) throws IOException {
     Files.writeString(
         Files.createDirectories(root.resolve(cgroup)).resolve("cgroup.procs"), processes);
     Path membership = Files.writeString(root.resolve("membership"), "0::/" + cgroup + "\n");
-    return new CgroupDetector(root, membership).detectCgroups("t-");
+    return new CgroupDetector(root, membership, Set.of(Long.valueOf(PID))).detectCgroups("t-");
   }
 }

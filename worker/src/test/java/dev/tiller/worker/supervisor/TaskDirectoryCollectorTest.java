@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -34,5 +35,16 @@ final class TaskDirectoryCollectorTest {
     collector.deleteOldDirectories(start.plus(MAX_AGE).plusSeconds(1000));
     assertThat(directory.getTasksDirectory().toFile().list()).containsExactly("1");
     assertThat(key).exists();
+  }
+
+  @Test
+  void deletesSixThousandNestedDirectories(@TempDir Path root) throws IOException {
+    var directory = new WorkerDirectory(root);
+    Path work = Files.createDirectories(directory.getWorkDirectory(1));
+    Programs.runProgram(List.of("mkdir", "-p", work + "/d".repeat(6000)));
+
+    new TaskDirectoryCollector(directory).deleteOldDirectories(Instant.MAX);
+
+    assertThat(directory.getTaskDirectory(1)).doesNotExist();
   }
 }

@@ -5,10 +5,14 @@ import static dev.tiller.worker.Launches.createLaunch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.google.common.base.Splitter;
 import dev.tiller.worker.wire.ExecSettings;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class TaskEnvironmentTest {
   @Test
@@ -29,6 +33,57 @@ final class TaskEnvironmentTest {
         .endsWith("echo ${A}");
     assertThat(environment.expandCommand(List.of("nginx", "-c", "${A}"))).endsWith("; exit");
     assertThat(environment.expandCommand(List.of("sh", "run.sh", "-c", "${A}"))).endsWith("; exit");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "bash -Eeuo pipefail -c",
+        "bash -co pipefail",
+        "bash -c -o pipefail",
+        "bash -oo pipefail errexit -c",
+        "bash -O extglob +O nullglob +x -c",
+        "bash --norc --rcfile file --login -c",
+        "bash -cE",
+        "bash +c",
+        "/usr/bin/bash-5.2 -c -",
+        "rbash -c",
+        "zsh --emulate sh -opipefail -c",
+        "mksh -T tty -c",
+        "ksh93",
+        "busybox ash -c",
+        "env B=1 timeout 5 /bin/dash -c",
+        "sh -c $@ sh bash -c",
+        "${SHELL} -c",
+        "fish -d category --command",
+        "fish -c true -c",
+        "tcsh -f -c",
+        "nu --commands",
+        "pwsh -NoProfile -Command",
+        "flock file -c"
+      })
+  void scriptIsFoundAfterAnyOptionsOfAnyShell(String prefix) {
+    var environment =
+        new TaskEnvironment(
+            addVariable(addVariable(createLaunch(1), "A", "; exit"), "SHELL", "/bin/sh").build(),
+            ExecSettings.getDefaultInstance(),
+            Path.of("/work"));
+    List<String> command = new ArrayList<>(Splitter.on(' ').splitToList(prefix));
+    command.add("echo \"${A}\"");
+
+    assertThat(environment.expandCommand(command)).endsWith("echo \"${A}\"");
+  }
+
+  @Test
+  void argumentsOfAScriptAreExpandedButNoEmbeddedScript() {
+    TaskEnvironment environment = createEnvironment("A", "; exit");
+
+    assertThat(environment.expandCommand(List.of("bash", "-o", "pipefail", "${A}.sh", "${A}")))
+        .endsWith("; exit.sh", "; exit");
+    assertThat(environment.expandCommand(List.of("bash", "-Eeuo", "pipefail", "-c", ":", "${A}")))
+        .endsWith("; exit");
+    assertThat(environment.expandCommand(List.of("env", "-S", "sh -ec 'echo ${A}'")))
+        .endsWith("sh -ec 'echo ${A}'");
   }
 
   @Test

@@ -19,7 +19,9 @@ final class TaskLogTest {
     var log = new TaskLog(directory, "stdout");
     assertThat(log.readChunk(-10, 100)).isEqualTo(createChunk("", 0, true));
 
-    log.copyFrom(new ByteArrayInputStream("0123456789abcdefgh".getBytes(UTF_8)), 4, 3);
+    try (TaskLog.Writer writer = log.createWriter(4, 3)) {
+      writer.copyFrom(new ByteArrayInputStream("0123456789abcdefgh".getBytes(UTF_8)));
+    }
 
     assertThat(directory.toFile().list())
         .containsExactlyInAnyOrder("stdout.8", "stdout.12", "stdout.16");
@@ -34,7 +36,7 @@ final class TaskLogTest {
   void unwritableLogStillDrainsTheTasksOutput() throws IOException {
     var output = new ByteArrayInputStream(new byte[100_000]);
 
-    new TaskLog(directory.resolve("absent"), "stdout").copyFrom(output, 1000, 3);
+    new TaskLog(directory.resolve("absent"), "stdout").createWriter(1000, 3).copyFrom(output);
 
     assertThat(output.available()).isZero();
   }

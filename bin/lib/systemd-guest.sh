@@ -1,0 +1,119 @@
+#!/bin/bash
+# Runs inside the machine of bin/check-systemd. It installs Tiller as docs/operations.md describes.
+set -Eeuo pipefail
+trap 'echo "FAILED at line $LINENO"; journalctl --no-pager -n 40 -u "tiller-*"' ERR
+
+wait_until() {
+  local deadline=$((SECONDS + 400))
+  until "$@" &>/dev/null; do
+    ((SECONDS < deadline))
+    sleep 1
+  done
+}
+
+call_api() {
+  curl --silent --fail-with-body -H "Authorization: Bearer $(</root/prod/admin-token)" \
+    -H 'Content-Type: application/json' "http://127.0.0.1:7400/v1/$1" "${@:2}"
+}
+
+# Succeeds if the response to the path $1 satisfies the jq expression $2.
+matches_response() { call_api "$1" | jq --exit-status "$2"; }
+
+# Arguments: NAME SCRIPT FIELDS. Emulation is slow, so the lease is the longest.
+submit_job() {
+  call_api "jobs/$1" -X PUT --output /dev/null --data "$(jq -n --arg script "$2" \
+    "{command: [\"sh\", \"-c\", \$script], lease: \"5m\", restart: {attempts: 1}} + $3")"
+}
+
+# Arguments: NAME SCRIPT FIELDS CONDITION, which the ended task must satisfy.
+check_batch_job() {
+  submit_job "$1" "$2" "$3 + {type: \"batch\"}"
+  wait_until matches_response "jobs/$1/tasks" '.items[0].stop_reason'
+  call_api "jobs/$1/tasks" | jq --compact-output '.items[0] | {stop_reason, exit_code, detail}'
+  matches_response "jobs/$1/tasks" ".items[0] | $4" >/dev/null
+  echo "ok: $1"
+}
+
+find_task_pid() { pgrep --exact --full "sleep $1"; }
+
+read_limits() {
+  local cgroup
+  cgroup=/sys/fs/cgroup$(cut -d: -f3 "/proc/$1/cgroup")
+  cat "$cgroup"/{cpu.max,memory.max,pids.max} | paste -sd,
+}
+
+count_agent_starts() { journalctl "_UID=$1" --output=cat | grep -c 'worker started'; }
+has_agent_starts() { (($(count_agent_starts "$1") >= $2)); }
+
+# Arguments: WORKER USER_ID SYSTEMCTL_OPTION...
+check_restarts() {
+  local marker=$((100000 + $2)) pid start_count
+  local placement="{constraints: [{attribute: \"name\", value: \"$1\"}]}"
+  wait_until matches_response "workers/$1" '.summary.status == "ready"'
+  submit_job "service-$1" "exec sleep $marker" "$placement + {resources: {cpu: \"500m\"}}"
+  wait_until find_task_pid $marker
+  pid=$(find_task_pid $marker)
+  for _ in 1 2; do
+    start_count=$(count_agent_starts "$2")
+    systemctl "${@:3}" daemon-reload
+    systemctl "${@:3}" restart tiller-worker
+    [[ $(systemctl "${@:3}" is-active tiller-worker) == active ]]
+    wait_until has_agent_starts "$2" $((start_count + 1))
+    [[ $(systemctl "${@:3}" show -P NRestarts tiller-worker) == 0 ]]
+    [[ $(find_task_pid $marker) == "$pid" ]]
+    [[ $(read_limits "$pid") == '50000 100000,268435456,4096' ]]
+    rm -f /etc/tiller/join-token
+  done
+  echo "ok: restarts of $1 keep its task and the task's limits"
+  check_batch_job "memory-limit-$1" 'head -c 200M /dev/zero | tail' \
+    "$placement + {resources: {cpu: \"1\", memory: \"32MiB\"}}" '.stop_reason == "out_of_memory"'
+}
+
+systemctl start multi-user.target
+systemctl --version | head -1
+[[ $(stat --file-system --format=%T /sys/fs/cgroup) == cgroup2fs ]]
+
+/opt/tiller/bin/tiller cluster init --dir /root/prod 127.0.0.1 >/dev/null
+useradd --system --home-dir /var/lib/tiller tiller
+mkdir -p /var/lib/tiller && mv /root/prod/server-1 /var/lib/tiller/server
+chown -R tiller: /var/lib/tiller
+install -D -m 600 /root/prod/join-token /etc/tiller/join-token
+printf '%s\n' TILLER_SERVERS=127.0.0.1 'TILLER_WORKER_OPTIONS=--name root' >/etc/tiller/worker.env
+cp /opt/tiller/systemd/*.service /etc/systemd/system/
+systemctl enable --now --quiet tiller-server tiller-worker
+wait_until call_api jobs
+echo "ok: the server starts with /tmp mounted noexec"
+
+check_restarts root 0
+# The unit of the times is 10 ms, so 40 is expected and 400 is unlimited.
+check_batch_job cpu-limit \
+  'timeout 4 sh -c "while :; do :; done"; [ "$(cut -d" " -f16 /proc/$$/stat)" -lt 80 ]' \
+  '{resources: {cpu: "100m"}}' '.stop_reason == "completed"'
+check_batch_job process-limit 'for count in $(seq 20); do sleep 1000 & done' \
+  '{resources: {cpu: "1", processes: 10}}' '.detail == "reached its limit of 10 processes"'
+
+pid=$(find_task_pid 100000)
+systemctl restart tiller-server
+wait_until matches_response jobs/service-root/tasks '.items[0].state == "running"'
+[[ $(find_task_pid 100000) == "$pid" ]]
+echo "ok: a restart of the server keeps the task"
+
+start_count=$(count_agent_starts 0)
+systemctl stop 'tiller-tasks-*.scope'
+[[ ! -e /proc/$pid ]]
+wait_until has_agent_starts 0 $((start_count + 1))
+check_batch_job new-supervisor true '{}' '.stop_reason == "completed"'
+
+useradd --create-home --uid 1000 ordinary
+install -o ordinary -m 600 /root/prod/join-token /home/ordinary
+mkdir -p /etc/systemd/user
+cat >/etc/systemd/user/tiller-worker.service <<END
+[Service]
+ExecStart=/opt/tiller/bin/tiller worker --servers 127.0.0.1 --name ordinary --ports 30000-30999 \
+  --data-dir %h/worker --join-token-file %h/join-token
+END
+loginctl enable-linger ordinary
+wait_until systemctl --user --machine=ordinary@ start tiller-worker
+check_restarts ordinary 1000 --user --machine=ordinary@
+
+echo "All checks passed"

@@ -1,0 +1,34 @@
+package dev.tiller.cli.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tiller.protocol.tls.CertificateAuthority;
+import dev.tiller.protocol.tls.Identity;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+final class AgentOptionsTest {
+  @Test
+  void joinTokenFileIsNeededOnlyUntilTheWorkerIsEnrolled(@TempDir Path directory)
+      throws IOException {
+    AgentOptions options =
+        CommandLine.populateCommand(
+            new AgentOptions(),
+            "--servers=127.0.0.1",
+            "--data-dir=" + directory,
+            "--join-token-file=" + directory.resolve("deleted"));
+    assertThatThrownBy(options::createConfig).isInstanceOf(NoSuchFileException.class);
+
+    CertificateAuthority.generateAuthority()
+        .issueCredentials(new Identity.Worker("w1"), List.of())
+        .writeTo(directory.resolve("tls"));
+
+    assertThat(options.createConfig().joinToken()).isNull();
+  }
+}

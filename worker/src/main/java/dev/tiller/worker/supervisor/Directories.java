@@ -1,0 +1,47 @@
+package dev.tiller.worker.supervisor;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Creates and deletes directories whose content a task or a job's author may control. */
+final class Directories {
+  private static final int PUBLIC_MODE = 0755;
+  private static final int TEMPORARY_MODE = 01777;
+
+  private Directories() {}
+
+  /** Creates a directory that every user can read, whatever the umask. */
+  static Path createPublic(Path directory) throws IOException {
+    return Files.setAttribute(Files.createDirectories(directory), "unix:mode", PUBLIC_MODE);
+  }
+
+  /** Creates a directory that every user can write, like /tmp. */
+  static Path createTemporary(Path directory) throws IOException {
+    return Files.setAttribute(Files.createDirectories(directory), "unix:mode", TEMPORARY_MODE);
+  }
+
+  /** Creates {@code directory} and its ancestors below {@code base}, and follows no link. */
+  static Path createBelow(Path base, Path directory) throws IOException {
+    Path current = base;
+    for (int index = base.getNameCount(); index < directory.getNameCount(); index++) {
+      current = current.resolve(directory.getName(index));
+      if (!Files.exists(current, NOFOLLOW_LINKS)) {
+        createPublic(current);
+      } else if (!Files.isDirectory(current, NOFOLLOW_LINKS)) {
+        throw new IOException(base.relativize(current) + " exists and is not a directory");
+      }
+    }
+    return directory;
+  }
+
+  /** Unlike a recursive walk, rm handles any depth and paths of any length. */
+  static void deleteTree(Path path) throws IOException {
+    if (Files.exists(path, NOFOLLOW_LINKS)) {
+      Programs.runProgram(List.of("rm", "-rf", "--one-file-system", "--", path.toString()));
+    }
+  }
+}

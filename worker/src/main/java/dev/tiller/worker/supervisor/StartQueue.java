@@ -1,0 +1,44 @@
+package dev.tiller.worker.supervisor;
+
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * Creates the sandboxes of a few tasks at a time, in order of arrival, so that a burst of starts
+ * leaves CPU time for lease extensions. It holds at most one entry for each task.
+ */
+final class StartQueue {
+  /** A start spends about half of its time waiting in the kernel. */
+  private static final int THREAD_COUNT =
+      Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 16);
+
+  /** The threads never end, because a task dies with the thread that started it. */
+  private final Executor executor =
+      Executors.newFixedThreadPool(
+          THREAD_COUNT, Thread.ofPlatform().daemon().name("task-start-", 1).factory());
+
+  /** Cancels the result if {@code cancellation} completes while {@code start} is still queued. */
+  <T> CompletableFuture<T> submitStart(Callable<T> start, CompletableFuture<?> cancellation) {
+    var result = new CompletableFuture<T>();
+    var dequeued = new AtomicBoolean();
+    var _ =
+        cancellation.thenRun(() -> {
+          if (dequeued.compareAndSet(false, true)) {
+            result.cancel(false);
+          }
+        });
+    executor.execute(() -> {
+      if (dequeued.compareAndSet(false, true)) {
+        try {
+          result.complete(start.call());
+        } catch (Exception e) {
+          result.completeExceptionally(e);
+        }
+      }
+    });
+    return result;
+  }
+}

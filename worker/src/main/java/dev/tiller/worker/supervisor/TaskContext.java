@@ -1,0 +1,52 @@
+package dev.tiller.worker.supervisor;
+
+import dev.tiller.core.model.TaskTemplate;
+import dev.tiller.protocol.wire.TaskLaunch;
+import dev.tiller.worker.wire.ExecSettings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/** A task, the worker's settings at its start, and the layout of its directory. */
+record TaskContext(TaskLaunch launch, ExecSettings settings, WorkerDirectory directory) {
+  /** Each task has its own instance of these, which its commands share. */
+  static final List<Path> TEMPORARY_DIRECTORIES =
+      List.of(Path.of("/tmp"), Path.of("/var/tmp"), Path.of("/run/lock"));
+
+  long getId() {
+    return launch.getTaskId();
+  }
+
+  TaskTemplate getTemplate() {
+    return launch.getTemplate();
+  }
+
+  Path getTaskDirectory() {
+    return directory.getTaskDirectory(getId());
+  }
+
+  Path getWorkDirectory() {
+    return directory.getWorkDirectory(getId());
+  }
+
+  Path getSandboxDirectory(TaskCommand command) {
+    return getTaskDirectory().resolve("sandboxes").resolve(command.name());
+  }
+
+  /** Returns the task's instance of one of {@link #TEMPORARY_DIRECTORIES}. */
+  Path createTemporaryDirectory(Path path) throws IOException {
+    return Directories.createTemporary(
+        getTaskDirectory().resolve(path.toString().substring(1).replace('/', '-')));
+  }
+
+  /** RLIMIT_NPROC counts per user namespace, so it can replace a missing pids cgroup. */
+  boolean needsProcessRlimit() {
+    return settings.getCgroups().getPidsPrefix().isEmpty();
+  }
+
+  /** Only root may raise the limit that the supervisor has inherited. */
+  long getProcessRlimit() {
+    return Math.min(
+        TaskCgroup.getProcessLimit(getTemplate().getResources()), Linux.readProcessRlimit());
+  }
+}
