@@ -121,8 +121,8 @@ record ExecDriverTest(User user) {
   void temporaryDirectoriesAndIpcArePrivate() throws Exception {
     String files = "/tmp/$0 /var/tmp/$0 /dev/shm/$0";
     String name = "private-" + UUID.randomUUID();
-    String script = "touch %s && ipcmk -Q >/dev/null && echo ready && exec sleep 1000";
-    gateway.launchTask(createTask("sh", "-c", script.formatted(files), name));
+    String script = "touch " + files + " && ipcmk -Q >/dev/null && echo ready && exec sleep 1000";
+    gateway.launchTask(createTask("sh", "-c", script, name));
     long firstTaskId = lastTaskId;
     waitUntil("the files", () -> gateway.readStdout(firstTaskId).equals("ready\n"));
 

@@ -40,7 +40,14 @@ public record JobDefinition(
 
   /** What one task reserves: {@code cpu} such as "500m" or "2", {@code memory} such as "256MiB". */
   public record Resources(
-      @Nullable String cpu, @Nullable String memory, @Nullable List<String> ports) {}
+      @Nullable String cpu,
+      @Nullable String memory,
+      @Nullable List<String> ports,
+      @Nullable Integer processes) {
+    public Resources(@Nullable String cpu, @Nullable String memory, @Nullable List<String> ports) {
+      this(cpu, memory, ports, null);
+    }
+  }
 
   /**
    * {@code operator} is "=", "!=", "regexp" (with value), "in" (with values) or "distinct_hosts".

@@ -10,6 +10,7 @@ import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.model.FieldChange;
 import dev.tiller.client.model.JobDefinition;
 import dev.tiller.client.model.JobType;
+import dev.tiller.core.model.Capabilities;
 import dev.tiller.core.model.Constraint;
 import dev.tiller.core.model.HealthCheck;
 import dev.tiller.core.model.JobSpec;
@@ -46,6 +47,7 @@ public final class JobSpecFormatter {
         .constraints(
             omitEmpty(
                 spec.getPlacement().getConstraintsList().stream()
+                    .filter(constraint -> !Capabilities.isImplied(constraint))
                     .map(JobSpecFormatter::formatConstraint)
                     .toList()))
         .spread(emptyToNull(spec.getPlacement().getSpread()))
@@ -124,7 +126,8 @@ public final class JobSpecFormatter {
     return new JobDefinition.Resources(
         Units.formatCpu(resources.getCpuMillis()),
         Units.formatMemory(resources.getMemoryMib()),
-        omitEmpty(resources.getPortNamesList()));
+        omitEmpty(resources.getPortNamesList()),
+        resources.getProcessCount() == 0 ? null : resources.getProcessCount());
   }
 
   private static JobDefinition.Constraint formatConstraint(Constraint constraint) {

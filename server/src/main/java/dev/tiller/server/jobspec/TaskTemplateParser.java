@@ -63,7 +63,7 @@ public final class TaskTemplateParser {
                         job.lease(),
                         Leases.DEFAULT_LEASE_MILLIS,
                         Leases.MIN_LEASE_MILLIS,
-                        Leases.DEFAULT_MAX_LEASE_MILLIS))
+                        Leases.MAX_LEASE_MILLIS))
             .addAllFiles(parseFiles(job.files()))
             .setStopSignal(parseStopSignal(job.stopSignal()))
             .setStopTimeoutMs(
@@ -126,6 +126,8 @@ public final class TaskTemplateParser {
             resources.memory() == null
                 ? 256
                 : Units.parseMemory("resources.memory", resources.memory()))
+        .setProcessCount(
+            Fields.parseInteger("resources.processes", resources.processes(), 0, 1, 1 << 22))
         .addAllPortNames(
             Fields.parseSet(
                 "resources.ports",

@@ -26,7 +26,7 @@ class JobSpecParserTest {
       count: 3
       command: [./run, "${TILLER_PORT_HTTP}"]
       env: {B: "2", A: "1"}
-      resources: {cpu: 1.5, memory: 1.5GiB, ports: [metrics, http]}
+      resources: {cpu: 1.5, memory: 1.5GiB, ports: [metrics, http], processes: 100}
       priority: 70
       datacenters: [dc2, dc1]
       constraints:
@@ -104,10 +104,11 @@ class JobSpecParserTest {
       textBlock =
           """
           count: -1 | count
+          resources: {processes: 0} | resources.processes
           count: 100001 | count
           type: system, count: 3 | count
           lease: 4999ms | lease
-          lease: 301s | lease
+          lease: 169h | lease
           lease: 20 | lease
           lease: 999999999999999d | lease
           resources: {cpu: 0} | resources.cpu
