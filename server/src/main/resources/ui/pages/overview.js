@@ -126,7 +126,7 @@ export function createOverviewPage() {
         createNotice(
           "warning",
           "Placements are held.",
-          "After a restore, no task is placed until the longest lease of the old cluster has ended.",
+          "After a restore or a forced recovery, no task is placed until every earlier lease has ended.",
         ),
       !cluster.linearizable &&
         createNotice(

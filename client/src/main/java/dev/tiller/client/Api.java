@@ -225,6 +225,18 @@ public final class Api {
     return createWrite("DELETE", getWorkerPath(name), null, Acknowledgement.class);
   }
 
+  /**
+   * Removes a worker whose machine is off, and frees its slots without waiting for their leases.
+   */
+  public static ApiRequest<Acknowledgement> forceRemoveWorker(String name) {
+    return removeWorker(name).withParameter("force", true);
+  }
+
+  /** Lets a restored or recovered cluster place tasks before every earlier lease has run out. */
+  public static ApiRequest<Acknowledgement> releaseHold() {
+    return createWrite("POST", "/v1/cluster/release-hold", null, Acknowledgement.class);
+  }
+
   /** Also answers without a quorum; see {@link ClusterStatus#linearizable}. */
   public static ApiRequest<ClusterStatus> getCluster() {
     return createRead("/v1/cluster", createDecoder(ClusterStatus.class));

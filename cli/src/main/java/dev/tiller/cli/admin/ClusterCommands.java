@@ -268,6 +268,17 @@ public final class ClusterCommands {
         "Server %d is not a member.".formatted(serverId));
   }
 
+  @Command(
+      name = "release-hold",
+      description = {
+        "Let a restored or recovered cluster place tasks before max_lease has passed.",
+        "Run it only once every worker of the old cluster has reconnected or is off. Otherwise a"
+            + " slot can have two copies."
+      })
+  void releaseHold(@Mixin ClientOptions client, @Mixin Output output) {
+    output.printMessage(client.execute(Api.releaseHold()), "The cluster places tasks.");
+  }
+
   @Command(name = "transfer-leader", description = "Move leadership to another server.")
   void transferLeader(
       @Parameters(

@@ -27,7 +27,8 @@ final class ClusterViews {
                 "Placements",
                 status ->
                     status.placementsHeld()
-                        ? "held until the leases from before the restore have run out"
+                        ? "held until the leases from before the restore or recovery have run out;"
+                            + " see `tiller cluster release-hold --help`"
                         : null)
             .addColumn("Term", ClusterStatus::term)
             .addColumn("Feature level", ClusterStatus::featureLevel)

@@ -114,9 +114,16 @@ public final class WorkerCommands implements Callable<Integer> {
   @Command(name = "remove", description = "Remove a worker that is down, which frees its name.")
   void removeWorker(
       @Parameters(paramLabel = "WORKER") String name,
+      @Option(
+              names = "--force",
+              description =
+                  "Declare that the machine is off, so that its tasks are replaced at once. If they"
+                      + " still run, their slots have two copies.")
+          boolean force,
       @Mixin ClientOptions client,
       @Mixin Output output) {
-    Acknowledgement result = client.execute(Api.removeWorker(name));
+    Acknowledgement result =
+        client.execute(force ? Api.forceRemoveWorker(name) : Api.removeWorker(name));
     output.printMessage(
         result,
         name + (result.outcome() == ChangeOutcome.UNCHANGED ? ": does not exist" : ": removed"));

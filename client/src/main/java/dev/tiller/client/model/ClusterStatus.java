@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param serverId the server that answered
  * @param linearizable false if that server could not reach a quorum, so the figures may be stale
  * @param jobCount includes purged jobs whose tasks are still stopping
- * @param placementsHeld true after a restore, until the longest lease of the old cluster has ended
+ * @param placementsHeld true after a restore or a forced recovery, until every earlier lease has
+ *     ended
  */
 public record ClusterStatus(
     int serverId,

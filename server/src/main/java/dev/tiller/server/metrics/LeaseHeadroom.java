@@ -1,14 +1,13 @@
 package dev.tiller.server.metrics;
 
-import dev.tiller.core.model.Leases;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.WorkerState;
+import dev.tiller.server.replica.ApplyTimeline;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.TreeMap;
 
 /** Estimates how much of each task's lease remains, from when its renewal applied. Thread-safe. */
 final class LeaseHeadroom {
@@ -20,33 +19,25 @@ final class LeaseHeadroom {
    */
   record Measurement(double minMillis, int atRiskWorkerCount) {}
 
-  /** The time at which each sampled sequence was first seen. */
-  private final TreeMap<Long, Long> millisBySequence = new TreeMap<>();
+  private final ApplyTimeline timeline = new ApplyTimeline(0);
 
   synchronized void recordSequence(long sequence, long nowMillis) {
-    millisBySequence.putIfAbsent(sequence, nowMillis);
-    // The oldest remaining sample still makes every earlier renewal count as expired.
-    Map.Entry<Long, Long> second;
-    while ((second = millisBySequence.higherEntry(millisBySequence.firstKey())) != null
-        && nowMillis - second.getValue() > Leases.MAX_LEASE_MILLIS) {
-      millisBySequence.pollFirstEntry();
-    }
+    timeline.recordSequence(sequence, nowMillis * 1_000_000);
   }
 
   Measurement measureHeadroom(ClusterState state, long nowMillis) {
-    NavigableMap<Long, Long> samples = copySamples();
+    NavigableMap<Long, Long> ages = getAgesBySequence(nowMillis);
     double minMillis = Double.POSITIVE_INFINITY;
     int atRiskWorkerCount = 0;
     for (WorkerState worker : state.getWorkers().toList()) {
       boolean isAtRisk = false;
-      long workerAgeMillis =
-          getAgeMillis(samples, state.getRenewalSequence(worker.id()), nowMillis);
+      long workerAgeMillis = getAgeMillis(ages, state.getRenewalSequence(worker.id()));
       for (AssignedSlot assigned : worker.slots()) {
         for (Task task : Slots.getLiveTasks(assigned.slot())) {
           long ageMillis =
               task.getIncarnation() == worker.incarnation()
                   ? workerAgeMillis
-                  : getAgeMillis(samples, state.getRenewalSequence(task), nowMillis);
+                  : getAgeMillis(ages, state.getRenewalSequence(task));
           minMillis = Math.min(minMillis, Math.max(0.0, (double) task.getLeaseMs() - ageMillis));
           isAtRisk |= ageMillis * 2 > task.getLeaseMs();
         }
@@ -56,13 +47,12 @@ final class LeaseHeadroom {
     return new Measurement(minMillis, atRiskWorkerCount);
   }
 
-  private static long getAgeMillis(
-      NavigableMap<Long, Long> samples, long sequence, long nowMillis) {
-    Map.Entry<Long, Long> sample = samples.ceilingEntry(sequence);
-    return sample == null ? 0 : nowMillis - sample.getValue();
+  private static long getAgeMillis(NavigableMap<Long, Long> ages, long sequence) {
+    Map.Entry<Long, Long> sample = ages.ceilingEntry(sequence);
+    return sample == null ? 0 : sample.getValue();
   }
 
-  private synchronized NavigableMap<Long, Long> copySamples() {
-    return new TreeMap<>(millisBySequence);
+  private synchronized NavigableMap<Long, Long> getAgesBySequence(long nowMillis) {
+    return timeline.getAgesBySequence(nowMillis * 1_000_000);
   }
 }

@@ -94,6 +94,10 @@ public final class ServerNode implements ReplicatedLog.Listener {
     log = openedLog;
   }
 
+  public int getMaxLeaseMillis() {
+    return context.environment().getMaxLeaseMillis();
+  }
+
   public void handleTimers() {
     if (log != null) {
       tickTask.scheduleRun();

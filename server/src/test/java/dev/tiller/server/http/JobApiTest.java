@@ -59,6 +59,24 @@ class JobApiTest {
   }
 
   @Test
+  void leaseIsLimitedByMaxLease() {
+    String body = "{\"command\": [\"run\"], \"count\": 0, \"lease\": \"%s\"}";
+    assertThat(api.sendRequest("PUT", "/v1/jobs/leased", body.formatted("301s")).body())
+        .contains("max_lease=5m");
+    assertThat(api.sendRequest("PUT", "/v1/jobs/leased", body.formatted("5m")).statusCode())
+        .isEqualTo(200);
+  }
+
+  @Test
+  void submissionWithoutACountKeepsTheScaledOne() {
+    String body = "{\"command\": [\"run\"]}";
+    api.sendRequest("PUT", "/v1/jobs/uncounted", body);
+    api.sendRequest("POST", "/v1/jobs/uncounted/scale", "{\"count\": 5}");
+
+    assertThat(api.sendRequest("PUT", "/v1/jobs/uncounted", body).body()).contains("unchanged");
+  }
+
+  @Test
   void writeIsVisibleOnAnotherServerAtOnce() {
     for (int count = 0; count < 30; count++) {
       api.sendTo(

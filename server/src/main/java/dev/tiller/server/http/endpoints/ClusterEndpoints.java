@@ -15,6 +15,7 @@ import dev.tiller.core.model.AddServer;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.Incident;
 import dev.tiller.core.model.Member;
+import dev.tiller.core.model.ReleaseHold;
 import dev.tiller.core.model.RemoveServer;
 import dev.tiller.core.model.TransferLeader;
 import dev.tiller.core.state.ClusterState;
@@ -84,6 +85,18 @@ public final class ClusterEndpoints {
         Route.defineRoute(
                 "DELETE", "/v1/cluster/servers/{id}", ADMIN, "removeServer", "Remove a server")
             .buildJson(Acknowledgement.class, ClusterEndpoints::removeServer),
+        Route.defineRoute(
+                "POST",
+                "/v1/cluster/release-hold",
+                ADMIN,
+                "releaseHold",
+                "End the hold on placements after a restore or a forced recovery")
+            .buildJson(
+                Acknowledgement.class,
+                exchange ->
+                    Results.submitAndAcknowledge(
+                        exchange,
+                        Command.newBuilder().setReleaseHold(ReleaseHold.getDefaultInstance()))),
         Route.defineRoute(
                 "POST",
                 "/v1/cluster/transfer-leader",

@@ -118,7 +118,7 @@ public final class JobReadEndpoints {
   private static CompletableFuture<JobPlan> planJob(Exchange exchange) {
     PutJob command =
         JobSubmissions.parseSubmission(
-                exchange.getPathName(), exchange.parseBody(JobDefinition.class))
+                exchange, exchange.getPathName(), exchange.parseBody(JobDefinition.class))
             .build();
     return exchange.scanState(state -> {
       Visibility visibility = exchange.getVisibility();

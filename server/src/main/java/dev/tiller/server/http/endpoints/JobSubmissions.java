@@ -5,16 +5,25 @@ import dev.tiller.client.model.JobDefinition;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.PutJob;
 import dev.tiller.core.model.Variable;
+import dev.tiller.server.http.routing.Exchange;
 import dev.tiller.server.http.views.Visibility;
 import dev.tiller.server.jobspec.JobSpecParser;
+import dev.tiller.server.jobspec.Units;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a submitted job definition into its command. */
 final class JobSubmissions {
   private JobSubmissions() {}
 
-  static PutJob.Builder parseSubmission(@Nullable String name, JobDefinition job) {
+  static PutJob.Builder parseSubmission(
+      Exchange exchange, @Nullable String name, JobDefinition job) {
     JobSpec spec = JobSpecParser.parseJob(name, job);
+    if (spec.getTask().getLeaseMs() > exchange.getMaxLeaseMillis()) {
+      throw new InvalidFieldException(
+          "lease",
+          "exceeds max_lease=%s of the servers' configuration"
+              .formatted(Units.formatDuration(exchange.getMaxLeaseMillis())));
+    }
     for (Variable variable : spec.getTask().getEnvList()) {
       checkNotRedacted("env." + variable.getName(), variable.getValue());
     }

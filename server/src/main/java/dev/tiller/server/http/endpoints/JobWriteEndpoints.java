@@ -99,7 +99,7 @@ public final class JobWriteEndpoints {
   private static CompletableFuture<JobChange> putJob(Exchange exchange) {
     PutJob.Builder command =
         JobSubmissions.parseSubmission(
-            exchange.getPathName(), exchange.parseBody(JobDefinition.class));
+            exchange, exchange.getPathName(), exchange.parseBody(JobDefinition.class));
     copyExpectedVersion(exchange, command::setExpectedVersion);
     return submitChange(exchange, Command.newBuilder().setPutJob(command));
   }
@@ -162,7 +162,9 @@ public final class JobWriteEndpoints {
         "jobs",
         exchange.parseBody(BatchSubmitRequest.class).jobs(),
         job -> Objects.requireNonNullElse(job.name(), ""),
-        job -> Command.newBuilder().setPutJob(JobSubmissions.parseSubmission(job.name(), job)));
+        job ->
+            Command.newBuilder()
+                .setPutJob(JobSubmissions.parseSubmission(exchange, job.name(), job)));
   }
 
   private static CompletableFuture<BatchResponse> stopJobs(Exchange exchange) {

@@ -33,6 +33,9 @@ public final class WorkerEndpoints {
       new Parameter<>("datacenter", String.class, "Only workers in this datacenter.");
   private static final Parameter<WorkerStatus> STATUS =
       new Parameter<>("status", WorkerStatus.class, "Only workers with this status.");
+  private static final Parameter<Boolean> FORCE =
+      new Parameter<>(
+          "force", Boolean.class, "Declares that the machine is off, and frees its slots at once.");
 
   private WorkerEndpoints() {}
 
@@ -55,6 +58,7 @@ public final class WorkerEndpoints {
                 ADMIN,
                 "removeWorker",
                 "Remove a worker that is down")
+            .withParameters(FORCE)
             .buildJson(Acknowledgement.class, WorkerEndpoints::removeWorker),
         Route.defineRoute(
                 "POST",
@@ -114,7 +118,10 @@ public final class WorkerEndpoints {
     return Results.submitAndAcknowledge(
         exchange,
         Command.newBuilder()
-            .setRemoveWorker(RemoveWorker.newBuilder().setName(exchange.getPathName())));
+            .setRemoveWorker(
+                RemoveWorker.newBuilder()
+                    .setName(exchange.getPathName())
+                    .setForce(exchange.getParameter(FORCE, false))));
   }
 
   private static CompletableFuture<Acknowledgement> drainWorker(Exchange exchange) {

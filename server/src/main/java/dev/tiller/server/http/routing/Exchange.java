@@ -93,6 +93,10 @@ public final class Exchange {
     return Objects.requireNonNullElse(findParameter(parameter), defaultValue);
   }
 
+  public int getMaxLeaseMillis() {
+    return node.getMaxLeaseMillis();
+  }
+
   public Visibility getVisibility() {
     return Visibility.forToken(caller.token());
   }

@@ -33,8 +33,8 @@ import org.jspecify.annotations.Nullable;
 /** Renders visible jobs. */
 public final class JobViews {
   private static final String RESTORE_HOLD_REASON =
-      "the cluster was restored from a backup, and starts no task until the old cluster's leases"
-          + " have expired";
+      "the cluster was restored or recovered, and starts no task until every earlier lease has"
+          + " run out, or `tiller cluster release-hold` is run";
 
   private JobViews() {}
 
