@@ -16,6 +16,7 @@ import io.lacuna.bifurcan.IMap;
 import io.lacuna.bifurcan.Map;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +30,7 @@ public final class ClusterState {
   long digest;
   long lastTaskId;
   ClusterInfo clusterInfo = ClusterInfo.getDefaultInstance();
-  IMap<String, JobState> jobs = Map.empty();
+  JobTable jobs = JobTable.EMPTY;
   JobLinks jobLinks = JobLinks.EMPTY;
   ContentStore contents = ContentStore.EMPTY;
   // Derived; see StateBudget.
@@ -91,7 +92,7 @@ public final class ClusterState {
 
   /** Returns the records under {@code name}, also if the job is purged or damaged. */
   public @Nullable JobState findJob(String name) {
-    return jobs.get(name, null);
+    return jobs.get(name);
   }
 
   public @Nullable JobState findVisibleJob(String name) {
@@ -101,11 +102,20 @@ public final class ClusterState {
 
   /** Returns all jobs, visible or not, in no particular order. */
   public Iterable<JobState> getJobs() {
-    return () -> iterateValues(jobs);
+    return jobs;
+  }
+
+  /**
+   * Visits the old and the new object of each job that differs from {@code before}; one is null if
+   * the job was created or deleted. Takes time in proportion to the difference.
+   */
+  public void forEachChangedJob(
+      ClusterState before, BiConsumer<@Nullable JobState, @Nullable JobState> action) {
+    jobs.forEachChange(before.jobs, action);
   }
 
   public int getJobCount() {
-    return (int) jobs.size();
+    return jobs.size();
   }
 
   public JobLinks getJobLinks() {
@@ -195,7 +205,7 @@ public final class ClusterState {
   /** Replaces a job outside the log and the digest, to rebuild its derived records. */
   public ClusterState withJob(JobState job) {
     ClusterState copy = new ClusterState(this);
-    copy.jobs = jobs.put(job.name(), job);
+    copy.jobs = jobs.with(job.name(), job);
     return copy;
   }
 

@@ -3,6 +3,7 @@ package dev.tiller.core.state;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Task;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A broken invariant among the primary records of one job. */
@@ -17,6 +18,11 @@ public record JobDamage(Kind kind, String detail) {
 
   /** Returns the first damage of {@code job}, or null if it has none or is quarantined. */
   public static @Nullable JobDamage findDamage(ClusterState state, JobState job) {
+    return findDamage(state, job, job.slots().toList());
+  }
+
+  /** Checks only the job's own records and {@code slots}. */
+  static @Nullable JobDamage findDamage(ClusterState state, JobState job, List<Slot> slots) {
     if (!job.job().getQuarantineReason().isEmpty()) {
       return null;
     }
@@ -28,7 +34,7 @@ public record JobDamage(Kind kind, String detail) {
       return new JobDamage(
           Kind.MISSING_SPEC, "the spec of version=%d is missing".formatted(job.job().getVersion()));
     }
-    for (Slot slot : job.slots().toList()) {
+    for (Slot slot : slots) {
       for (Task task : Slots.getLiveTasks(slot)) {
         if (!hasWorker(state, task)) {
           return new JobDamage(

@@ -1,15 +1,22 @@
 package dev.tiller.core.state;
 
+import com.google.common.collect.Sets;
+import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.Slots;
+import dev.tiller.core.model.Task;
+import dev.tiller.core.model.Worker;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks a state's derived records, invariants and digest against its primary records. An ordinary
- * pass reads only the objects that changed since the previous one; a full pass reads all, and so
- * also finds memory that changed in place. Confined to one thread.
+ * pass reads only the jobs, slots and tasks that changed since the previous one; a full pass reads
+ * all, and so also finds memory that changed in place. Confined to one thread.
  */
 public final class Scrubber {
   /**
@@ -52,116 +59,190 @@ public final class Scrubber {
     }
   }
 
-  private static final class CheckedJob {
-    JobState job;
-    long hash;
-    int assignedSlotCount;
-    long passNumber;
-    boolean clean;
+  private static final List<JobVersion> NO_VERSIONS = List.of();
 
-    CheckedJob(JobState job) {
-      this.job = job;
-    }
-  }
-
-  private final Map<String, CheckedJob> checkedJobs = new HashMap<>();
   private ClusterState previous = ClusterState.EMPTY;
-  private long workerDigest;
-  private long passNumber;
+  private ClusterState current = ClusterState.EMPTY;
+
+  /** The sum of the hashes of the records of {@code previous}, without idempotency records. */
+  private long digest;
+
+  // What the last pass found. The next one cannot build on these, and reads them whole.
+  private final Set<String> staleJobNames = new LinkedHashSet<>();
+  private final Set<String> damagedJobNames = new LinkedHashSet<>();
+  private final Set<Integer> staleWorkerIds = new LinkedHashSet<>();
+  private boolean staleSlotLists;
+  private long visitedSlotCount;
 
   @SuppressWarnings("ReferenceEquality")
   public Report scrubState(ClusterState state, boolean fullPass) {
-    passNumber++;
-    if (fullPass) {
+    if (fullPass || staleSlotLists) {
       previous = ClusterState.EMPTY;
-      workerDigest = 0;
+      digest = 0;
     }
-    List<Integer> staleWorkerIds = new ArrayList<>();
-    boolean workerRemoved = checkWorkers(state, staleWorkerIds);
-    List<String> staleJobNames = new ArrayList<>();
-    List<String> damagedJobNames = new ArrayList<>();
-    boolean staleSlotLists = false;
-    long digest = workerDigest + Digests.hashClusterRecords(state);
-    long assignedSlotCount = 0;
-    for (JobState job : state.getJobs()) {
-      CheckedJob checked = checkedJobs.computeIfAbsent(job.name(), _ -> new CheckedJob(job));
-      if (fullPass || workerRemoved || !checked.clean || checked.job != job) {
-        boolean stale = !JobSummary.countSlots(job.slots()).equals(job.storedSummary());
-        boolean damaged = JobDamage.findDamage(state, job) != null;
-        if (stale) {
-          staleJobNames.add(job.name());
-        }
-        if (damaged) {
-          damagedJobNames.add(job.name());
-        }
-        checked.job = job;
-        checked.hash = Digests.hashJob(job);
-        checked.assignedSlotCount = countAssignedSlots(state, job);
-        staleSlotLists |= checked.assignedSlotCount < 0;
-        checked.clean = !stale && !damaged && checked.assignedSlotCount >= 0;
-      }
-      checked.passNumber = passNumber;
-      digest += checked.hash;
-      assignedSlotCount += checked.assignedSlotCount;
-    }
-    if (checkedJobs.size() > state.getJobCount()) {
-      checkedJobs.values().removeIf(checked -> checked.passNumber != passNumber);
-    }
-    for (WorkerState worker : state.workers.toList()) {
-      assignedSlotCount -= worker.getSlotCount();
-      digest += Digests.hashRenewal(worker.id(), state.getRenewalSequence(worker.id()));
-    }
-    digest += sumGeneration(state.previousGeneration, fullPass);
-    digest += sumGeneration(state.currentGeneration, fullPass);
-    previous = state;
-    return new Report(
-        staleJobNames,
-        staleWorkerIds,
-        staleSlotLists || assignedSlotCount != 0,
-        damagedJobNames,
-        digest != state.digest || (fullPass && !state.contents.isIntact(state.getJobs())));
-  }
-
-  /** Returns whether a worker was removed, which can damage a job that did not change. */
-  @SuppressWarnings("ReferenceEquality")
-  private boolean checkWorkers(ClusterState state, List<Integer> staleWorkerIds) {
-    List<Integer> removedIds = new ArrayList<>();
+    current = state;
+    Set<String> suspectNames = new LinkedHashSet<>(Sets.union(staleJobNames, damagedJobNames));
+    Set<Integer> suspectIds = new LinkedHashSet<>(staleWorkerIds);
+    staleJobNames.clear();
+    damagedJobNames.clear();
+    staleWorkerIds.clear();
+    staleSlotLists = false;
     state.workers.forEachChangedKey(
-        previous.workers,
-        workerId -> {
-          WorkerState worker = state.findWorker(workerId);
-          WorkerState old = previous.findWorker(workerId);
-          if (worker == null || old == null || worker.worker() != old.worker()) {
-            workerDigest +=
-                hashWorkerRecord(state, workerId) - hashWorkerRecord(previous, workerId);
-          }
-          if (worker == null) {
-            removedIds.add(workerId);
-          } else if (!worker.isUsageCurrent()) {
-            staleWorkerIds.add(workerId);
-          }
-        });
-    return !removedIds.isEmpty();
-  }
-
-  private static long hashWorkerRecord(ClusterState state, int workerId) {
-    WorkerState worker = state.findWorker(workerId);
-    return Digests.hashRecord(Digests.WORKER_SEED, worker == null ? null : worker.worker());
-  }
-
-  /** Returns how many entries the job has in workers' slot lists, or -1 if one is missing. */
-  private static int countAssignedSlots(ClusterState state, JobState job) {
-    int count = 0;
-    for (Slot slot : job.slots().toList()) {
-      for (int workerId : SlotLists.getWorkerIds(slot)) {
-        WorkerState worker = state.findWorker(workerId);
-        if (worker != null && !worker.hasSlot(slot)) {
-          return -1;
-        }
-        count += worker == null ? 0 : 1;
+        previous.workers, workerId -> checkWorker(workerId, suspectIds, suspectNames));
+    for (int workerId : suspectIds) {
+      WorkerState worker = state.findWorker(workerId);
+      if (worker != null && !worker.isUsageCurrent(null)) {
+        staleWorkerIds.add(workerId);
       }
     }
-    return count;
+    state.forEachChangedJob(previous, (old, job) -> checkChange(old, job, suspectNames));
+    for (String name : suspectNames) {
+      JobState job = state.findJob(name);
+      if (job != null) {
+        checkJob(job, JobSummary.countSlots(job.slots()), job.slots().toList());
+      }
+    }
+    state.renewalSequences.forEachChangedKey(
+        previous.renewalSequences,
+        workerId ->
+            digest +=
+                Digests.hashRenewal(workerId, state.getRenewalSequence(workerId))
+                    - Digests.hashRenewal(workerId, previous.getRenewalSequence(workerId)));
+    if (state.clusterInfo != previous.clusterInfo
+        || state.tokens != previous.tokens
+        || state.incidents != previous.incidents) {
+      digest += Digests.hashClusterRecords(state) - Digests.hashClusterRecords(previous);
+    }
+    previous = state;
+    long generationDigest =
+        sumGeneration(state.previousGeneration, fullPass)
+            + sumGeneration(state.currentGeneration, fullPass);
+    return new Report(
+        List.copyOf(staleJobNames),
+        List.copyOf(staleWorkerIds),
+        staleSlotLists,
+        List.copyOf(damagedJobNames),
+        digest + generationDigest != state.digest
+            || (fullPass && !state.contents.isIntact(state.getJobs())));
+  }
+
+  /** Returns how many slots all passes have read. */
+  long getVisitedSlotCount() {
+    return visitedSlotCount;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void checkWorker(int workerId, Set<Integer> suspectIds, Set<String> suspectNames) {
+    WorkerState worker = current.findWorker(workerId);
+    WorkerState old = previous.findWorker(workerId);
+    Worker record = worker == null ? null : worker.worker();
+    Worker oldRecord = old == null ? null : old.worker();
+    if (record != oldRecord) {
+      digest +=
+          Digests.hashRecord(Digests.WORKER_SEED, record)
+              - Digests.hashRecord(Digests.WORKER_SEED, oldRecord);
+    }
+    // Losing an incarnation can damage a job that did not change.
+    if (old != null && (worker == null || worker.incarnation() != old.incarnation())) {
+      old.forEachChangedTask(
+          null,
+          (taskId, jobName, _, slot) -> {
+            Task task = Slots.findTask(slot, taskId);
+            if (task != null && !JobDamage.hasWorker(current, task)) {
+              suspectNames.add(jobName);
+            }
+          });
+    }
+    if (worker == null) {
+      return;
+    }
+    if (!suspectIds.contains(workerId) && !worker.isUsageCurrent(old)) {
+      staleWorkerIds.add(workerId);
+    }
+    worker.forEachChangedTask(
+        old,
+        (_, jobName, oldSlot, newSlot) -> {
+          visitedSlotCount++;
+          staleSlotLists |=
+              newSlot == null
+                  ? oldSlot != null && isCurrentSlot(jobName, oldSlot)
+                  : !isCurrentSlot(jobName, newSlot);
+        });
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private boolean isCurrentSlot(String jobName, Slot slot) {
+    JobState job = current.findJob(jobName);
+    return job != null && job.slots().get(slot.getIndex()) == slot;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void checkChange(
+      @Nullable JobState oldJob, @Nullable JobState newJob, Set<String> suspectNames) {
+    String name = Objects.requireNonNull(newJob == null ? oldJob : newJob).name();
+    JobState old = oldJob == null ? JobState.createEmpty(name) : oldJob;
+    JobState job = newJob == null ? JobState.createEmpty(name) : newJob;
+    long nameHash = Digests.hashName(name);
+    if (job.job() != old.job()) {
+      digest +=
+          Digests.hashRecord(nameHash + Digests.JOB_SEED, job.job())
+              - Digests.hashRecord(nameHash + Digests.JOB_SEED, old.job());
+    }
+    digest += hashOtherVersions(nameHash, job, old) - hashOtherVersions(nameHash, old, job);
+    List<Slot> changedSlots = new ArrayList<>();
+    JobSummary[] summary = {old.getSummary()};
+    job.slots()
+        .forEachChangedKey(
+            old.slots(),
+            index -> {
+              Slot oldSlot = old.slots().get(index);
+              Slot slot = job.slots().get(index);
+              checkSlot(nameHash, oldSlot, slot);
+              summary[0] = summary[0].replaceSlot(oldSlot, slot);
+              if (slot != null) {
+                changedSlots.add(slot);
+              }
+            });
+    if (!old.job().getQuarantineReason().isEmpty()) {
+      suspectNames.add(name);
+    } else if (newJob != null && !suspectNames.contains(name)) {
+      checkJob(job, summary[0], changedSlots);
+    }
+  }
+
+  /** Sums the hashes of the versions of {@code job} that are not the same in {@code other}. */
+  @SuppressWarnings("ReferenceEquality")
+  private static long hashOtherVersions(long nameHash, JobState job, JobState other) {
+    long sum = 0;
+    for (JobVersion version : job.versions() == other.versions() ? NO_VERSIONS : job.versions()) {
+      if (other.findVersion(version.getVersion()) != version) {
+        sum += Digests.hashVersion(nameHash, version);
+      }
+    }
+    return sum;
+  }
+
+  private void checkSlot(long nameHash, @Nullable Slot oldSlot, @Nullable Slot slot) {
+    visitedSlotCount++;
+    long seed = nameHash + Digests.SLOT_SEED;
+    digest += Digests.hashRecord(seed, slot) - Digests.hashRecord(seed, oldSlot);
+    for (Task task : Slots.getLiveTasks(oldSlot)) {
+      WorkerState worker = current.findWorker(task.getWorkerId());
+      staleSlotLists |= worker != null && worker.hasSlot(oldSlot);
+    }
+    for (Task task : Slots.getLiveTasks(slot)) {
+      WorkerState worker = current.findWorker(task.getWorkerId());
+      staleSlotLists |= worker != null && !worker.hasSlot(slot);
+    }
+  }
+
+  private void checkJob(JobState job, JobSummary expectedSummary, List<Slot> slots) {
+    if (!expectedSummary.equals(job.storedSummary())) {
+      staleJobNames.add(job.name());
+    }
+    if (JobDamage.findDamage(current, job, slots) != null) {
+      damagedJobNames.add(job.name());
+    }
   }
 
   private static long sumGeneration(IdempotencyGeneration generation, boolean recompute) {

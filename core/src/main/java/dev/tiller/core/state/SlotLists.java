@@ -13,7 +13,7 @@ final class SlotLists {
   private SlotLists() {}
 
   /** Returns the workers whose lists hold {@code slot}: several only if it is damaged. */
-  static int[] getWorkerIds(Slot slot) {
+  private static int[] getWorkerIds(Slot slot) {
     return slot.hasTask() && slot.getPredecessorsCount() == 0
         ? new int[] {slot.getTask().getWorkerId()}
         : Slots.getLiveTasks(slot).stream().mapToInt(Task::getWorkerId).distinct().toArray();

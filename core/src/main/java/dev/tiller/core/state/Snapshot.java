@@ -103,7 +103,7 @@ public record Snapshot(ClusterState state, long appliedIndex) {
     }
   }
 
-  /** Returns chunks that no job refers to yet, in a linear map. */
+  /** Returns chunks that no job refers to yet, in a map that is edited in place. */
   private static ContentStore readContents(CodedInputStream input, long count) throws IOException {
     var chunks = ContentStore.EMPTY.chunks.linear();
     long byteCount = 0;
@@ -129,8 +129,6 @@ public record Snapshot(ClusterState state, long appliedIndex) {
               .formatted(header.getFormatVersion(), FORMAT_VERSION));
     }
     ClusterState state = new ClusterState(ClusterState.EMPTY);
-    // A linear map is edited in place, which spares each write the copy of a path.
-    state.jobs = state.jobs.linear();
     state.contents = readContents(input, header.getContentCount());
     // Without workers, a job's write edits no slot list. Building each list once is much faster.
     List<Transaction> workerTransactions = new ArrayList<>();
@@ -146,7 +144,6 @@ public record Snapshot(ClusterState state, long appliedIndex) {
     for (Transaction transaction : workerTransactions) {
       state = restoreRecords(state, transaction, header);
     }
-    state.jobs = state.jobs.forked();
     state.contents =
         new ContentStore(state.contents.chunks.forked(), state.contents.getByteCount());
     state = SlotLists.rebuildSlotLists(state);

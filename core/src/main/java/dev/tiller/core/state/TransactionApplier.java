@@ -190,7 +190,7 @@ public final class TransactionApplier {
     }
     if (write.getDeleteJob()) {
       state.digest -= Digests.hashJob(updated);
-      state.jobs = state.jobs.remove(old.name());
+      state.jobs = state.jobs.with(old.name(), null);
       state.jobLinks = state.jobLinks.replaceJob(old, null);
       return;
     }
@@ -204,7 +204,7 @@ public final class TransactionApplier {
       throw new InvariantViolationException(
           "job=%s lacks its record or the spec of version=%d", old.name(), job.getVersion());
     }
-    state.jobs = state.jobs.put(old.name(), updated);
+    state.jobs = state.jobs.with(old.name(), updated);
     if (write.hasJob() || write.getPutVersionsCount() + write.getDeletedVersionsCount() > 0) {
       state.jobLinks = state.jobLinks.replaceJob(old, updated);
     }

@@ -161,9 +161,29 @@ public final class WorkerState {
     return total;
   }
 
-  /** Returns whether the usage, in total and by slot, matches the primary records. */
-  boolean isUsageCurrent() {
-    return usage().equals(computeUsage()) && usage().equals(sumUsage());
+  /**
+   * Returns whether the derived totals match the slots.
+   *
+   * @param checked an earlier state of this worker that passed, or null to read every slot
+   */
+  boolean isUsageCurrent(@Nullable WorkerState checked) {
+    WorkerUsage[] expected = {checked == null ? WorkerUsage.NONE : checked.usage()};
+    int[] expectedCount = {checked == null ? 0 : checked.slotCount};
+    forEachChangedTask(
+        checked,
+        (taskId, _, oldSlot, newSlot) -> {
+          if (taskId == getNewestTaskId(oldSlot)) {
+            expected[0] = expected[0].minus(WorkerUsage.ofSlot(oldSlot));
+            expectedCount[0]--;
+          }
+          if (taskId == getNewestTaskId(newSlot)) {
+            expected[0] = expected[0].plus(WorkerUsage.ofSlot(newSlot));
+            expectedCount[0]++;
+          }
+        });
+    return usage().equals(expected[0])
+        && usage().equals(sumUsage())
+        && slotCount == expectedCount[0];
   }
 
   WorkerState rebuildUsage() {

@@ -198,6 +198,22 @@ class EntryApplierTest {
     assertThatThrownBy(() -> writeSnapshot(corrupt)).isInstanceOf(IOException.class);
   }
 
+  @Test
+  void scrubberReadsOnlyTheSlotsThatChanged() {
+    ControllerFixture fixture = new ControllerFixture();
+    fixture.registerWorker("a", 1000, 1);
+    fixture.putJob(createSpec("large", 1000, 1));
+    Scrubber scrubber = new Scrubber();
+    scrubber.scrubState(fixture.getState(), false);
+    long visitedCount = scrubber.getVisitedSlotCount();
+
+    fixture.putJob(createSpec("large", 999, 1));
+    Scrubber.Report report = scrubber.scrubState(fixture.getState(), false);
+
+    assertThat(report.hasDerivedDamage() || report.digestMismatch()).isFalse();
+    assertThat(scrubber.getVisitedSlotCount() - visitedCount).isBetween(1L, 2L);
+  }
+
   private static byte[] writeSnapshot(ClusterState state) throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     new Snapshot(state, 42).writeTo(output);

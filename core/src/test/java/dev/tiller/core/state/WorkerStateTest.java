@@ -64,7 +64,7 @@ class WorkerStateTest {
       assertThat(mirror).isEqualTo(getSlotsByTask());
       mirror.forEach((id, slot) -> assertThat(worker.findSlotOfTask(id).slot()).isSameAs(slot));
       assertThat(worker.slots()).hasSize(slots.size()).hasSize(worker.getSlotCount());
-      assertThat(worker.isUsageCurrent()).isTrue();
+      assertThat(worker.isUsageCurrent(null) && worker.isUsageCurrent(before)).isTrue();
     }
   }
 

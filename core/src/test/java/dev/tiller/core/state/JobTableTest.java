@@ -1,0 +1,41 @@
+package dev.tiller.core.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class JobTableTest {
+  @Test
+  void agreesWithAMapAndReportsItsChanges() {
+    Random random = new Random(1);
+    Map<String, JobState> expected = new HashMap<>();
+    Map<String, JobState> mirror = new HashMap<>();
+    JobTable table = JobTable.EMPTY;
+    for (int round = 0; round < 100; round++) {
+      JobTable before = table;
+      for (int count = random.nextInt(1 << random.nextInt(10)); count > 0; count--) {
+        // Leading NUL characters do not change the hash.
+        String name = "\0".repeat(random.nextInt(20) / 18) + random.nextInt(500);
+        JobState job = random.nextInt(100) < round ? null : JobState.createEmpty(name);
+        table = table.with(name, job);
+        expected.compute(name, (_, _) -> job);
+        assertThat(table.get(name)).isSameAs(job);
+      }
+      table.forEachChange(
+          before,
+          (old, job) -> {
+            String name = (job == null ? old : job).name();
+            assertThat(mirror.get(name)).isSameAs(old).isNotSameAs(job);
+            mirror.compute(name, (_, _) -> job);
+          });
+
+      assertThat(mirror).hasSize(table.size()).hasSameSizeAs(expected);
+      assertThat(table).hasSize(table.size());
+      table.forEach(job ->
+          assertThat(job).isSameAs(expected.get(job.name())).isSameAs(mirror.get(job.name())));
+    }
+  }
+}
