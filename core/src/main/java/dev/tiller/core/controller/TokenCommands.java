@@ -9,8 +9,8 @@ import dev.tiller.core.model.Transaction;
 import java.util.List;
 
 /** Decides the creation and revocation of tokens. */
-public final class TokenCommands {
-  public static final int MAX_TOKEN_COUNT = 10_000;
+final class TokenCommands {
+  private static final int MAX_TOKEN_COUNT = 10_000;
 
   private TokenCommands() {}
 

@@ -2,11 +2,10 @@ package dev.tiller.server.metrics;
 
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
-import dev.tiller.core.model.Slot;
-import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.JobSummary;
 
 /** Counts the records of one state. */
 final class StateCounts {
@@ -22,11 +21,8 @@ final class StateCounts {
       jobCount += job.isVisible() ? 1 : 0;
       blockedJobCount += job.job().getBlockedReason().isEmpty() ? 0 : 1;
       quarantinedJobCount += job.job().getQuarantineReason().isEmpty() ? 0 : 1;
-      job.slots().forEach(this::countTasks);
+      JobSummary summary = job.getSummary();
+      taskCount += summary.pendingCount() + summary.runningCount() + summary.stoppingCount();
     }
-  }
-
-  private void countTasks(Slot slot) {
-    taskCount += Slots.getLiveTasks(slot).size();
   }
 }

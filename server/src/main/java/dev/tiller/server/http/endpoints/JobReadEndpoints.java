@@ -38,9 +38,6 @@ public final class JobReadEndpoints {
   private static final Parameter<JobStatus> STATUS =
       new Parameter<>("status", JobStatus.class, "Only jobs with this status.");
 
-  /** In records. The diffs of a job's versions can take several milliseconds. */
-  private static final int VERSIONS_COST = 5000;
-
   private JobReadEndpoints() {}
 
   public static List<Route> createRoutes() {
@@ -105,7 +102,7 @@ public final class JobReadEndpoints {
   private static CompletableFuture<Page<JobRevision>> listVersions(Exchange exchange) {
     var paging = new Paging(exchange);
     return exchange.readState(
-        _ -> VERSIONS_COST,
+        _ -> Exchange.MAX_LOOKUP_RECORD_COUNT,
         state -> {
           JobState job = requireJob(state, exchange.getPathName());
           return paging.selectByNumber(

@@ -57,7 +57,7 @@ public final class TaskEndpoints {
           "The first byte; negative counts from the end. Continue from the Tiller-Next-Offset header.");
 
   /** Searching this many bytes of the change log costs about as much as rendering a task. */
-  private static final int SEARCHED_BYTES_PER_RECORD = 4096;
+  private static final int SEARCHED_BYTES_PER_RECORD = 8192;
 
   private final ServerNode node;
   private final TaskLogSource logs;

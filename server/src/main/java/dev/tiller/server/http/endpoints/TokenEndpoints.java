@@ -11,7 +11,6 @@ import dev.tiller.client.model.Page;
 import dev.tiller.client.model.TokenInfo;
 import dev.tiller.client.model.TokenRequest;
 import dev.tiller.client.model.TokenRole;
-import dev.tiller.core.controller.TokenCommands;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.RevokeToken;
 import dev.tiller.core.model.Token;
@@ -48,7 +47,7 @@ public final class TokenEndpoints {
   private static CompletableFuture<Page<TokenInfo>> listTokens(Exchange exchange) {
     var paging = new Paging(exchange);
     return exchange.readState(
-        _ -> TokenCommands.MAX_TOKEN_COUNT,
+        _ -> Exchange.MAX_LOOKUP_RECORD_COUNT,
         state ->
             paging.selectByName(
                 Streams.stream(state.getTokens()), Token::getName, TokenEndpoints::renderToken));

@@ -34,7 +34,8 @@ public final class Exchange {
   /** A read of up to this many records takes well under a millisecond. */
   private static final int MAX_INLINE_RECORD_COUNT = 256;
 
-  private static final int MAX_LOOKUP_RECORD_COUNT = 10_000;
+  /** A read of more records is a scan. */
+  public static final int MAX_LOOKUP_RECORD_COUNT = 5000;
 
   private final Route route;
   private final String pathVariable;

@@ -1,15 +1,13 @@
 package dev.tiller.server.http.routing;
 
-import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import dev.tiller.client.Api;
 import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.client.model.Page;
-import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,45 +46,60 @@ public final class Paging {
   /** Orders {@code records} by their unique name, and renders only those on the page. */
   public <R, T> Page<T> selectByName(
       Stream<R> records, Function<R, String> getName, Function<R, T> render) {
-    return selectPage(
-        records,
-        record -> pageToken == null || getName.apply(record).compareTo(pageToken) > 0,
-        Comparator.comparing(getName),
-        getName,
-        render);
+    return selectPage(records, getName, pageToken, render);
   }
 
   public <R, T> Page<T> selectByNumber(
       Stream<R> records, ToLongFunction<R> getNumber, Function<R, T> render) {
-    long lastNumber =
-        pageToken == null ? Long.MIN_VALUE : Parameter.parseLong(PAGE_TOKEN.name(), pageToken);
-    return selectPage(
-        records,
-        record -> getNumber.applyAsLong(record) > lastNumber,
-        Comparator.comparingLong(getNumber),
-        record -> Long.toString(getNumber.applyAsLong(record)),
-        render);
+    Long lastNumber = pageToken == null ? null : Parameter.parseLong(PAGE_TOKEN.name(), pageToken);
+    return selectPage(records, getNumber::applyAsLong, lastNumber, render);
   }
 
-  /**
-   * Retains at most two pages of records, and renders each item only while it is encoded, so a
-   * garbage collection has little to copy.
-   */
-  private <R, T> Page<T> selectPage(
-      Stream<R> records,
-      Predicate<R> followsToken,
-      Comparator<R> order,
-      Function<R, String> formatToken,
-      Function<R, T> render) {
-    return records.collect(
-        Collectors.teeing(
-            Collectors.filtering(followsToken, Comparators.least(limit + 1, order)),
-            Collectors.counting(),
-            (selected, total) ->
-                new Page<>(
-                    Lists.transform(
-                        selected.subList(0, Math.min(limit, selected.size())), render::apply),
-                    total.intValue(),
-                    selected.size() > limit ? formatToken.apply(selected.get(limit - 1)) : null)));
+  /** Renders each item only while it is encoded, so a garbage collection has little to copy. */
+  private <K extends Comparable<K>, R, T> Page<T> selectPage(
+      Stream<R> records, Function<R, K> getKey, @Nullable K lastKey, Function<R, T> render) {
+    var selection = new Selection<K, R>(limit + 1, lastKey);
+    records.forEach(record -> selection.offerRecord(getKey.apply(record), record));
+    List<Keyed<K, R>> selected = selection.sortAndTruncate();
+    return new Page<>(
+        Lists.transform(
+            selected.subList(0, Math.min(limit, selected.size())),
+            keyed -> render.apply(keyed.record())),
+        selection.totalCount,
+        selected.size() > limit ? selected.get(limit - 1).key().toString() : null);
+  }
+
+  /** Sorting reads only the keys, which were allocated together, and not the scattered records. */
+  private record Keyed<K extends Comparable<K>, R>(K key, R record) {}
+
+  /** The records with the least keys after {@code lastKey}. It holds at most twice its size. */
+  private static final class Selection<K extends Comparable<K>, R> {
+    private final int size;
+    private final @Nullable K lastKey;
+    private final List<Keyed<K, R>> records = new ArrayList<>();
+    private @Nullable K greatestKey;
+    private int totalCount;
+
+    Selection(int size, @Nullable K lastKey) {
+      this.size = size;
+      this.lastKey = lastKey;
+    }
+
+    void offerRecord(K key, R record) {
+      totalCount++;
+      if ((lastKey == null || key.compareTo(lastKey) > 0)
+          && (greatestKey == null || key.compareTo(greatestKey) < 0)) {
+        records.add(new Keyed<>(key, record));
+        if (records.size() == 2 * size) {
+          greatestKey = sortAndTruncate().getLast().key();
+        }
+      }
+    }
+
+    List<Keyed<K, R>> sortAndTruncate() {
+      records.sort((left, right) -> left.key().compareTo(right.key()));
+      records.subList(Math.min(size, records.size()), records.size()).clear();
+      return records;
+    }
   }
 }

@@ -52,10 +52,13 @@ public final class ProblemException extends RuntimeException {
         switch (result.getCode()) {
           case INVALID -> 400;
           case UNAUTHORIZED -> 401;
+          case FORBIDDEN -> 403;
           case NOT_FOUND -> 404;
+          case PRECONDITION_FAILED -> 412;
+          case PREDECESSOR_UNKNOWN -> 424;
           case CONFLICT -> 409;
           case OVERLOADED -> 429;
-          case INTERNAL_ERROR, APPLIED, UNCHANGED -> 500;
+          case INTERNAL_ERROR, APPLIED, UNCHANGED, BATCH_BEGUN -> 500;
           case UNAVAILABLE -> 503;
           case OUTCOME_UNKNOWN, UNRECOGNIZED -> OUTCOME_UNKNOWN_STATUS;
         };

@@ -36,6 +36,11 @@ final class ReadLane implements AutoCloseable {
 
   private static final long STALL_CHECK_MILLIS = 100;
 
+  /** Reads run in parallel only while their average number stays below this. */
+  private static final double SUSTAINED_RUNNING_COUNT = 1.25;
+
+  private static final long MAX_CREDIT_NANOS = 1_000_000_000;
+
   private final String name;
   private final int maxRunningCount;
   private final Duration queueTimeout;
@@ -46,6 +51,8 @@ final class ReadLane implements AutoCloseable {
   private int waitingCount;
   private int runningCount;
   private int resumingCount;
+  private long creditNanos = MAX_CREDIT_NANOS;
+  private long creditUpdatedNanos = System.nanoTime();
 
   ReadLane(String name, int maxRunningCount, Duration queueTimeout) {
     this.name = name;
@@ -100,8 +107,9 @@ final class ReadLane implements AutoCloseable {
 
   /** Within a flow the newest read goes first: under overload the oldest is about to expire. */
   private void grantPermits() {
+    updateCredit();
     while (waitingCount > 0
-        && runningCount + resumingCount < maxRunningCount
+        && runningCount + resumingCount < (creditNanos > 0 ? maxRunningCount : 1)
         && openFlows.size() < MAX_OPEN_PERMITS) {
       Object flow =
           Collections.min(waitersByFlow.keySet(), Comparator.comparingInt(openFlows::count));
@@ -115,6 +123,14 @@ final class ReadLane implements AutoCloseable {
       openFlows.add(flow);
       waiter.complete(new Permit(flow));
     }
+  }
+
+  /** Call it before each change of {@code runningCount}. */
+  private void updateCredit() {
+    long nowNanos = System.nanoTime();
+    double change = (nowNanos - creditUpdatedNanos) * (SUSTAINED_RUNNING_COUNT - runningCount);
+    creditNanos = Math.clamp(creditNanos + (long) change, -MAX_CREDIT_NANOS, MAX_CREDIT_NANOS);
+    creditUpdatedNanos = nowNanos;
   }
 
   private synchronized boolean isPermitNeeded() {
@@ -178,6 +194,7 @@ final class ReadLane implements AutoCloseable {
 
     private void yieldProcessor() {
       synchronized (ReadLane.this) {
+        updateCredit();
         runningCount -= running ? 1 : 0;
         running = false;
         ReadLane.this.notifyAll();
@@ -195,6 +212,7 @@ final class ReadLane implements AutoCloseable {
         } finally {
           resumingCount--;
         }
+        updateCredit();
         runningCount++;
         running = true;
       }

@@ -12,13 +12,13 @@ import java.util.function.Function;
 final class ResponseStream extends OutputStream {
   private static final int CHUNK_BYTES = 256 << 10;
 
-  /** The encoders write in parts of 8 or 64 KiB, and the last part of a chunk crosses its size. */
-  private static final int CHUNK_CAPACITY = CHUNK_BYTES + (8 << 10);
-
   private final Function<Buffer, CompletableFuture<?>> chunkWriter;
   private final ReadLane.Permit permit;
   private final Duration chunkTimeout;
+  // One buffer is filled while the other is sent.
   private Buffer chunk = Buffer.buffer();
+  private Buffer previousChunk = Buffer.buffer();
+  private int chunkLength;
   private CompletableFuture<?> previousWrite = CompletableFuture.completedFuture(true);
 
   private ResponseStream(
@@ -43,7 +43,7 @@ final class ResponseStream extends OutputStream {
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
-    return new Content(content.mediaType(), stream.chunk.getBytes());
+    return new Content(content.mediaType(), stream.chunk.getBytes(0, stream.chunkLength));
   }
 
   @Override
@@ -53,11 +53,15 @@ final class ResponseStream extends OutputStream {
 
   @Override
   public void write(byte[] bytes, int offset, int length) throws IOException {
-    chunk.appendBytes(bytes, offset, length);
-    if (chunk.length() >= CHUNK_BYTES) {
+    chunk.setBytes(chunkLength, bytes, offset, length);
+    chunkLength += length;
+    if (chunkLength >= CHUNK_BYTES) {
       permit.awaitWrite(previousWrite, chunkTimeout);
-      previousWrite = chunkWriter.apply(chunk);
-      chunk = Buffer.buffer(CHUNK_CAPACITY);
+      previousWrite = chunkWriter.apply(chunk.slice(0, chunkLength));
+      Buffer sent = previousChunk;
+      previousChunk = chunk;
+      chunk = sent;
+      chunkLength = 0;
     }
   }
 }
