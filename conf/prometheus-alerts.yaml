@@ -30,6 +30,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is {{ $value }} log entries behind."
 
+      - alert: TillerForkedServer
+        expr: tiller_log_forked_peers > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses a server whose history has diverged. Its log names that server; stop it."
+
       - alert: TillerDiskStalled
         expr: tiller_log_disk_stall_seconds > 1
         labels: {severity: warning}

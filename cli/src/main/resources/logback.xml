@@ -7,8 +7,6 @@
     </encoder>
   </appender>
   <logger name="dev.tiller" level="${TILLER_LOG_LEVEL:-INFO}"/>
-  <!-- It warns twice a second about each unreachable peer. -->
-  <logger name="com.alipay.sofa.jraft" level="${TILLER_LIBRARY_LOG_LEVEL:-ERROR}"/>
   <root level="${TILLER_LIBRARY_LOG_LEVEL:-WARN}">
     <appender-ref ref="stderr"/>
   </root>

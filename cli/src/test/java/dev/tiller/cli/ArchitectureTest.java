@@ -20,6 +20,7 @@ class ArchitectureTest {
 
   private static final String[] DETERMINISTIC_PACKAGES = {
     "dev.tiller.core..",
+    "dev.tiller.raft..",
     "dev.tiller.server.replica..",
     "dev.tiller.server.gateway..",
     "dev.tiller.server.concurrent..",
@@ -46,6 +47,8 @@ class ArchitectureTest {
         .consideringOnlyDependenciesInLayers()
         .layer("core")
         .definedBy("dev.tiller.core..")
+        .layer("raft")
+        .definedBy("dev.tiller.raft..")
         .layer("protocol")
         .definedBy("dev.tiller.protocol..")
         .layer("client")
@@ -58,12 +61,14 @@ class ArchitectureTest {
         .definedBy("dev.tiller.cli..")
         .whereLayer("core")
         .mayNotAccessAnyLayer()
+        .whereLayer("raft")
+        .mayNotAccessAnyLayer()
         .whereLayer("client")
         .mayNotAccessAnyLayer()
         .whereLayer("protocol")
         .mayOnlyAccessLayers("core")
         .whereLayer("server")
-        .mayOnlyAccessLayers("core", "protocol", "client")
+        .mayOnlyAccessLayers("core", "raft", "protocol", "client")
         .whereLayer("worker")
         .mayOnlyAccessLayers("core", "protocol")
         .check(CLASSES);
@@ -97,6 +102,8 @@ class ArchitectureTest {
     noClasses()
         .that()
         .resideInAnyPackage(DETERMINISTIC_PACKAGES)
+        .or()
+        .resideInAPackage("dev.tiller.server.consensus")
         .should()
         .callMethodWhere(
             DescribedPredicate.describe(
@@ -107,17 +114,6 @@ class ArchitectureTest {
         .orShould()
         .dependOnClassesThat()
         .belongToAnyOf(Executors.class)
-        .check(CLASSES);
-  }
-
-  @Test
-  void onlyTheConsensusPackageUsesTheRaftLibrary() {
-    noClasses()
-        .that()
-        .resideOutsideOfPackage("dev.tiller.server.consensus..")
-        .should()
-        .dependOnClassesThat()
-        .resideInAPackage("com.alipay..")
         .check(CLASSES);
   }
 

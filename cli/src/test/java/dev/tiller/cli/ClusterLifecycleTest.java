@@ -65,7 +65,8 @@ class ClusterLifecycleTest {
     Cli.Result early = cli.runCommand("cluster", "add-server", "--id=4", getAddress(4));
     assertThat(early.exitCode()).isEqualTo(ExitCodes.FAILURE);
     assertThat(early.stderr())
-        .isEqualTo("tiller: new voters [4] do not answer; start them first\n");
+        .isEqualTo(
+            "tiller: serverId=4 did not catch up; start it, with the same address, before adding it\n");
     startServers(4);
     cli.runSuccessfully("cluster", "add-server", "--id=4", getAddress(4));
     waitUntilServing(1, 2, 3, 4);

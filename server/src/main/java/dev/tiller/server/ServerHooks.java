@@ -2,10 +2,11 @@ package dev.tiller.server;
 
 import dev.tiller.protocol.transport.LinkFilter;
 import dev.tiller.protocol.wire.PeerMessage;
-import dev.tiller.server.consensus.RaftLogOptions;
 import dev.tiller.server.consensus.ReplicatedLog;
 import dev.tiller.server.consensus.storage.DiskHook;
+import dev.tiller.server.consensus.storage.LocalDisk;
 import java.nio.file.Path;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Seams for fault tests. No configuration or endpoint reaches them; the defaults do nothing. */
@@ -17,7 +18,7 @@ public interface ServerHooks {
     return System.nanoTime();
   }
 
-  /** Applies to the raft, peer and worker ports, but not to HTTP. */
+  /** Applies to the peer and worker ports, but not to HTTP. */
   default LinkFilter getLinkFilter() {
     return LinkFilter.NONE;
   }
@@ -28,10 +29,15 @@ public interface ServerHooks {
 
   /** Returns the volatile directory whose loss tells the log that the machine has rebooted. */
   default Path getMarkDirectory() {
-    return RaftLogOptions.DEFAULT_MARK_DIRECTORY;
+    return LocalDisk.DEFAULT_MARK_DIRECTORY;
   }
 
-  /** Returns the listener that the log calls. Blocking in {@code onCommitted} delays apply. */
+  /** Returns the executor on which the log calls its listener. It must use {@code replica}. */
+  default Executor wrapApplyExecutor(Executor replica) {
+    return replica;
+  }
+
+  /** Returns the listener that the log calls. */
   default ReplicatedLog.Listener wrapListener(ReplicatedLog.Listener listener) {
     return listener;
   }

@@ -4,26 +4,32 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tiller.core.model.Member;
 import dev.tiller.protocol.transport.ServerAddresses;
 import dev.tiller.protocol.wire.PeerMessage;
-import dev.tiller.server.concurrent.ComponentThread;
+import dev.tiller.raft.RaftOptions;
 import dev.tiller.server.config.ServerConfig;
 import dev.tiller.server.config.ServerCredentials;
+import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.consensus.CompactionPolicy;
+import dev.tiller.server.consensus.Peers;
 import dev.tiller.server.consensus.RaftLog;
 import dev.tiller.server.consensus.RaftLogOptions;
 import dev.tiller.server.consensus.ReplicatedLog;
+import dev.tiller.server.consensus.storage.DataDirectory;
+import dev.tiller.server.consensus.storage.DirectoryLock;
+import dev.tiller.server.consensus.storage.LocalDisk;
+import dev.tiller.server.consensus.storage.TimelineFile;
 import dev.tiller.server.http.HttpApiServer;
 import dev.tiller.server.http.routing.RequestLimits;
+import dev.tiller.server.jvm.ComponentThread;
 import dev.tiller.server.jvm.HeapGrowthLimit;
 import dev.tiller.server.jvm.LibraryPreloader;
 import dev.tiller.server.jvm.WarmUp;
 import dev.tiller.server.metrics.ServerMetrics;
-import dev.tiller.server.network.MembershipForwarder;
+import dev.tiller.server.network.LogRunner;
 import dev.tiller.server.network.ServerNetwork;
 import dev.tiller.server.replica.NodeStatus;
 import dev.tiller.server.replica.ServerEnvironment;
 import dev.tiller.server.replica.ServerEnvironment.Component;
 import dev.tiller.server.replica.ServerNode;
-import dev.tiller.server.replica.TimelineFile;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -51,7 +57,7 @@ public final class TillerServer implements AutoCloseable {
   private static final Duration CERTIFICATE_CHECK_INTERVAL = Duration.ofHours(1);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration WORKER_MOVE_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration LOG_CLOSE_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration TICK_INTERVAL = Duration.ofNanos(Timeouts.TICK_NANOS);
 
   // Not static, so that logging can initialize while the configuration is parsed.
   private final Logger logger = LoggerFactory.getLogger(TillerServer.class);
@@ -64,13 +70,17 @@ public final class TillerServer implements AutoCloseable {
           Thread.ofPlatform().name("timer").daemon().factory());
   private final ServerNode node;
   private final ServerNetwork network;
+  private final DirectoryLock lock;
+  private final LogRunner logRunner;
   private final RaftLog log;
   private final ServerMetrics metrics;
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private volatile @Nullable HttpApiServer httpServer;
   private boolean closed;
 
-  private TillerServer(ServerConfig config, ServerHooks hooks) throws IOException {
+  private TillerServer(ServerConfig config, ServerHooks hooks, DirectoryLock lock)
+      throws IOException {
+    this.lock = lock;
     this.config = config;
     this.hooks = hooks;
     credentials = new ServerCredentials(config);
@@ -87,19 +97,23 @@ public final class TillerServer implements AutoCloseable {
     network =
         new ServerNetwork(
             self, node, environment, credentials.getTlsContext(), hooks.getLinkFilter());
-    log =
-        new RaftLog(
+    logRunner =
+        new LogRunner(
             new RaftLogOptions(
-                config.getRaftDirectory(),
-                hooks.getMarkDirectory(),
-                config.getBootstrapTokenFile(),
-                self,
-                config.members(),
-                config.bindAddress(),
-                credentials.getTlsContext(),
+                config.readIdentity(),
+                Peers.toMembership(config.members(), _ -> 0),
+                new LocalDisk(config.getRaftDirectory(), hooks.getMarkDirectory()),
+                hooks.getDiskHook(),
+                DataDirectory.DEFAULT_SEGMENT_BYTES,
                 CompactionPolicy.DEFAULT,
-                hooks.getLinkFilter(),
-                hooks.getDiskHook()));
+                RaftOptions.Limits.DEFAULT,
+                new SecureRandom()),
+            credentials.getTlsContext(),
+            hooks.getLinkFilter(),
+            hooks.wrapListener(node),
+            hooks.wrapApplyExecutor(getExecutor(Component.REPLICA)),
+            this::terminateServer);
+    log = logRunner.getLog();
     metrics =
         new ServerMetrics(node, log, network::getWorkerConnectionCount, credentials::getExpiry);
     threads.forEach(
@@ -120,7 +134,14 @@ public final class TillerServer implements AutoCloseable {
   }
 
   public static TillerServer start(ServerConfig config, ServerHooks hooks) throws IOException {
-    var server = new TillerServer(config, hooks);
+    DirectoryLock lock = DirectoryLock.acquireLock(config.getRaftDirectory());
+    TillerServer server;
+    try {
+      server = new TillerServer(config, hooks, lock);
+    } catch (IOException | RuntimeException e) {
+      lock.close();
+      throw e;
+    }
     try {
       server.startParts();
     } catch (IOException | RuntimeException e) {
@@ -174,16 +195,14 @@ public final class TillerServer implements AutoCloseable {
     termination.complete(null);
   }
 
-  /**
-   * The log starts first: it locks the data directory, and loads the state while the rest starts.
-   */
+  /** The log starts first: it loads the state while the rest starts. */
   private void startParts() throws IOException {
     InetAddress bindAddress = InetAddress.getAllByName(config.bindAddress())[0];
     threads.values().forEach(ComponentThread::start);
-    log.start(hooks.wrapListener(new MembershipForwarder(node, network)));
     node.start(log);
-    network.openListeners(bindAddress, credentials.getAuthority());
-    schedulePeriodically(node::handleTimers, Duration.ofMillis(ServerNode.TICK_MILLIS));
+    logRunner.start(new InetSocketAddress(bindAddress, config.getSelf().getPeerPort()), network);
+    network.openWorkerListener(bindAddress, credentials.getAuthority());
+    schedulePeriodically(node::handleTimers, TICK_INTERVAL);
     schedulePeriodically(new WarmUp(node), Duration.ofSeconds(1));
     schedulePeriodically(metrics::sampleState, ServerMetrics.SAMPLE_INTERVAL);
     var heapGrowthLimit = new HeapGrowthLimit();
@@ -215,13 +234,12 @@ public final class TillerServer implements AutoCloseable {
     if (startedHttpServer != null) {
       startedHttpServer.close();
     }
-    // The log waits for its disk and for the replica thread, and either may be the fault.
-    Thread closer = Thread.ofPlatform().name("log-close").daemon().start(log::close);
-    Uninterruptibles.joinUninterruptibly(closer, LOG_CLOSE_TIMEOUT);
+    logRunner.close();
     timer.shutdownNow();
     threads.values().forEach(ComponentThread::stop);
     network.close();
     metrics.close();
+    lock.close();
   }
 
   private void renewCertificate(HttpApiServer startedHttpServer) {
@@ -264,7 +282,8 @@ public final class TillerServer implements AutoCloseable {
     terminateServer("the %s failed: %s".formatted(source, error));
   }
 
-  private void terminateServer(String reason) {
+  /** Stops without handing anything over. */
+  void terminateServer(String reason) {
     if (termination.completeExceptionally(new IOException(reason))) {
       Thread.ofPlatform().name("shutdown").daemon().start(this::close);
     }
@@ -273,7 +292,7 @@ public final class TillerServer implements AutoCloseable {
   private static void waitUntil(BooleanSupplier condition, Duration timeout) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (!condition.getAsBoolean() && deadlineNanos - System.nanoTime() > 0) {
-      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(ServerNode.TICK_MILLIS));
+      Uninterruptibles.sleepUninterruptibly(TICK_INTERVAL);
     }
   }
 
@@ -314,7 +333,7 @@ public final class TillerServer implements AutoCloseable {
     public void sendToPeer(int serverId, PeerMessage message) {
       PeerMessage filteredMessage = hooks.filterPeerMessage(serverId, message);
       if (filteredMessage != null) {
-        network.sendToPeer(serverId, filteredMessage);
+        log.sendMessage(serverId, filteredMessage);
       }
     }
 

@@ -16,6 +16,8 @@ import dev.tiller.server.admin.ClusterFiles;
 import dev.tiller.server.admin.ClusterInitializer;
 import dev.tiller.server.config.ServerConfig;
 import dev.tiller.server.consensus.RaftAdmin;
+import dev.tiller.server.consensus.storage.DataDirectory;
+import dev.tiller.server.consensus.storage.LocalDisk;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -64,7 +66,8 @@ class DataDirectoryFixtureTest {
         fixtureDirectory.resolve("admin-token"),
         files.getAdminTokenFile(),
         StandardCopyOption.REPLACE_EXISTING);
-    RaftAdmin.forceMembers(config.getRaftDirectory(), directory, 1, members);
+    RaftAdmin.forceMembers(
+        new DataDirectory.Options(new LocalDisk(config.getRaftDirectory(), directory), 1), members);
 
     try (var cluster = new TestCluster(files, members)) {
       assertFixtureJobs(cluster);

@@ -237,7 +237,7 @@ class ServerLifecycleTest {
     ClusterFiles files = ClusterInitializer.initializeCluster(directory, members);
     Member member = members.getFirst();
 
-    for (int port : List.of(member.getRaftPort(), member.getWorkerPort(), member.getHttpPort())) {
+    for (int port : List.of(member.getPeerPort(), member.getWorkerPort(), member.getHttpPort())) {
       try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
         assertThatThrownBy(() -> new TestCluster(files, members))
             .isInstanceOf(IOException.class)

@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -39,7 +40,7 @@ public final class TestCluster implements AutoCloseable {
 
   private final ClusterFiles files;
   private final List<Member> members;
-  private final ServerHooks hooks;
+  private final TestFaults faults;
   private final Map<Integer, TillerServer> servers = new ConcurrentHashMap<>();
   private final TillerClient client;
 
@@ -47,14 +48,7 @@ public final class TestCluster implements AutoCloseable {
   public TestCluster(ClusterFiles files, List<Member> members) throws IOException {
     this.files = files;
     this.members = members;
-    Path markDirectory = Files.createDirectories(files.directory().resolve("marks"));
-    this.hooks =
-        new ServerHooks() {
-          @Override
-          public Path getMarkDirectory() {
-            return markDirectory;
-          }
-        };
+    this.faults = new TestFaults(files.directory().resolve("marks"));
     for (Member member : members) {
       startServer(member.getId());
     }
@@ -85,6 +79,14 @@ public final class TestCluster implements AutoCloseable {
 
   JoinToken readJoinToken() throws IOException {
     return JoinToken.parse(Files.readString(files.getJoinTokenFile()));
+  }
+
+  TestFaults getFaults() {
+    return faults;
+  }
+
+  Set<Integer> getRunningIds() {
+    return new TreeSet<>(servers.keySet());
   }
 
   public ClusterFiles getFiles() {
@@ -127,11 +129,17 @@ public final class TestCluster implements AutoCloseable {
   }
 
   public void startServer(int serverId) throws IOException {
-    servers.put(serverId, TillerServer.start(loadConfig(serverId), hooks));
+    startServer(loadConfig(serverId));
+  }
+
+  void startServer(ServerConfig config) throws IOException {
+    servers.put(
+        config.serverId(), TillerServer.start(config, faults.createHooks(config.serverId())));
   }
 
   public void recoverServer(int serverId, Set<Integer> survivorIds) throws IOException {
-    ClusterRecovery.recoverServer(loadConfig(serverId), survivorIds, hooks.getMarkDirectory());
+    ClusterRecovery.recoverServer(
+        loadConfig(serverId), survivorIds, faults.getMarkDirectory(serverId));
   }
 
   public void stopServer(int serverId) {

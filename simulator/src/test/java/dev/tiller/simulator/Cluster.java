@@ -8,8 +8,8 @@ import dev.tiller.core.model.Member;
 import dev.tiller.core.model.Variable;
 import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.replica.ServerEnvironment;
-import dev.tiller.server.replica.ServerNode;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -25,7 +25,7 @@ final class Cluster {
   /**
    * The fixed parameters of a run.
    *
-   * @param tickMillis at least {@link ServerNode#TICK_MILLIS}; a loaded server coalesces ticks
+   * @param tickMillis at least the tick of {@link Timeouts}; a loaded server coalesces ticks
    */
   record Options(
       long seed,
@@ -40,7 +40,7 @@ final class Cluster {
           seed,
           serverCount,
           workerCount,
-          ServerNode.TICK_MILLIS,
+          (int) Timeouts.RAFT.getTickMillis(),
           200 * MICROSECOND,
           Instant.parse("2027-01-07T12:00:00Z").toEpochMilli(),
           ServerEnvironment.MIN_FETCH_LAG_ENTRY_COUNT);

@@ -304,9 +304,7 @@ class DamagedStateTest extends DirectedTest {
   @Test
   void serverThatWaitsForAReloadRebuildsDerivedRecords() {
     Server follower = getFollower();
-    Runnable restoreTransfers =
-        Faults.addFilter(
-            follower.inboundFilters, message -> message.hasStateChunk() ? null : message);
+    Runnable restoreTransfers = follower.getLog().blockFetches();
     damage.corruptRecord(follower, "other");
     cluster.runUntil("the follower leaves service", 5 * SECOND, () -> !follower.isServing());
 

@@ -63,25 +63,6 @@ class LaggingServerTest extends DirectedTest {
     assertThat(follower.getNode().getCounters().appliedEntries.sum()).isLessThan(4_000);
   }
 
-  /** After `cluster recover`, such a snapshot would make its server skip new entries. */
-  @Test
-  void stateThatIsAheadOfTheLocalLogIsNotStored() {
-    Server follower = getFollower();
-    Runnable endStall = follower.getLog().stallDisk();
-    commitEntries(8_000);
-
-    var capture = follower.getNode().captureSnapshot(follower.getLog().getStatus().commitIndex());
-    cluster.runFor(MILLISECOND);
-    endStall.run();
-    cluster.runUntil("the capture ends", 5 * SECOND, capture::isDone);
-    assertThat(capture).isCompletedExceptionally();
-
-    cluster.runUntilSettled();
-    capture = follower.getNode().captureSnapshot(follower.getLog().getStatus().commitIndex());
-    cluster.runUntil("the capture ends", 5 * SECOND, capture::isDone);
-    assertThat(capture).isCompleted();
-  }
-
   /** With the copy, the diverged state would have a majority of three servers. */
   @Test
   void followerThatIsFarBehindFetchesNoDivergedState() {

@@ -4,9 +4,10 @@ import static dev.tiller.simulator.EventQueue.MILLISECOND;
 import static dev.tiller.simulator.EventQueue.SECOND;
 
 import com.google.protobuf.ByteString;
-import dev.tiller.core.model.Member;
-import dev.tiller.server.consensus.RaftLog;
+import dev.tiller.raft.Action.OperationFinished;
+import dev.tiller.raft.Operation;
 import dev.tiller.server.consensus.ReplicatedLog;
+import dev.tiller.server.consensus.storage.FileContent;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -52,6 +53,7 @@ final class ModelLog implements ReplicatedLog {
   private final Disk disk;
   private final Listener listener;
   private final SimulatedThread thread;
+  private final SimulatedThread applyThread;
   private final int[] matchIndexes;
   private final long[] acknowledgedNanos;
   private final List<Runnable> stalledWrites = new ArrayList<>();
@@ -68,8 +70,19 @@ final class ModelLog implements ReplicatedLog {
   private boolean skipsNextEntry;
   private byte[] nextProposalReplacement;
   private int installedSnapshotCount;
+  private int appliedIndex;
+  private int queuedSnapshotCount;
+  private boolean suspended;
+  private boolean fetchesBlocked;
 
-  ModelLog(Cluster cluster, Server server, Disk disk, Listener listener, SimulatedThread thread) {
+  ModelLog(
+      Cluster cluster,
+      Server server,
+      Disk disk,
+      Listener listener,
+      SimulatedThread thread,
+      SimulatedThread applyThread) {
+    this.applyThread = applyThread;
     this.cluster = cluster;
     this.events = cluster.events;
     this.server = server;
@@ -81,7 +94,7 @@ final class ModelLog implements ReplicatedLog {
   }
 
   void open() {
-    listener.onMembersChanged(cluster.members);
+    applyThread.execute(() -> listener.onMembersChanged(cluster.members));
     if (disk.snapshot != null) {
       loadSnapshot(disk.snapshot);
     }
@@ -121,7 +134,7 @@ final class ModelLog implements ReplicatedLog {
 
   @Override
   public void proposeEntry(long term, byte[] entry) {
-    if (entry.length > RaftLog.MAX_ENTRY_BYTES) {
+    if (entry.length > MAX_ENTRY_BYTES) {
       throw new Violation("the log refuses an entry of %d bytes", entry.length);
     }
     if (stallCount > 0) {
@@ -146,7 +159,8 @@ final class ModelLog implements ReplicatedLog {
   }
 
   @Override
-  public CompletableFuture<Void> transferLeadership(int serverId) {
+  public CompletableFuture<OperationFinished> submitOperation(Operation operation) {
+    int serverId = ((Operation.TransferLeadership) operation).serverId();
     for (Server target : cluster.servers) {
       if (leading && target.id != server.id && (serverId == 0 || target.id == serverId)) {
         sendTo(target, log -> log.runElection(/* forced= */ true));
@@ -156,16 +170,14 @@ final class ModelLog implements ReplicatedLog {
       }
     }
     long term = disk.term;
-    CompletableFuture<Void> result = new CompletableFuture<>();
+    var result = new CompletableFuture<OperationFinished>();
     events.scheduleAction(
         ELECTION_NANOS,
-        () -> {
-          if (leading && disk.term == term) {
-            result.completeExceptionally(new IllegalStateException("the transfer timed out"));
-          } else {
-            result.complete(null);
-          }
-        });
+        () ->
+            result.complete(
+                leading && disk.term == term
+                    ? new OperationFinished(0, Operation.Outcome.REFUSED, "the transfer timed out")
+                    : new OperationFinished(0, Operation.Outcome.APPLIED, "")));
     return result;
   }
 
@@ -176,19 +188,54 @@ final class ModelLog implements ReplicatedLog {
   }
 
   @Override
-  public CompletableFuture<Void> changeMembers(List<Member> members) {
-    return CompletableFuture.failedFuture(
-        new UnsupportedOperationException("the model log has fixed members"));
+  public void requestSnapshot() {
+    thread.execute(() -> takeSnapshot(() -> {}));
   }
 
   @Override
-  public void requestSnapshot() {
-    thread.execute(() -> {
-      int index = deliveredIndex;
+  public CompletableFuture<Boolean> fetchSnapshot(int serverId, long minIndex) {
+    var end = new CompletableFuture<Boolean>();
+    events.scheduleAction(SECOND, () -> end.complete(true));
+    sendTo(
+        cluster.getServer(serverId),
+        source ->
+            source.takeSnapshot(() -> {
+              StoredSnapshot snapshot = source.disk.snapshot;
+              source.sendTo(server, log -> log.receiveSnapshot(snapshot, end));
+            }));
+    return end;
+  }
+
+  @Override
+  public void suspendDelivery() {
+    suspended |= queuedSnapshotCount == 0;
+  }
+
+  /** Returns the action that lets fetched snapshots arrive again. */
+  Runnable blockFetches() {
+    fetchesBlocked = true;
+    return () -> fetchesBlocked = false;
+  }
+
+  private void receiveSnapshot(StoredSnapshot snapshot, CompletableFuture<Boolean> end) {
+    if (!fetchesBlocked && snapshot != null && snapshot.index() >= deliveredIndex) {
+      loadSnapshot(snapshot);
+      advanceCommitIndex(commitIndex);
+      end.complete(true);
+    }
+  }
+
+  private void takeSnapshot(Runnable onStored) {
+    int index = deliveredIndex;
+    applyThread.execute(() -> {
       var _ =
           listener
               .captureSnapshot(index)
-              .thenAccept(writer -> thread.execute(() -> storeSnapshot(index, writer)));
+              .thenAccept(writer ->
+                  thread.execute(() -> {
+                    storeSnapshot(index, writer);
+                    onStored.run();
+                  }));
     });
   }
 
@@ -199,11 +246,13 @@ final class ModelLog implements ReplicatedLog {
         commitIndex,
         disk.tail.index,
         disk.snapshot == null ? 0 : disk.snapshot.index(),
+        deliveredIndex - appliedIndex,
         disk.recovering ? "the disk is empty" : "",
-        0);
+        0,
+        List.of());
   }
 
-  private void storeSnapshot(int index, SnapshotWriter writer) {
+  private void storeSnapshot(int index, FileContent writer) {
     ByteString.Output output = ByteString.newOutput();
     try {
       writer.writeTo(output);
@@ -220,11 +269,17 @@ final class ModelLog implements ReplicatedLog {
   private void loadSnapshot(StoredSnapshot snapshot) {
     events.traceLine(() -> server + " loads a snapshot at index " + snapshot.index());
     try {
-      listener.loadSnapshot(snapshot.bytes().newInput());
+      Runnable installation = listener.readSnapshot(snapshot.bytes().newInput());
+      queuedSnapshotCount++;
+      applyThread.execute(() -> {
+        queuedSnapshotCount--;
+        appliedIndex = snapshot.index();
+        installation.run();
+      });
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
-    disk.snapshot = snapshot;
+    suspended = false;
     deliveredIndex = snapshot.index();
     commitIndex = Math.max(commitIndex, deliveredIndex);
   }
@@ -312,7 +367,8 @@ final class ModelLog implements ReplicatedLog {
     if (leading) {
       leading = false;
       postponeElection();
-      listener.onLeadershipLost(disk.term);
+      long term = disk.term;
+      applyThread.execute(() -> listener.onLeadershipLost(term));
     }
   }
 
@@ -354,8 +410,10 @@ final class ModelLog implements ReplicatedLog {
     if (stallCount > 0 || (disk.recovering && append.term() < cluster.committedLog.getLastTerm())) {
       return;
     }
-    if (append.snapshot() != null && append.snapshot().index() > disk.tail.index) {
+    if (append.snapshot() != null
+        && append.snapshot().index() > Math.max(disk.tail.index, deliveredIndex)) {
       installedSnapshotCount++;
+      disk.snapshot = append.snapshot();
       loadSnapshot(append.snapshot());
     }
     // The leader's current tail covers every acknowledgement that the wiped disk had given.
@@ -393,14 +451,17 @@ final class ModelLog implements ReplicatedLog {
 
   private void advanceCommitIndex(int index) {
     commitIndex = Math.max(commitIndex, index);
-    while (deliveredIndex < commitIndex) {
+    while (!suspended && deliveredIndex < commitIndex) {
       LogRecord record = cluster.committedLog.getRecord(++deliveredIndex);
       if (record.bytes != null && skipsNextEntry) {
         skipsNextEntry = false;
       } else if (record.bytes != null) {
-        listener.onCommitted(record.index, record.bytes);
+        applyThread.execute(() -> {
+          appliedIndex = record.index;
+          listener.onCommitted(record.index, record.bytes);
+        });
       } else if (leading && record.term == disk.term) {
-        listener.onLeadershipAcquired(disk.term);
+        applyThread.execute(() -> listener.onLeadershipAcquired(record.term, 0));
       }
     }
   }

@@ -4,8 +4,8 @@ import static dev.tiller.simulator.EventQueue.MICROSECOND;
 import static dev.tiller.simulator.EventQueue.MILLISECOND;
 import static dev.tiller.simulator.EventQueue.SECOND;
 
+import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.replica.ServerEnvironment;
-import dev.tiller.server.replica.ServerNode;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +29,7 @@ final class RandomRun {
                 seed,
                 random.nextInt(4) == 0 ? 5 : 3,
                 random.nextInt(2, 7),
-                random.nextInt(8) == 0 ? ServerNode.TICK_MILLIS : 45,
+                random.nextInt(8) == 0 ? (int) Timeouts.RAFT.getTickMillis() : 45,
                 random.nextInt(4) == 0 ? 3 * MILLISECOND : 150 * MICROSECOND,
                 // A minute ends early in most runs, so that schedules launch.
                 Instant.parse("2027-01-07T12:00:45Z").toEpochMilli() + random.nextInt(12_000),

@@ -138,7 +138,8 @@ final class Server {
         threads.put(component, new SimulatedThread(events, id + "/" + component));
       }
       node = new ServerNode(id, this, events.random.nextLong());
-      log = new ModelLog(cluster, Server.this, disk, node, ioThread);
+      log =
+          new ModelLog(cluster, Server.this, disk, node, ioThread, threads.get(Component.REPLICA));
     }
 
     List<SimulatedThread> getAllThreads() {
@@ -196,12 +197,6 @@ final class Server {
 
     @Override
     public void recordLatency(Stage stage, long nanos) {}
-
-    /** The only real thread must never block on the apply queue. */
-    @Override
-    public int getApplyQueueLimit() {
-      return Integer.MAX_VALUE;
-    }
 
     @Override
     public int getMinFetchLagEntryCount() {

@@ -3,7 +3,7 @@ package dev.tiller.bench.replay;
 import com.google.common.net.HostAndPort;
 import dev.tiller.cli.dev.JavaCommand;
 import dev.tiller.cli.dev.ProcessGroup;
-import dev.tiller.server.consensus.RaftLogOptions;
+import dev.tiller.server.consensus.storage.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,7 +25,7 @@ final class ChildProcesses implements AutoCloseable {
 
   ChildProcesses(Path directory, ProcessMonitor monitor, RunClock clock) throws IOException {
     volatileDirectory =
-        Files.createTempDirectory(RaftLogOptions.DEFAULT_MARK_DIRECTORY, "tiller-bench-");
+        Files.createTempDirectory(LocalDisk.DEFAULT_MARK_DIRECTORY, "tiller-bench-");
     this.directory = directory;
     this.group = new ProcessGroup(directory);
     this.monitor = monitor;

@@ -14,6 +14,7 @@ import dev.tiller.server.ServerHooks;
 import dev.tiller.server.config.ServerConfig;
 import dev.tiller.server.consensus.ReplicatedLog;
 import dev.tiller.server.consensus.storage.DiskHook;
+import dev.tiller.server.consensus.storage.FileContent;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -22,6 +23,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -46,6 +48,7 @@ final class FaultHooks implements ServerHooks {
   private final long linkDelayNanos;
   private final List<Integer> peerIds;
   private final AtomicInteger snapshotCount = new AtomicInteger();
+  private final AtomicInteger unpacedEntryCount = new AtomicInteger();
   private volatile long lastSnapshotMillis;
   private volatile Set<FaultKind> enabledKinds = EnumSet.noneOf(FaultKind.class);
   private volatile ClockSegment clockSegment = new ClockSegment(0, 0, 1);
@@ -179,6 +182,22 @@ final class FaultHooks implements ServerHooks {
         .build();
   }
 
+  /** Delays the log's calls, but not the replica's other tasks. */
+  @Override
+  public Executor wrapApplyExecutor(Executor replica) {
+    return task -> {
+      RateLimiter limiter = applyLimiter;
+      if (limiter == null) {
+        replica.execute(task);
+      } else {
+        Thread.startVirtualThread(() -> {
+          limiter.acquire(Math.max(1, unpacedEntryCount.getAndSet(0)));
+          replica.execute(task);
+        });
+      }
+    };
+  }
+
   @Override
   public ReplicatedLog.Listener wrapListener(ReplicatedLog.Listener listener) {
     return new ObservingListener(listener);
@@ -205,9 +224,8 @@ final class FaultHooks implements ServerHooks {
 
     @Override
     public void onCommitted(long index, byte[] entry) {
-      RateLimiter limiter = applyLimiter;
-      if (limiter != null) {
-        limiter.acquire();
+      if (applyLimiter != null) {
+        unpacedEntryCount.incrementAndGet();
       }
       windowEntryCount++;
       long elapsedNanos = System.nanoTime() - windowStartNanos;
@@ -221,9 +239,9 @@ final class FaultHooks implements ServerHooks {
     }
 
     @Override
-    public void onLeadershipAcquired(long term) {
+    public void onLeadershipAcquired(long term, long epoch) {
       leaderTerm = term;
-      delegate.onLeadershipAcquired(term);
+      delegate.onLeadershipAcquired(term, epoch);
     }
 
     @Override
@@ -238,7 +256,7 @@ final class FaultHooks implements ServerHooks {
     }
 
     @Override
-    public CompletableFuture<ReplicatedLog.SnapshotWriter> captureSnapshot(long index) {
+    public CompletableFuture<FileContent> captureSnapshot(long index) {
       return delegate
           .captureSnapshot(index)
           .thenApply(writer ->
@@ -251,8 +269,8 @@ final class FaultHooks implements ServerHooks {
     }
 
     @Override
-    public void loadSnapshot(InputStream input) throws IOException {
-      delegate.loadSnapshot(input);
+    public Runnable readSnapshot(InputStream input) throws IOException {
+      return delegate.readSnapshot(input);
     }
   }
 }

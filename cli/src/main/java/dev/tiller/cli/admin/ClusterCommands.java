@@ -21,6 +21,7 @@ import dev.tiller.server.admin.ClusterFiles;
 import dev.tiller.server.admin.ClusterInitializer;
 import dev.tiller.server.admin.ClusterRecovery;
 import dev.tiller.server.config.ServerConfig;
+import dev.tiller.server.consensus.storage.LocalDisk;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -81,7 +82,7 @@ public final class ClusterCommands {
   record BackupFile(String file, long sizeBytes) {}
 
   /** The result of {@code recover}. */
-  record Recovery(int serverId, Set<Integer> survivorIds) {}
+  record Recovery(int serverId, @Nullable Set<Integer> survivorIds) {}
 
   @Command(
       name = "init",
@@ -144,11 +145,7 @@ public final class ClusterCommands {
 
   @Command(
       name = "recover",
-      description = {
-        "Shrink a cluster that has lost its quorum for good.",
-        "Stop every server, run this on each survivor with the same ids, and start the survivors."
-            + " Writes that only the other servers held are lost."
-      })
+      description = "Restore the quorum of a cluster that waits. Run it on a stopped server.")
   void recoverServer(
       @Option(
               names = "--config",
@@ -158,19 +155,37 @@ public final class ClusterCommands {
           Path configPath,
       @Option(
               names = "--survivors",
-              required = true,
               split = ",",
               paramLabel = "ID",
-              description = "The ids of the servers that remain.")
-          Set<Integer> survivorIds,
+              description =
+                  "Shrink the cluster to these servers. Stop every server, and run this on each"
+                      + " survivor with the same ids. Writes that only the others held are lost.")
+          @Nullable Set<Integer> survivorIds,
+      @Option(
+              names = "--trust-disk",
+              description =
+                  "Declare that this rebooted server's disk is not an old copy, so that it votes"
+                      + " at once. The membership stays.")
+          boolean trustsDisk,
       @Mixin Output output)
       throws IOException {
+    if (trustsDisk == (survivorIds != null)) {
+      throw new CommandException("give either --survivors or --trust-disk");
+    }
     ServerConfig config = ServerConfig.loadConfig(configPath);
-    ClusterRecovery.recoverServer(config, survivorIds);
-    output.printMessage(
-        new Recovery(config.serverId(), survivorIds),
-        "Server %d now has the members %s. Start it once every survivor is recovered."
-            .formatted(config.serverId(), survivorIds));
+    if (survivorIds == null) {
+      ClusterRecovery.trustDisk(config, LocalDisk.DEFAULT_MARK_DIRECTORY);
+      output.printMessage(
+          new Recovery(config.serverId(), null),
+          "Server %d now trusts its disk. Start it before its machine reboots again."
+              .formatted(config.serverId()));
+    } else {
+      ClusterRecovery.recoverServer(config, survivorIds, LocalDisk.DEFAULT_MARK_DIRECTORY);
+      output.printMessage(
+          new Recovery(config.serverId(), survivorIds),
+          "Server %d now has the members %s. Start it once every survivor is recovered."
+              .formatted(config.serverId(), survivorIds));
+    }
   }
 
   @Command(

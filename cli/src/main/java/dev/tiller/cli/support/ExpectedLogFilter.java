@@ -9,14 +9,7 @@ import ch.qos.logback.core.spi.FilterReply;
 public final class ExpectedLogFilter extends Filter<ILoggingEvent> {
   @Override
   public FilterReply decide(ILoggingEvent event) {
-    return isSignalError(event) || isEarlyConnection(event)
-        ? FilterReply.DENY
-        : FilterReply.NEUTRAL;
-  }
-
-  /** SOFAJRaft logs it because Tiller keeps it from handling SIGUSR2. */
-  private static boolean isSignalError(ILoggingEvent event) {
-    return "Fail to add signal.".equals(event.getMessage());
+    return isEarlyConnection(event) ? FilterReply.DENY : FilterReply.NEUTRAL;
   }
 
   /**

@@ -3,8 +3,7 @@ package dev.tiller.server.admin;
 import dev.tiller.protocol.tls.CertificateAuthority;
 import dev.tiller.protocol.tls.Credentials;
 import dev.tiller.server.config.ServerConfig;
-import dev.tiller.server.consensus.RaftAdmin;
-import dev.tiller.server.consensus.RaftLogOptions;
+import dev.tiller.server.consensus.storage.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,9 +40,10 @@ public record ClusterFiles(Path directory) {
   public void deleteMarks() throws IOException {
     try (var serverDirectories = Files.newDirectoryStream(directory, "server-*")) {
       for (Path serverDirectory : serverDirectories) {
-        RaftAdmin.deleteMark(
-            ServerConfig.loadConfig(serverDirectory).getRaftDirectory(),
-            RaftLogOptions.DEFAULT_MARK_DIRECTORY);
+        Path raftDirectory = ServerConfig.loadConfig(serverDirectory).getRaftDirectory();
+        if (Files.exists(raftDirectory)) {
+          new LocalDisk(raftDirectory, LocalDisk.DEFAULT_MARK_DIRECTORY).deleteMark();
+        }
       }
     }
   }

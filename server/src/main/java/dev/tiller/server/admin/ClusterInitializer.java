@@ -16,17 +16,23 @@ import dev.tiller.protocol.tls.Identity;
 import dev.tiller.protocol.tls.JoinToken;
 import dev.tiller.protocol.tls.PrivateFiles;
 import dev.tiller.protocol.tls.Secrets;
+import dev.tiller.raft.StoredState;
+import dev.tiller.raft.model.Membership;
 import dev.tiller.server.config.ServerConfig;
 import dev.tiller.server.config.ServerConfigFile;
 import dev.tiller.server.config.ServerCredentials;
+import dev.tiller.server.consensus.Peers;
 import dev.tiller.server.consensus.RaftAdmin;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
+import dev.tiller.server.consensus.storage.LocalDisk;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -35,8 +41,6 @@ import java.util.stream.Stream;
 public final class ClusterInitializer {
   /** The lifetime of the first join token. */
   public static final Duration JOIN_TOKEN_LIFETIME = Duration.ofDays(7);
-
-  private static final long FIRST_INDEX = 1;
 
   private ClusterInitializer() {}
 
@@ -127,20 +131,30 @@ public final class ClusterInitializer {
     String adminSecret = TokenSecrets.generateSecret();
     JoinToken joinToken =
         JoinToken.create(authority.getCertificate(), TokenSecrets.generateSecret());
-    var snapshot = new ByteArrayOutputStream();
-    new Snapshot(createState.apply(createTokens(adminSecret, joinToken.secret())), FIRST_INDEX)
-        .writeTo(snapshot);
+    var snapshot =
+        new Snapshot(
+            createState.apply(createTokens(adminSecret, joinToken.secret())),
+            StoredState.FOUNDING_INDEX);
+    var configs = new ArrayList<ServerConfig>();
+    var incarnationsById = new HashMap<Integer, Long>();
     for (Member member : members) {
-      ServerConfig config =
+      configs.add(
           writeServer(
-              files.getServerDirectory(member.getId()), authority, member, members, maxLeaseMillis);
-      RaftAdmin.seedSnapshot(
-          config.getRaftDirectory(),
-          members,
-          FIRST_INDEX,
-          new ByteArrayInputStream(snapshot.toByteArray()));
+              files.getServerDirectory(member.getId()),
+              authority,
+              member,
+              members,
+              maxLeaseMillis));
+      incarnationsById.put(member.getId(), configs.getLast().readIdentity().getIncarnation());
+    }
+    Membership founders = Peers.toMembership(members, id -> incarnationsById.getOrDefault(id, 0L));
+    for (ServerConfig config : configs) {
+      ClusterRecovery.runOnStoppedServer(
+          config,
+          LocalDisk.DEFAULT_MARK_DIRECTORY,
+          options -> RaftAdmin.seedSnapshot(options, founders, snapshot::writeTo));
       PrivateFiles.writeString(
-          config.getBootstrapTokenFile(), TokenSecrets.generateSecret() + "\n");
+          LocalDisk.getTokenFile(config.getRaftDirectory()), TokenSecrets.generateSecret() + "\n");
     }
     PrivateFiles.writeString(files.getJoinTokenFile(), joinToken.formatToken() + "\n");
     PrivateFiles.writeString(files.getAdminTokenFile(), adminSecret + "\n");
@@ -203,6 +217,9 @@ public final class ClusterInitializer {
     authority
         .issueCredentials(new Identity.Server(server.getId()), ServerCredentials.listHosts(server))
         .writeTo(config.tlsDirectory());
+    PrivateFiles.writeString(
+        config.getIncarnationFile(),
+        HexFormat.of().toHexDigits(new SecureRandom().nextLong() | 1) + "\n");
     return config;
   }
 

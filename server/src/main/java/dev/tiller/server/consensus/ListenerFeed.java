@@ -1,101 +1,180 @@
 package dev.tiller.server.consensus;
 
-import com.google.common.base.Preconditions;
 import dev.tiller.core.model.Member;
+import dev.tiller.raft.model.Entry;
+import dev.tiller.raft.model.Membership;
+import dev.tiller.server.concurrent.CoalescedTask;
+import dev.tiller.server.consensus.LogEnvironment.LogThread;
 import dev.tiller.server.consensus.ReplicatedLog.Listener;
-import dev.tiller.server.consensus.ReplicatedLog.SnapshotWriter;
-import java.io.IOException;
-import java.io.InputStream;
+import dev.tiller.server.consensus.storage.FileContent;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Upholds the {@link Listener}'s contract across the nodes that a repair starts in turn, each of
- * which replays the log from its snapshot. Calls are serial, except {@link #revokeLeadership}.
+ * Queues the calls of the {@link Listener}, and upholds its contract across sessions, each of which
+ * replays the log from the snapshot. All methods run on the consensus thread.
  */
 final class ListenerFeed {
+  private static final long MAX_QUEUED_BYTES = 256 << 10;
+
+  /** Behind a backlog, the apply thread's other tasks run after this many calls. */
+  private static final int CALLS_PER_TASK = 16;
+
   private final Listener listener;
+  private final PeerDirectory directory;
+  private final Runnable onCapacity;
+  private final Queue<Runnable> calls = new ConcurrentLinkedQueue<>();
+  private final CoalescedTask drainTask;
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private volatile long appliedIndex;
   private long deliveredIndex;
+  private long deliveredSnapshotCount;
+  private boolean isSuspended;
   private List<Member> members = List.of();
-  private long membersIndex;
-  private long lastLedTerm;
-  private volatile boolean isLeading;
+  private long membershipIndex;
+  private long leaderTerm;
 
-  ListenerFeed(Listener listener) {
+  // Confined to the apply thread.
+  private long installedSnapshotCount;
+
+  /** {@code onCapacity} runs on the apply thread, when a full queue is half empty again. */
+  ListenerFeed(
+      Listener listener, LogEnvironment environment, PeerDirectory directory, Runnable onCapacity) {
     this.listener = listener;
+    this.directory = directory;
+    this.onCapacity = onCapacity;
+    drainTask = new CoalescedTask(environment.getExecutor(LogThread.APPLY), this::drainCalls);
   }
 
-  void deliverEntry(long index, byte[] entry) {
-    if (index > deliveredIndex) {
-      listener.onCommitted(index, entry);
-      deliveredIndex = index;
-    }
+  Listener getListener() {
+    return listener;
   }
 
-  boolean needsSnapshot(long index) {
-    return index > deliveredIndex;
+  List<Member> getMembers() {
+    return members;
   }
 
-  void deliverSnapshot(long index, InputStream body) throws IOException {
-    listener.loadSnapshot(body);
-    deliveredIndex = index;
+  /** Returns the last index that has been queued for the listener. */
+  long getDeliveredIndex() {
+    return deliveredIndex;
   }
 
-  /** Fails if the listener's state is later than {@code index}, as it is during a replay. */
-  CompletableFuture<SnapshotWriter> captureSnapshot(long index) {
-    try {
-      Preconditions.checkState(index >= deliveredIndex, "the log is being replayed");
-      return listener.captureSnapshot(index);
-    } catch (RuntimeException e) {
-      return CompletableFuture.failedFuture(e);
-    }
+  /** Returns the last index that the listener has received. */
+  long getAppliedIndex() {
+    return appliedIndex;
   }
 
-  /** Ignores the membership at an {@code index} that precedes one already delivered. */
-  void deliverMembers(List<Member> newMembers, long index) {
-    if (index >= membersIndex) {
-      resetMembers(newMembers, index);
-    }
+  long getFreeBytes() {
+    return isSuspended ? 0 : Math.max(0, MAX_QUEUED_BYTES - queuedBytes.get());
   }
 
-  /** Delivers the stored membership, which is as new as the log up to {@code index}. */
-  void resetMembers(List<Member> newMembers, long index) {
-    membersIndex = index;
-    if (!newMembers.equals(members)) {
-      members = newMembers;
-      listener.onMembersChanged(newMembers);
-    }
-  }
-
-  /** Returns false if leadership of {@code term} has been revoked, which is final. */
-  synchronized boolean grantLeadership(long term) {
-    if (term <= lastLedTerm) {
-      return false;
-    }
-    revokeLeadership();
-    lastLedTerm = term;
-    isLeading = true;
-    listener.onLeadershipAcquired(term);
-    return true;
-  }
-
-  boolean isLeading() {
-    return isLeading;
-  }
-
-  synchronized void revokeLeadership() {
-    if (isLeading) {
-      isLeading = false;
-      listener.onLeadershipLost(lastLedTerm);
-    }
+  boolean isSuspended() {
+    return isSuspended;
   }
 
   /**
-   * Revokes leadership unless {@code node} leads. Its state is read after any grant in progress.
+   * Runs on the apply thread. The result suspends delivery on the consensus thread, unless a
+   * snapshot has been delivered that the listener has yet to load.
    */
-  synchronized void revokeLeadershipIfLost(RaftNode node) {
-    if (!node.isLeader(false) || node.getTerm() != lastLedTerm) {
-      revokeLeadership();
+  Runnable prepareSuspension() {
+    long seenCount = installedSnapshotCount;
+    return () -> isSuspended |= deliveredSnapshotCount == seenCount;
+  }
+
+  /** Returns whether the listener should load a snapshot at {@code index}. */
+  boolean needsSnapshot(long index) {
+    return index > deliveredIndex || (isSuspended && index == deliveredIndex);
+  }
+
+  void deliverEntry(Entry entry) {
+    if (entry.getIndex() <= deliveredIndex) {
+      return;
     }
+    deliveredIndex = entry.getIndex();
+    if (entry.hasMembership()
+        && entry.getIndex() >= membershipIndex
+        && entry.getMembership().getOldVotersCount() == 0) {
+      deliverMembership(entry.getMembership());
+    }
+    int byteCount = entry.getSerializedSize();
+    queuedBytes.addAndGet(byteCount);
+    queueCall(() -> {
+      if (entry.hasData()) {
+        listener.onCommitted(entry.getIndex(), entry.getData().toByteArray());
+      }
+      appliedIndex = entry.getIndex();
+      long remainingBytes = queuedBytes.addAndGet(-byteCount);
+      if (remainingBytes < MAX_QUEUED_BYTES / 2
+          && remainingBytes + byteCount >= MAX_QUEUED_BYTES / 2) {
+        onCapacity.run();
+      }
+    });
+  }
+
+  /** {@code installation} is the result of {@link Listener#readSnapshot}. */
+  void deliverSnapshot(long index, Runnable installation) {
+    if (needsSnapshot(index)) {
+      deliveredIndex = index;
+      deliveredSnapshotCount++;
+      isSuspended = false;
+      queueCall(() -> {
+        installedSnapshotCount++;
+        installation.run();
+        appliedIndex = index;
+      });
+    }
+  }
+
+  void deliverMembership(Membership membership) {
+    membershipIndex = membership.getPosition().getIndex();
+    directory.setMembership(membership);
+    List<Member> newMembers = Peers.toMembers(membership);
+    if (!newMembers.equals(members)) {
+      members = newMembers;
+      queueCall(() -> listener.onMembersChanged(newMembers));
+    }
+  }
+
+  /** Captures the state at {@link #getDeliveredIndex}. */
+  CompletableFuture<FileContent> captureSnapshot() {
+    long index = deliveredIndex;
+    var turn = new CompletableFuture<Listener>();
+    CompletableFuture<FileContent> capture =
+        turn.thenCompose(target -> target.captureSnapshot(index));
+    queueCall(() -> turn.complete(listener));
+    return capture;
+  }
+
+  void grantLeadership(long term, long epoch) {
+    leaderTerm = term;
+    queueCall(() -> listener.onLeadershipAcquired(term, epoch));
+  }
+
+  void revokeLeadership() {
+    long term = leaderTerm;
+    if (term != 0) {
+      leaderTerm = 0;
+      queueCall(() -> listener.onLeadershipLost(term));
+    }
+  }
+
+  /** Runs {@code call} on the apply thread, after everything that was delivered before. */
+  void queueCall(Runnable call) {
+    calls.add(call);
+    drainTask.scheduleRun();
+  }
+
+  private void drainCalls() {
+    for (int count = 0; count < CALLS_PER_TASK; count++) {
+      Runnable call = calls.poll();
+      if (call == null) {
+        return;
+      }
+      call.run();
+    }
+    drainTask.scheduleRun();
   }
 }

@@ -1,17 +1,15 @@
 package dev.tiller.server.consensus;
 
 import dev.tiller.core.model.Member;
-import dev.tiller.server.consensus.model.LogPosition;
-import dev.tiller.server.consensus.model.SnapshotDescriptor;
+import dev.tiller.raft.DiskStatus;
+import dev.tiller.raft.Positions;
+import dev.tiller.raft.StoredState;
+import dev.tiller.raft.model.Membership;
+import dev.tiller.raft.model.Position;
+import dev.tiller.raft.model.SnapshotInfo;
 import dev.tiller.server.consensus.storage.DataDirectory;
-import dev.tiller.server.consensus.storage.DirectoryLock;
-import dev.tiller.server.consensus.storage.DiskHook;
-import dev.tiller.server.consensus.storage.Memberships;
-import dev.tiller.server.consensus.storage.Positions;
+import dev.tiller.server.consensus.storage.FileContent;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 
 /** Operations on the data directory of a stopped server. */
@@ -19,65 +17,80 @@ public final class RaftAdmin {
   private RaftAdmin() {}
 
   /** Returns the latest membership in the log, or nothing if the directory is empty. */
-  public static List<Member> readMembers(Path dataDirectory, Path markDirectory, int serverId)
-      throws IOException {
-    try (var _ = DirectoryLock.acquireLock(dataDirectory);
-        DataDirectory storage = openStorage(dataDirectory, markDirectory, serverId)) {
-      return RaftMembers.toMembers(Memberships.toConfiguration(storage.getMembership()));
+  public static List<Member> readMembers(DataDirectory.Options options) throws IOException {
+    try (DataDirectory storage = DataDirectory.open(options)) {
+      return Peers.toMembers(findNewestMembership(storage.readStoredState()));
     }
   }
 
   /**
-   * Shrinks the cluster to {@code survivors}, when too few servers remain to recover. It must run
-   * on every survivor with the same list. They then wait for each other and continue from the
-   * newest of their logs. Writes that only the other servers held are lost, and those servers must
-   * never start again with their old data.
-   *
-   * @return the last index that this server holds
+   * Shrinks the cluster to {@code survivors}, as voters, when too few servers remain to recover. It
+   * must run on every survivor with the same list. They then wait for each other, and continue from
+   * the newest of their logs in a new epoch. Writes that only the other servers held are lost.
    */
-  public static long forceMembers(
-      Path dataDirectory, Path markDirectory, int serverId, List<Member> survivors)
+  public static void forceMembers(DataDirectory.Options options, List<Member> survivors)
       throws IOException {
-    if (survivors.stream().noneMatch(member -> member.getId() == serverId)) {
-      throw new IllegalArgumentException("the survivors must include this server, " + serverId);
+    if (survivors.stream().noneMatch(member -> member.getId() == options.serverId())) {
+      throw new IllegalArgumentException(
+          "the survivors must include this server, " + options.serverId());
     }
-    try (var _ = DirectoryLock.acquireLock(dataDirectory);
-        DataDirectory storage = openStorage(dataDirectory, markDirectory, serverId)) {
-      storage.forceMembership(RaftMembers.toMembership(survivors));
-      return storage.getLastPosition().getIndex();
+    try (DataDirectory storage = DataDirectory.open(options)) {
+      storage.forceMembership(survivors.stream().map(member -> Peers.toPeer(member, 0)).toList());
+    }
+  }
+
+  /**
+   * Takes the operator's word that valid files are not an old copy, so that the server needs no
+   * recovery. The membership and the epoch stay as they are.
+   */
+  public static void trustDisk(DataDirectory.Options options) throws IOException {
+    try (DataDirectory storage = DataDirectory.open(options)) {
+      if (storage.getStatus() == DiskStatus.DAMAGED) {
+        throw new IOException("the disk cannot be trusted, because " + storage.getDamage());
+      }
+      if (storage.getStatus() == DiskStatus.FOUNDING) {
+        throw new IOException("the disk cannot be trusted, because the server has never run");
+      }
+      if (storage.getStatus() == DiskStatus.UNVERIFIED && isForcedRecoveryPending(storage)) {
+        throw new IOException(
+            "the disk cannot be trusted before the survivors of the last recovery have all started");
+      }
+      storage.markIntact();
     }
   }
 
   /**
    * Prepares the empty directory of a founding server so that its listener first loads {@code
-   * snapshot}. Every founding server needs the same arguments, and its bootstrap token.
-   *
-   * @param snapshotIndex the applied index of the state; the log continues after it
+   * state}. Every founding server needs the same arguments, and a bootstrap token.
    */
   public static void seedSnapshot(
-      Path dataDirectory, List<Member> members, long snapshotIndex, InputStream snapshot)
-      throws IOException {
-    LogPosition position = Positions.of(1, Math.max(1, snapshotIndex));
-    SnapshotDescriptor descriptor =
-        SnapshotDescriptor.newBuilder()
+      DataDirectory.Options options, Membership founders, FileContent state) throws IOException {
+    Position position = Positions.of(1, StoredState.FOUNDING_INDEX);
+    DataDirectory.seedSnapshot(
+        options,
+        SnapshotInfo.newBuilder()
             .setPosition(position)
-            .setMembership(RaftMembers.toMembership(members))
-            .build();
-    try (var _ = DirectoryLock.acquireLock(dataDirectory)) {
-      DataDirectory.seedSnapshot(dataDirectory, descriptor, snapshot::transferTo);
-    }
+            .setMembership(founders.toBuilder().setPosition(position))
+            .build(),
+        state);
   }
 
-  /** Deletes the high-water mark, as a reboot would. The next start is unverified. */
-  public static void deleteMark(Path dataDirectory, Path markDirectory) throws IOException {
-    if (Files.exists(dataDirectory)) {
-      DataDirectory.deleteMark(dataDirectory, markDirectory);
-    }
+  /** The result may be uncommitted or empty. */
+  static Membership findNewestMembership(StoredState stored) {
+    List<Membership> logged = stored.memberships();
+    Membership newest =
+        logged.isEmpty()
+                || logged.getLast().getPosition().getIndex()
+                    < stored.snapshot().getPosition().getIndex()
+            ? stored.snapshot().getMembership()
+            : logged.getLast();
+    Membership forced = stored.hardState().getForcedMembership();
+    return forced.getEpoch().getNumber() > newest.getEpoch().getNumber() ? forced : newest;
   }
 
-  private static DataDirectory openStorage(Path dataDirectory, Path markDirectory, int serverId)
-      throws IOException {
-    return DataDirectory.open(
-        new DataDirectory.Options(dataDirectory, markDirectory, serverId, DiskHook.NONE));
+  private static boolean isForcedRecoveryPending(DataDirectory storage) {
+    StoredState stored = storage.readStoredState();
+    return stored.hardState().hasForcedMembership()
+        && findNewestMembership(stored).equals(stored.hardState().getForcedMembership());
   }
 }

@@ -1,64 +1,143 @@
 package dev.tiller.server.consensus;
 
-import dev.tiller.core.model.Member;
-import dev.tiller.server.consensus.storage.DirectoryLock;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.tiller.protocol.wire.PeerMessage;
+import dev.tiller.raft.Action.OperationFinished;
+import dev.tiller.raft.Operation;
+import dev.tiller.raft.model.Peer;
+import dev.tiller.server.concurrent.CoalescedTask;
+import dev.tiller.server.config.Timeouts;
+import dev.tiller.server.consensus.LogEnvironment.LogThread;
+import dev.tiller.server.consensus.model.PeerFrame;
+import dev.tiller.server.consensus.storage.DataDirectory;
+import dev.tiller.server.consensus.storage.IncompatibleDataException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The {@link ReplicatedLog} of a server, on SOFAJRaft. docs/storage.md describes its behaviour. */
-public final class RaftLog implements ReplicatedLog, AutoCloseable {
-  /** The largest entry that {@link #proposeEntry} accepts. */
-  public static final int MAX_ENTRY_BYTES = 4 << 20;
-
-  private static final int CLOSE_TRANSFER_TIMEOUT_MILLIS = 1_000;
-
-  static {
-    JRaftExtensions.limitThreadPools();
-  }
-
-  private record Running(
-      DirectoryLock lock,
-      RaftNetwork network,
-      NodeExecutors executors,
-      RaftSupervisor supervisor) {}
+/**
+ * The {@link ReplicatedLog} of a server, without threads, sockets or clocks of its own. After a
+ * failure of the disk it leaves service, opens the files again and starts another {@link
+ * RaftSession}. docs/storage.md describes its behaviour.
+ */
+public final class RaftLog implements ReplicatedLog {
+  private static final Logger logger = LoggerFactory.getLogger(RaftLog.class);
 
   private final RaftLogOptions options;
-  private final AtomicBoolean isSnapshotRequested = new AtomicBoolean();
-  private volatile @Nullable Running running;
+  private final LogEnvironment environment;
+  private final PeerDirectory directory = new PeerDirectory();
+  private final CoalescedTask actionTask;
+  private final ListenerFeed feed;
+  private volatile LogStatus status = new LogStatus(0, 0, 0, 0, 0, "starting", 0, List.of());
 
-  public RaftLog(RaftLogOptions options) {
+  // Confined to the consensus thread.
+  private @Nullable RaftSession session;
+  private boolean isReopeningDue;
+  private long failedNanos;
+  private boolean isClosed;
+
+  // Confined to the writer thread once the log has started.
+  private @Nullable DataDirectory storage;
+
+  public RaftLog(RaftLogOptions options, LogEnvironment environment, Listener listener) {
     this.options = options;
+    this.environment = environment;
+    actionTask =
+        new CoalescedTask(environment.getExecutor(LogThread.CONSENSUS), this::executeActions);
+    feed = new ListenerFeed(listener, environment, directory, actionTask::scheduleRun);
   }
 
   /**
-   * Locks the data directory and binds the port. Recovery and replay continue in the background.
+   * Opens the files. Recovery and replay continue in the background.
+   *
+   * @throws IncompatibleDataException if they cannot be this server's; other errors are retried
    */
-  public synchronized void start(Listener listener) throws IOException {
-    DirectoryLock lock = DirectoryLock.acquireLock(options.dataDirectory());
-    var network = new RaftNetwork(options);
+  public void start() throws IncompatibleDataException {
     try {
-      network.openListener();
-      var executors = new NodeExecutors(network.getEventLoop());
-      var supervisor =
-          new RaftSupervisor(
-              options, network, executors, new ListenerFeed(listener), isSnapshotRequested);
-      running = new Running(lock, network, executors, supervisor);
-      supervisor.start();
-    } catch (IOException | RuntimeException e) {
-      running = null;
-      network.close();
-      lock.close();
+      storage = openStorage();
+    } catch (IncompatibleDataException e) {
       throw e;
+    } catch (IOException e) {
+      logger.warn("cannot open the data directory: {}", e.toString());
+    }
+    runOn(LogThread.WRITER, this::prepareSession);
+  }
+
+  /** Completes once the files are closed, which may be never if the disk has stalled. */
+  public CompletableFuture<Void> stop() {
+    var stopped = new CompletableFuture<Void>();
+    runOn(
+        LogThread.CONSENSUS,
+        () -> {
+          abort();
+          runOn(
+              LogThread.WRITER,
+              () -> {
+                closeStorage();
+                stopped.complete(null);
+              });
+        });
+    return stopped;
+  }
+
+  /** Call it on the consensus thread. The log then sends and acknowledges nothing further. */
+  public void abort() {
+    isClosed = true;
+    endSession("the server is stopping");
+  }
+
+  /** Call it on the consensus thread, every {@link Timeouts#TICK_NANOS}. */
+  public void handleTick() {
+    if (session != null) {
+      status = session.handleTick();
+      executeActions();
+    } else if (isReopeningDue && environment.readNanos() - failedNanos >= Timeouts.RETRY_NANOS) {
+      isReopeningDue = false;
+      runOn(LogThread.WRITER, this::prepareSession);
     }
   }
 
-  /** The caller must not modify {@code entry} afterwards. */
+  /**
+   * Call it on the consensus thread, with the authenticated {@code sender}.
+   *
+   * @return the frame's message for the replica, unless its sender is a fork or another server than
+   *     its id stands for
+   */
+  public @Nullable PeerMessage receiveFrame(Peer sender, PeerFrame frame) {
+    if (frame.hasMessage()) {
+      return directory.isKnown(sender) && directory.sharesHistory(sender, frame.getEpoch())
+          ? frame.getMessage()
+          : null;
+    }
+    if (session != null) {
+      session.handleFrame(sender, frame);
+      actionTask.scheduleRun();
+    }
+    return null;
+  }
+
+  /** Call it on the consensus thread. Returns whether {@code peer} is the server of its id. */
+  public boolean handleDisconnection(Peer peer) {
+    if (session != null && directory.isKnown(peer)) {
+      session.getCore().onPeerDisconnected(peer.getId());
+      actionTask.scheduleRun();
+    }
+    return directory.isKnown(peer);
+  }
+
+  /** Sends a message of the replica. Never blocks, and may drop it. */
+  public void sendMessage(int serverId, PeerMessage message) {
+    Peer peer = directory.findPeer(serverId);
+    if (peer != null) {
+      environment.sendFrame(
+          peer, PeerFrame.newBuilder().setEpoch(directory.getEpoch()).setMessage(message).build());
+    }
+  }
+
   @Override
   public void proposeEntry(long term, byte[] entry) {
     if (entry.length > MAX_ENTRY_BYTES || term < 1) {
@@ -66,78 +145,172 @@ public final class RaftLog implements ReplicatedLog, AutoCloseable {
           "an entry needs a positive term and at most %d bytes: term=%d bytes=%d"
               .formatted(MAX_ENTRY_BYTES, term, entry.length));
     }
-    RaftSession session = findSession();
-    if (session != null) {
-      session.proposeEntry(term, entry);
-    }
+    runInSession(
+        current -> current.getCore().proposeEntry(term, UnsafeByteOperations.unsafeWrap(entry)));
   }
 
   @Override
-  public CompletableFuture<Void> transferLeadership(int serverId) {
-    return runOperation(operations -> operations.transferLeadership(serverId, 0));
+  public CompletableFuture<OperationFinished> submitOperation(Operation operation) {
+    var result = new CompletableFuture<OperationFinished>();
+    runInSession(
+        current -> current.submitOperation(operation, result),
+        () ->
+            result.complete(
+                new OperationFinished(0, Operation.Outcome.NOT_LEADER, status.recoveryDetail())));
+    return result;
   }
 
   @Override
   public void replaceLeader(long term) {
-    RaftSession session = findSession();
-    if (session != null) {
-      session.replaceLeader(term);
-    }
-  }
-
-  @Override
-  public CompletableFuture<Void> changeMembers(List<Member> members) {
-    List<Member> target = List.copyOf(members);
-    return runOperation(operations -> operations.changeMembers(target));
+    runInSession(current -> current.getCore().replaceLeader(term));
   }
 
   @Override
   public void requestSnapshot() {
-    isSnapshotRequested.set(true);
+    runInSession(RaftSession::requestSnapshot);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> fetchSnapshot(int serverId, long minIndex) {
+    var result = new CompletableFuture<Boolean>();
+    runInSession(
+        current -> {
+          var _ = current.fetchSnapshot(serverId, minIndex).thenAccept(result::complete);
+        },
+        () -> result.complete(false));
+    return result;
+  }
+
+  @Override
+  public void suspendDelivery() {
+    runOn(LogThread.CONSENSUS, feed.prepareSuspension());
   }
 
   @Override
   public LogStatus getStatus() {
-    Running current = running;
-    return current == null
-        ? new LogStatus(0, 0, 0, 0, "not running", 0)
-        : current.supervisor().getStatus();
+    return status;
   }
 
-  /** Hands leadership over, if this server has it, and stops. */
-  @Override
-  public synchronized void close() {
-    Running current = running;
-    if (current == null) {
-      return;
+  private void runOn(LogThread thread, Runnable task) {
+    environment.getExecutor(thread).execute(task);
+  }
+
+  private void runInSession(Consumer<RaftSession> task) {
+    runInSession(task, () -> {});
+  }
+
+  private void runInSession(Consumer<RaftSession> task, Runnable ifOutOfService) {
+    runOn(
+        LogThread.CONSENSUS,
+        () -> {
+          if (session == null) {
+            ifOutOfService.run();
+          } else {
+            task.accept(session);
+            actionTask.scheduleRun();
+          }
+        });
+  }
+
+  private void executeActions() {
+    if (session != null) {
+      session.executeActions();
     }
-    transferLeadership(0)
-        .orTimeout(CLOSE_TRANSFER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-        .handle((_, _) -> true)
-        .join();
-    running = null;
-    current.supervisor().stop();
-    current.network().close();
+  }
+
+  private DataDirectory openStorage() throws IOException {
+    Peer self = options.self();
+    DataDirectory opened =
+        DataDirectory.open(
+            new DataDirectory.Options(
+                options.disk(),
+                self.getId(),
+                options.diskHook(),
+                options.segmentBytes(),
+                options.random(),
+                environment.getExecutor(LogThread.SEGMENTS)));
+    for (Peer stored : Peers.listPeers(RaftAdmin.findNewestMembership(opened.readStoredState()))) {
+      if (stored.getId() == self.getId()
+          && !stored.getAddress().equals(self.getAddress())
+          && opened.getDamage().isEmpty()) {
+        opened.close();
+        throw new IncompatibleDataException(
+            "the cluster knows server %d at %s, but it is configured at %s (host/raft/peer/worker/http)"
+                .formatted(self.getId(), stored.getAddress(), self.getAddress()));
+      }
+    }
+    return opened;
+  }
+
+  private void prepareSession() {
     try {
-      current.lock().close();
+      DataDirectory opened = storage == null ? openStorage() : storage;
+      storage = opened;
+      opened.getLog().checkWritable();
+      runOn(LogThread.CONSENSUS, () -> startSession(opened));
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      runOn(LogThread.CONSENSUS, () -> handleFailure(e));
     }
   }
 
-  private @Nullable RaftSession findSession() {
-    Running current = running;
-    return current == null ? null : current.supervisor().getSession();
+  private void startSession(DataDirectory opened) {
+    if (!isClosed) {
+      session =
+          new RaftSession(
+              new SessionContext(
+                  environment,
+                  opened,
+                  directory,
+                  feed,
+                  actionTask::scheduleRun,
+                  this::handleFailure),
+              options);
+      handleTick();
+    }
   }
 
-  private CompletableFuture<Void> runOperation(Consumer<LeaderOperations> operation) {
-    Running current = running;
-    RaftSession session = findSession();
-    if (current == null || session == null) {
-      return CompletableFuture.failedFuture(
-          new IllegalStateException("this server is out of service and does not lead"));
+  /** Logs a failure that repeats only once. */
+  private void handleFailure(IOException cause) {
+    String detail = "out of service after a local failure: " + cause;
+    if (!detail.equals(status.recoveryDetail())) {
+      logger.error("this server leaves service and repairs itself", cause);
     }
-    return CompletableFuture.runAsync(
-        () -> operation.accept(session.getOperations()), current.executors().getBlockingExecutor());
+    endSession(detail);
+    if (feed.getMembers().isEmpty()) {
+      feed.deliverMembership(options.contacts());
+    }
+    runOn(LogThread.WRITER, this::closeStorage);
+    isReopeningDue = !isClosed;
+    failedNanos = environment.readNanos();
+  }
+
+  private void endSession(String reason) {
+    if (session != null) {
+      session.endSession(reason);
+      session = null;
+    }
+    isReopeningDue = false;
+    LogStatus last = status;
+    status =
+        new LogStatus(
+            last.term(),
+            last.commitIndex(),
+            last.lastIndex(),
+            last.snapshotIndex(),
+            0,
+            reason,
+            0,
+            last.forkedServerIds());
+  }
+
+  private void closeStorage() {
+    try {
+      if (storage != null) {
+        storage.close();
+      }
+    } catch (IOException e) {
+      logger.warn("cannot close the data directory: {}", e.toString());
+    }
+    storage = null;
   }
 }

@@ -1,209 +1,259 @@
 package dev.tiller.server.consensus;
 
-import com.alipay.sofa.jraft.NodeManager;
-import com.alipay.sofa.jraft.entity.PeerId;
-import com.alipay.sofa.jraft.entity.Task;
-import com.alipay.sofa.jraft.error.OverloadException;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import dev.tiller.raft.Action;
+import dev.tiller.raft.Action.OperationFinished;
+import dev.tiller.raft.Operation;
+import dev.tiller.raft.RaftCore;
+import dev.tiller.raft.RaftOptions;
+import dev.tiller.raft.RaftStatus;
+import dev.tiller.raft.model.Entry;
+import dev.tiller.raft.model.Membership;
+import dev.tiller.raft.model.Peer;
+import dev.tiller.server.config.Timeouts;
+import dev.tiller.server.consensus.LogEnvironment.LogThread;
 import dev.tiller.server.consensus.ReplicatedLog.LogStatus;
-import dev.tiller.server.consensus.model.Metadata;
-import dev.tiller.server.consensus.storage.DataDirectory;
-import dev.tiller.server.consensus.storage.Memberships;
-import java.io.IOException;
-import java.nio.ByteBuffer;
+import dev.tiller.server.consensus.model.PeerFrame;
+import dev.tiller.server.consensus.model.SnapshotRequest;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One run of a JRaft node on an intact data directory, until it fails or the log is closed. */
+/**
+ * Joins one {@link RaftCore} to an open data directory, until the disk fails or the log is closed.
+ * All methods run on the consensus thread.
+ */
 final class RaftSession {
   private static final Logger logger = LoggerFactory.getLogger(RaftSession.class);
 
-  private static final int MAINTENANCE_TICKS = 5;
+  /** A voter with this backlog campaigns last, because it must apply it before it can serve. */
+  private static final int SLOW_CANDIDATE_BACKLOG = 500;
 
-  /** JRaft keeps a leader whose disk has stalled, because the followers alone are a quorum. */
-  private static final long MAX_LEADER_STALL_MILLIS = 1_000;
+  private final SessionContext context;
+  private final Peer self;
+  private final RaftCore core;
+  private final LogWriter writer;
+  private final SnapshotSender sender;
+  private final SnapshotScheduler scheduler;
+  private final SnapshotInstaller installer;
+  private final Map<Long, CompletableFuture<OperationFinished>> operations = new LinkedHashMap<>();
+  private long lastOperationId;
+  private RaftStatus status;
+  private Membership deliveredMembership = Membership.getDefaultInstance();
+  private long lastReplayedIndex;
+  private long lastTransferNanos;
+  private long appliedIndex;
+  private long appliedNanos;
+  private final long startNanos;
 
-  private final RaftNetwork network;
-  private final DataDirectory storage;
-  private final ListenerFeed feed;
-  private final Executor blockingExecutor;
-  private final CompletableFuture<Throwable> failure;
-  private final RaftNode node;
-  private final OutboundRpc outbound;
-  private final LeaderMonitor leaderMonitor;
-  private final LeaderOperations operations;
-  private final CompactionScheduler compaction;
-  private final AtomicBoolean isMaintaining = new AtomicBoolean();
-  private @Nullable Future<?> ticks;
-  private long tickCount;
-
-  /** {@code failure} ends the session, whether the session or its owner completes it. */
-  RaftSession(
-      RaftLogOptions options,
-      RaftNetwork network,
-      NodeExecutors executors,
-      DataDirectory storage,
-      ListenerFeed feed,
-      AtomicBoolean isSnapshotRequested,
-      CompletableFuture<Throwable> failure) {
-    this.network = network;
-    this.storage = storage;
-    this.feed = feed;
-    this.failure = failure;
-    blockingExecutor = executors.getBlockingExecutor();
-    node = new RaftNode(executors.getGroupId(), RaftMembers.toPeerId(options.self()));
-    outbound = new OutboundRpc(node, network, executors);
-    leaderMonitor = new LeaderMonitor(node, storage, blockingExecutor);
-    operations = new LeaderOperations(node, network);
-    compaction =
-        new CompactionScheduler(
-            options.compaction(), node, storage, outbound, blockingExecutor, isSnapshotRequested);
-  }
-
-  /** Loads the snapshot and starts to participate. Returns false if that failed. */
-  boolean start() {
-    PeerId self = node.getServerId();
-    Metadata metadata = storage.getMetadata().get();
-    var stateMachine = new RaftStateMachine(node, feed, outbound, blockingExecutor, failure);
-    var snapshots = new SnapshotAdapter(storage.getSnapshots(), network, blockingExecutor, self);
-    var settings = new NodeSettings(node);
-    settings.setFsm(stateMachine);
-    settings.setInitialConf(Memberships.toConfiguration(metadata.getMembership()));
-    settings.setServiceFactory(new StorageAdapters(storage, snapshots, self, failure));
-    NodeManager.getInstance().addAddress(self.getEndpoint());
-    if (!ScopedValue.where(JRaftExtensions.RPC_CLIENT, outbound).call(() -> node.init(settings))) {
-      failure.complete(new IOException("JRaft refused to start"));
-      return false;
-    }
-    node.getFsmCaller().addLastAppliedLogIndexListener(stateMachine::deliverMembers);
-    if (metadata.getIsMembershipForced()) {
-      var _ = node.resetPeers(Memberships.toConfiguration(metadata.getMembership()));
-    }
-    network.setHandler(
-        new InboundRpc(
-            node, storage, leaderMonitor, network.getEventLoop(), blockingExecutor, failure));
-    ticks =
-        network
-            .getEventLoop()
-            .scheduleWithFixedDelay(
-                this::handleTimers, 0, ElectionTimer.TICK_MILLIS, TimeUnit.MILLISECONDS);
-    return true;
-  }
-
-  /** Returns once JRaft's threads no longer use the storage or the listener. */
-  void stop() throws InterruptedException {
-    network.setHandler(RaftNetwork.OUT_OF_SERVICE);
-    if (ticks != null) {
-      ticks.cancel(false);
-    }
-    feed.revokeLeadership();
-    node.shutdown();
-    node.join();
-    feed.revokeLeadership();
-  }
-
-  LeaderOperations getOperations() {
-    return operations;
-  }
-
-  void proposeEntry(long term, byte[] entry) {
-    try {
-      node.apply(new Task(ByteBuffer.wrap(entry), null, term));
-    } catch (OverloadException | IllegalStateException e) {
-      logger.debug("dropped a proposal: term={}: {}", term, e.toString());
+  RaftSession(SessionContext context, RaftLogOptions options) {
+    this.context = context;
+    self = options.self();
+    startNanos = context.readNanos();
+    lastTransferNanos = startNanos;
+    appliedNanos = startNanos;
+    core =
+        new RaftCore(
+            new RaftOptions(
+                self, Peers.listPeers(options.contacts()), Timeouts.RAFT, options.limits()),
+            context.storage.readStoredState(),
+            options.random(),
+            startNanos);
+    writer = new LogWriter(context, core::onWriteCompleted);
+    sender = new SnapshotSender(context);
+    scheduler = new SnapshotScheduler(context, core, sender, options);
+    installer = new SnapshotInstaller(context, core, options.random(), scheduler::onSnapshotStored);
+    status = core.getStatus();
+    if (status.membership().getVotersCount() == 0) {
+      context.feed.deliverMembership(options.contacts());
+    } else {
+      deliverMembership();
     }
   }
 
-  void replaceLeader(long term) {
-    if (!node.holdsLeadership()) {
-      RaftNetwork.executeUnlessClosed(
-          network.getEventLoop(), () -> leaderMonitor.rejectLeader(term));
-    } else if (node.getTerm() == term) {
-      runMaintenance(() -> operations.transferLeadership(0, 0));
+  RaftCore getCore() {
+    return core;
+  }
+
+  void requestSnapshot() {
+    scheduler.requestSnapshot();
+  }
+
+  void submitOperation(Operation operation, CompletableFuture<OperationFinished> result) {
+    operations.put(++lastOperationId, result);
+    core.submitOperation(lastOperationId, operation);
+  }
+
+  /** A server that follows no leader may not know yet which history is its own. */
+  CompletableFuture<Boolean> fetchSnapshot(int serverId, long minIndex) {
+    Peer source = context.directory.findPeer(serverId);
+    return source == null || (status.recovery() != null && status.leaderId() == 0)
+        ? CompletableFuture.completedFuture(false)
+        : installer.beginFetch(source, minIndex);
+  }
+
+  void handleFrame(Peer peer, PeerFrame frame) {
+    if (frame.hasRaft() && frame.getRaft().getFrom().equals(peer)) {
+      core.onMessage(frame.getRaft());
+    } else if (frame.hasSnapshotChunk()) {
+      installer.handleChunk(frame.getSnapshotChunk());
+    } else if (frame.hasSnapshotRequest()) {
+      SnapshotRequest request = frame.getSnapshotRequest();
+      if (!context.directory.sharesHistory(peer, frame.getEpoch())) {
+        sender.refuseRequest(peer, request, "the two servers have different histories");
+      } else if (writer.getStallNanos(context.readNanos()) > Timeouts.DISK_STALL_NANOS) {
+        sender.refuseRequest(peer, request, "its disk has stalled");
+      } else {
+        sender.handleRequest(peer, request);
+      }
     }
   }
 
-  LogStatus getStatus() {
-    Metadata metadata = storage.getMetadata().get();
+  LogStatus handleTick() {
+    long nowNanos = context.readNanos();
+    core.advanceTime(nowNanos);
+    refreshStatus();
+    long backlog = Math.max(0, status.commitIndex() - context.feed.getAppliedIndex());
+    if (context.feed.getAppliedIndex() != appliedIndex || installer.isLoading()) {
+      appliedIndex = context.feed.getAppliedIndex();
+      appliedNanos = nowNanos;
+    }
+    boolean canApply = !installer.isLoading() && !context.feed.isSuspended();
+    core.setDeprioritized(!canApply || backlog > SLOW_CANDIDATE_BACKLOG);
+    boolean isLeader = status.leaderId() == self.getId();
+    installer.handleTimers(
+        isLeader ? null : context.directory.findPeer(status.leaderId()), nowNanos);
+    if (isLeader) {
+      transferLeadershipIfUnfit(backlog, nowNanos);
+    }
+    // After a failure of the disk, the new core replays entries that the listener already has.
+    if (canApply && lastReplayedIndex >= context.feed.getDeliveredIndex()) {
+      scheduler.startSnapshotIfDue(backlog, nowNanos);
+    }
     return new LogStatus(
-        node.getTerm(),
-        Math.max(node.getCommitIndex(), leaderMonitor.getLeaderCommitIndex()),
-        node.getLogManager().getLastLogIndex(),
-        storage.getSnapshots().getDescriptor().getPosition().getIndex(),
-        storage.isBelowFloor()
-            ? "waiting for a leader to send the log up to index " + metadata.getFloor().getIndex()
-            : "",
-        storage.getLog().getStallMillis());
+        status.term(),
+        status.commitIndex(),
+        status.lastIndex(),
+        context.storage.getSnapshots().getLatest().getIndex(),
+        backlog,
+        describeRecovery(nowNanos),
+        NANOSECONDS.toMillis(writer.getStallNanos(nowNanos)),
+        status.forkedPeers().stream().map(Peer::getId).toList());
   }
 
-  private void handleTimers() {
-    try {
-      leaderMonitor.handleTimers();
-      if (tickCount++ % MAINTENANCE_TICKS == 0) {
-        keepLinksConnected();
-        outbound.removeFormerFollowers();
-        compaction.startSnapshotIfDue();
-        checkLeadership();
-        checkForcedMembership();
+  void executeActions() {
+    for (Action action :
+        core.pollActions(installer.isLoading() ? 0 : context.feed.getFreeBytes())) {
+      executeAction(action);
+    }
+    writer.startNextWrite();
+  }
+
+  void endSession(String reason) {
+    context.endSession();
+    context.feed.revokeLeadership();
+    installer.abandonFetch(reason);
+    operations.forEach((id, result) ->
+        result.complete(new OperationFinished(id, Operation.Outcome.NOT_LEADER, reason)));
+  }
+
+  private void executeAction(Action action) {
+    switch (action) {
+      case Action.Send(var message) ->
+          context.environment.sendFrame(
+              message.getTo(), PeerFrame.newBuilder().setRaft(message).build());
+      case Action.Write write -> writer.addWrite(write);
+      case Action.ReadEntries read -> readEntries(read);
+      case Action.FetchSnapshot(var leader, var minIndex) -> {
+        refreshStatus();
+        installer.ensureFetch(leader, minIndex);
       }
-    } catch (RuntimeException e) {
-      failure.complete(e);
+      case Action.Apply(var entries) -> {
+        entries.forEach(context.feed::deliverEntry);
+        lastReplayedIndex = entries.getLast().getIndex();
+      }
+      case Action.LeadershipAcquired(var term, var epoch) ->
+          context.feed.grantLeadership(term, epoch);
+      case Action.LeadershipLost _ -> context.feed.revokeLeadership();
+      case OperationFinished finished -> {
+        refreshStatus();
+        CompletableFuture<OperationFinished> result = operations.remove(finished.operationId());
+        if (result != null) {
+          context.feed.queueCall(() -> result.complete(finished));
+        }
+      }
+      case Action.Halt(var reason) -> context.environment.failServer(reason);
     }
   }
 
-  /** An election then needs no TLS handshake. */
-  private void keepLinksConnected() {
-    for (PeerId voter : node.getConfiguration().listPeers()) {
-      if (!voter.equals(node.getServerId())) {
-        network.getLink(voter.getEndpoint());
+  private void readEntries(Action.ReadEntries read) {
+    context.runOnDisk(
+        LogThread.SEGMENTS,
+        () -> {
+          List<Entry> entries =
+              context
+                  .storage
+                  .getLog()
+                  .readEntries(read.firstIndex(), read.lastIndex(), read.maxBytes());
+          context.runOnConsensus(() -> core.onEntriesRead(read, entries));
+        });
+  }
+
+  private void refreshStatus() {
+    RaftStatus previous = status;
+    status = core.getStatus();
+    context.directory.setHistory(status.epoch(), status.forkedPeers());
+    Membership membership = status.membership();
+    boolean isSettled =
+        status.recovery() != null
+            || (membership.getOldVotersCount() == 0
+                && membership.getPosition().getIndex() <= status.commitIndex());
+    if (isSettled && membership.getVotersCount() > 0 && !membership.equals(deliveredMembership)) {
+      deliverMembership();
+    }
+    for (Peer peer : status.forkedPeers()) {
+      if (!previous.forkedPeers().contains(peer)) {
+        logger.error(
+            "refusing serverId={} at {}, whose history has diverged from this server's",
+            peer.getId(),
+            peer.getAddress());
       }
     }
   }
 
-  private void checkLeadership() {
-    boolean isLeader = node.isLeader(false);
-    if (isLeader && storage.getLog().getStallMillis() > MAX_LEADER_STALL_MILLIS) {
-      // If every disk has stalled, no voter qualifies and the leader stays.
-      long nextIndex = storage.getLog().getLastPosition().getIndex() + 1;
-      runMaintenance(() -> operations.transferLeadership(0, nextIndex));
-    } else if (!isLeader && feed.isLeading()) {
-      // JRaft reports the loss on the apply thread, which the listener may be blocking.
-      runMaintenance(() -> feed.revokeLeadershipIfLost(node));
+  private void deliverMembership() {
+    deliveredMembership = status.membership();
+    context.feed.deliverMembership(deliveredMembership);
+  }
+
+  /** The followers alone are a quorum, so the core would keep a leader that cannot work. */
+  private void transferLeadershipIfUnfit(long backlog, long nowNanos) {
+    boolean isDiskBehind =
+        writer.getStallNanos(nowNanos) > Timeouts.DISK_STALL_NANOS
+            && status.commitIndex() > status.durableIndex();
+    boolean isApplyStuck =
+        context.feed.isSuspended()
+            || !installer.getLoadFailure().isEmpty()
+            || (backlog > SLOW_CANDIDATE_BACKLOG && nowNanos - appliedNanos > Timeouts.STALL_NANOS);
+    if ((isDiskBehind || isApplyStuck) && nowNanos - lastTransferNanos > Timeouts.RETRY_NANOS) {
+      lastTransferNanos = nowNanos;
+      submitOperation(new Operation.TransferLeadership(0), new CompletableFuture<>());
     }
   }
 
-  /** An entry after the floor comes from a leader of the forced membership, which has logged it. */
-  private void checkForcedMembership() {
-    Metadata metadata = storage.getMetadata().get();
-    long settledIndex = Math.min(node.getCommitIndex(), storage.getLastPosition().getIndex());
-    if (metadata.getIsMembershipForced() && settledIndex > metadata.getFloor().getIndex()) {
-      runMaintenance(() -> {
-        try {
-          storage.getMetadata().updateMetadata(Metadata.Builder::clearIsMembershipForced);
-        } catch (IOException e) {
-          failure.complete(e);
-        }
-      });
+  private String describeRecovery(long nowNanos) {
+    RaftStatus.RecoveryStatus recovery = status.recovery();
+    if (recovery != null) {
+      boolean isOverdue =
+          status.leaderId() == 0 && nowNanos - startNanos > Timeouts.RECOVERY_ADVICE_NANOS;
+      return RecoveryText.describeRecovery(recovery, context.storage.getDamage(), isOverdue);
     }
-  }
-
-  /** Runs one task at a time. A task that is skipped or refused is repeated by a later tick. */
-  private void runMaintenance(Runnable task) {
-    if (isMaintaining.compareAndSet(false, true)) {
-      blockingExecutor.execute(() -> {
-        try {
-          task.run();
-        } catch (IllegalStateException e) {
-          logger.debug("cannot transfer leadership: {}", e.getMessage());
-        } finally {
-          isMaintaining.set(false);
-        }
-      });
-    }
+    return installer.getLoadFailure().isEmpty()
+        ? ""
+        : "it needs a peer's snapshot, because its own is unusable: " + installer.getLoadFailure();
   }
 }

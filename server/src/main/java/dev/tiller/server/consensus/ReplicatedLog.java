@@ -1,25 +1,31 @@
 package dev.tiller.server.consensus;
 
 import dev.tiller.core.model.Member;
+import dev.tiller.raft.Action.OperationFinished;
+import dev.tiller.raft.Operation;
+import dev.tiller.server.consensus.storage.FileContent;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** A consensus log of opaque entries. All methods are thread-safe and never block. */
 public interface ReplicatedLog {
+  int MAX_ENTRY_BYTES = 4 << 20;
+
   /**
-   * Appends {@code entry} if this server leads {@code term}. Any proposal may be dropped without
-   * notice; those that commit do so in call order.
+   * Appends {@code entry}, which the caller must not modify afterwards, if this server leads {@code
+   * term}. Any proposal may be dropped without notice; those that commit do so in call order.
    */
   void proposeEntry(long term, byte[] entry);
 
-  /**
-   * Hands leadership to {@code serverId}, or to the most up-to-date voter if it is 0. Completes
-   * once this server no longer leads.
-   */
-  CompletableFuture<Void> transferLeadership(int serverId);
+  /** Changes the membership or transfers leadership. Never completes exceptionally. */
+  CompletableFuture<OperationFinished> submitOperation(Operation operation);
+
+  /** Hands leadership to {@code serverId}, or to the most up-to-date voter if it is 0. */
+  default CompletableFuture<OperationFinished> transferLeadership(int serverId) {
+    return submitOperation(new Operation.TransferLeadership(serverId));
+  }
 
   /**
    * Stops following the leader of {@code term} and supports an election, although that leader may
@@ -27,47 +33,54 @@ public interface ReplicatedLog {
    */
   void replaceLeader(long term);
 
-  /**
-   * Changes the membership to {@code members}. Fails unless this server leads. A failure with
-   * {@link IllegalArgumentException} means that {@code members} were refused and nothing has
-   * changed.
-   */
-  CompletableFuture<Void> changeMembers(List<Member> members);
-
   /** Asks for a snapshot soon, regardless of how much the log has grown. */
   void requestSnapshot();
+
+  /**
+   * Makes one attempt to fetch a snapshot at {@code minIndex} or later from {@code serverId}, which
+   * takes one if necessary. The listener loads it unless the log has delivered that index by then.
+   *
+   * @return completes when the attempt has ended, with false if it could not begin
+   */
+  CompletableFuture<Boolean> fetchSnapshot(int serverId, long minIndex);
+
+  /**
+   * Soon delivers no further entry, until the listener has loaded a snapshot. Call it on the apply
+   * thread.
+   */
+  void suspendDelivery();
 
   LogStatus getStatus();
 
   /**
    * The state of the local log.
    *
+   * @param backlogEntryCount the committed entries that the listener has yet to receive
    * @param recoveryDetail empty if this server votes and acknowledges; otherwise what it waits for
    * @param diskStallMillis how long the oldest unfinished log write has taken, or 0
+   * @param forkedServerIds the servers whose history has diverged from this server's
    */
   record LogStatus(
       long term,
       long commitIndex,
       long lastIndex,
       long snapshotIndex,
+      long backlogEntryCount,
       String recoveryDetail,
-      long diskStallMillis) {}
+      long diskStallMillis,
+      List<Integer> forkedServerIds) {}
 
-  /** Serializes the state that was captured for a snapshot. Runs on a background thread. */
-  interface SnapshotWriter {
-    void writeTo(OutputStream output) throws IOException;
-  }
-
-  /**
-   * Receives the log. Calls are serial and in log order, except {@link #onLeadershipLost}, which
-   * may come from any thread. A call may block to apply backpressure.
-   */
+  /** Receives the log, in order, on {@link LogEnvironment.LogThread#APPLY}. */
   interface Listener {
     /** Indexes increase, with gaps for the log's internal entries. */
     void onCommitted(long index, byte[] entry);
 
-    /** Called after every entry of an earlier term has been passed to {@link #onCommitted}. */
-    void onLeadershipAcquired(long term);
+    /**
+     * Called after every entry of an earlier term has been passed to {@link #onCommitted}.
+     *
+     * @param epoch increases with each forced recovery
+     */
+    void onLeadershipAcquired(long term, long epoch);
 
     void onLeadershipLost(long term);
 
@@ -76,12 +89,16 @@ public interface ReplicatedLog {
 
     /**
      * Captures the state as of the last entry passed to {@link #onCommitted}, as the snapshot of
-     * the log up to {@code index}. If the future or the writer fails, the snapshot is abandoned and
-     * the log is kept.
+     * the log up to {@code index}. The result is written on another thread. If the future or the
+     * writing fails, the snapshot is abandoned and the log is kept.
      */
-    CompletableFuture<SnapshotWriter> captureSnapshot(long index);
+    CompletableFuture<FileContent> captureSnapshot(long index);
 
-    /** Replaces the state. Throws if {@code input} is damaged. */
-    void loadSnapshot(InputStream input) throws IOException;
+    /**
+     * Parses a snapshot, on another thread. Throws if {@code input} is damaged.
+     *
+     * @return replaces the state, in order with the other calls
+     */
+    Runnable readSnapshot(InputStream input) throws IOException;
   }
 }

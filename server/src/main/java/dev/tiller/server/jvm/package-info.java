@@ -1,4 +1,4 @@
-/** Tuning of the Java runtime: library loading, compiler warm-up and heap growth. */
+/** The Java runtime: threads, library loading, compiler warm-up and heap growth. */
 @NullMarked
 package dev.tiller.server.jvm;
 

@@ -176,6 +176,10 @@ public final class ServerMetrics implements AutoCloseable {
         "1 while this server neither votes nor acknowledges",
         () -> toInt(!log.getStatus().recoveryDetail().isEmpty()));
     registerGauge(
+        "log.forked.peers",
+        "Servers that this one refuses, because their history has diverged from its own",
+        () -> log.getStatus().forkedServerIds().size());
+    registerGauge(
         "log.disk.stall.seconds",
         "The age of the oldest unfinished log write",
         () -> log.getStatus().diskStallMillis() / 1e3);

@@ -1,150 +1,167 @@
 package dev.tiller.server.network;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import dev.tiller.core.model.Member;
 import dev.tiller.protocol.tls.Identity;
 import dev.tiller.protocol.tls.TlsContext;
 import dev.tiller.protocol.transport.Connection;
 import dev.tiller.protocol.transport.ConnectionHandler;
 import dev.tiller.protocol.transport.Limits;
+import dev.tiller.protocol.transport.LinkFilter;
 import dev.tiller.protocol.transport.Transport;
-import dev.tiller.protocol.wire.PeerMessage;
+import dev.tiller.raft.model.Peer;
+import dev.tiller.server.config.Timeouts;
+import dev.tiller.server.consensus.Peers;
+import dev.tiller.server.consensus.model.PeerFrame;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps one connection to every other member. The server with the lower id dials. Messages to a
- * member without a connection are dropped. Thread-safe.
+ * The transport between servers, on one event loop. A server connects to every address to which it
+ * sends, so two servers have two connections. Each sends on one of them for as long as that works,
+ * so they stay in touch while either can accept connections. A frame without a connection is
+ * dropped.
  */
-final class PeerMesh implements AutoCloseable {
+public final class PeerMesh implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(PeerMesh.class);
 
-  private static final long MIN_REDIAL_MILLIS = 10;
-  private static final long MAX_REDIAL_MILLIS = 200;
   private static final int MAX_LOGGED_FAILURES = 4;
 
-  /** Receives the mesh's events on an event loop, and must not block. */
-  interface Receiver {
-    void onMessage(int serverId, PeerMessage message, int byteCount);
+  /** Receives the mesh's events on its event loop, and must not block. */
+  public interface Receiver {
+    /** {@code sender} may be any server that has a certificate of this cluster. */
+    void onFrame(Peer sender, PeerFrame frame);
 
-    /** Messages in either direction may have been lost. */
-    void onDisconnected(int serverId);
+    /** Frames in either direction may have been lost. */
+    void onDisconnected(Peer peer);
   }
 
-  private final int selfId;
-  private final Transport transport;
+  private record Endpoint(int serverId, String address) {
+    Endpoint(Peer peer) {
+      this(peer.getId(), peer.getAddress());
+    }
+  }
+
+  private final Peer self;
   private final TlsContext tls;
-  private final Receiver receiver;
-  private final ScheduledExecutorService timer;
-  private final Map<Integer, Link> links = new ConcurrentHashMap<>();
-  private boolean closed;
+  private final Transport transport;
+  private final ScheduledExecutorService eventLoop;
+  private final Map<Endpoint, Link> links = new ConcurrentHashMap<>();
+  private @Nullable Receiver receiver;
 
-  PeerMesh(int selfId, Transport transport, TlsContext tls, Receiver receiver) {
-    this.selfId = selfId;
-    this.transport = transport;
+  public PeerMesh(Peer self, TlsContext tls, LinkFilter linkFilter) {
+    this.self = self;
     this.tls = tls;
-    this.receiver = receiver;
-    this.timer = transport.selectEventLoop();
+    transport = new Transport("peer", 1, linkFilter);
+    eventLoop = transport.selectEventLoop();
   }
 
-  /** Connects to new members, and disconnects from those that were removed or have moved. */
-  synchronized void updateMembers(List<Member> members) {
-    if (closed) {
-      return;
-    }
-    links
-        .values()
-        .removeIf(link -> {
-          boolean isObsolete = members.stream().noneMatch(link::leadsTo);
-          if (isObsolete) {
-            link.retireLink();
-          }
-          return isObsolete;
-        });
-    for (Member member : members) {
-      if (member.getId() != selfId && !links.containsKey(member.getId())) {
-        var link = new Link(member);
-        links.put(member.getId(), link);
-        link.scheduleDial();
+  /** Binds {@code address}, and runs {@code tick} on the event loop at the tick interval. */
+  public void start(InetSocketAddress address, Receiver newReceiver, Runnable tick)
+      throws IOException {
+    getExecutor().execute(() -> receiver = newReceiver);
+    transport.openListener(
+        address,
+        tls,
+        Limits.SERVER,
+        connection ->
+            connection.getPeer() instanceof Identity.Server ? new Channel(connection, null) : null);
+    var _ =
+        eventLoop.scheduleWithFixedDelay(
+            () -> {
+              long nowNanos = System.nanoTime();
+              links.values().removeIf(link -> !link.handleTimers(nowNanos));
+              tick.run();
+            },
+            0,
+            Timeouts.TICK_NANOS,
+            NANOSECONDS);
+  }
+
+  /** Returns the event loop. It discards the tasks that come after {@link #close}. */
+  public Executor getExecutor() {
+    return task -> {
+      try {
+        eventLoop.execute(task);
+      } catch (RejectedExecutionException e) {
+        logger.debug("discarded a task, because the server has stopped");
       }
+    };
+  }
+
+  /** Thread-safe. */
+  public void sendFrame(Peer peer, PeerFrame frame) {
+    Link link = links.computeIfAbsent(new Endpoint(peer), Link::new);
+    link.isUsed = true;
+    Channel channel = link.active;
+    if (channel != null) {
+      channel.connection.sendMessage(frame);
     }
-  }
-
-  void sendMessage(int serverId, PeerMessage message) {
-    Link link = links.get(serverId);
-    Connection connection = link == null ? null : link.connection;
-    if (connection != null) {
-      connection.sendMessage(message);
-    }
-  }
-
-  Set<Integer> getConnectedServerIds() {
-    return links.values().stream()
-        .filter(link -> link.connection != null)
-        .map(link -> link.member.getId())
-        .collect(Collectors.toUnmodifiableSet());
-  }
-
-  /** The handler factory of the peer port. It admits only members. */
-  @Nullable ConnectionHandler acceptConnection(Connection connection) {
-    Link link =
-        connection.getPeer() instanceof Identity.Server(int id) && id < selfId
-            ? links.get(id)
-            : null;
-    return link == null ? null : link.attachConnection(connection);
   }
 
   @Override
-  public synchronized void close() {
-    updateMembers(List.of());
-    closed = true;
+  public void close() {
+    transport.close();
   }
 
+  /** The connections with one server. */
   private final class Link {
-    final Member member;
-    volatile @Nullable Connection connection;
-    private boolean retired;
-    private long redialMillis;
+    final Endpoint endpoint;
+    volatile boolean isUsed;
+    volatile @Nullable Channel active;
+    @Nullable Channel standby;
+    boolean hasOutbound;
+    private long usedNanos = System.nanoTime();
+    private long nextDialNanos = usedNanos;
+    private long nextPingNanos = usedNanos;
+    private long redialNanos = Timeouts.TICK_NANOS;
     private final Set<String> loggedFailures = new HashSet<>();
 
-    Link(Member member) {
-      this.member = member;
+    Link(Endpoint endpoint) {
+      this.endpoint = endpoint;
     }
 
-    boolean leadsTo(Member other) {
-      return other.getId() == member.getId()
-          && other.getHost().equals(member.getHost())
-          && other.getPeerPort() == member.getPeerPort();
-    }
-
-    synchronized void retireLink() {
-      retired = true;
-      if (connection != null) {
-        connection.close();
+    /** Returns false once the link is unused and has no connection. */
+    boolean handleTimers(long nowNanos) {
+      if (isUsed) {
+        isUsed = false;
+        usedNanos = nowNanos;
       }
+      boolean isIdle = nowNanos - usedNanos > Timeouts.LINK_IDLE_NANOS;
+      if (!isIdle && !hasOutbound && nowNanos - nextDialNanos >= 0) {
+        openConnection();
+      }
+      Channel current = active;
+      if (current != null && nowNanos - nextPingNanos >= 0) {
+        nextPingNanos = nowNanos + Timeouts.PING_INTERVAL_NANOS;
+        current.sendPing(isIdle);
+        if (standby != null) {
+          standby.sendPing(isIdle);
+          if (standby.heardNanos - current.heardNanos > Timeouts.CONNECTION_SILENCE_NANOS) {
+            active = standby;
+            standby = current;
+          }
+        }
+      }
+      return !isIdle || hasOutbound || current != null;
     }
 
-    synchronized void scheduleDial() {
-      if (!retired && selfId < member.getId()) {
-        var _ = timer.schedule(this::openConnection, redialMillis, TimeUnit.MILLISECONDS);
-        redialMillis = Math.clamp(redialMillis * 2, MIN_REDIAL_MILLIS, MAX_REDIAL_MILLIS);
-      }
-    }
-
-    private synchronized void openConnection() {
-      if (retired) {
-        return;
-      }
+    private void openConnection() {
+      hasOutbound = true;
+      Member member =
+          Peers.toMember(Peer.newBuilder().setAddress(endpoint.address()).build(), false);
       var _ =
           transport
               .openConnection(
@@ -152,72 +169,130 @@ final class PeerMesh implements AutoCloseable {
                   member.getPeerPort(),
                   tls,
                   Limits.SERVER,
-                  this::attachConnection)
-              .whenComplete((_, error) -> {
-                if (error != null) {
-                  logFailure(error);
-                  scheduleDial();
-                }
-              });
+                  connection -> new Channel(connection, this))
+              .whenCompleteAsync(
+                  (_, error) -> {
+                    if (error != null) {
+                      endOutbound(error);
+                    }
+                  },
+                  getExecutor());
     }
 
     /** Logs each distinct failure of an outage once, as a dead peer is dialled often. */
-    private synchronized void logFailure(@Nullable Throwable cause) {
-      String failure = cause == null ? "closed by the peer" : String.valueOf(cause.getMessage());
-      if (!retired && loggedFailures.size() < MAX_LOGGED_FAILURES && loggedFailures.add(failure)) {
+    void endOutbound(@Nullable Throwable cause) {
+      hasOutbound = false;
+      nextDialNanos = System.nanoTime() + redialNanos;
+      redialNanos = Math.min(2 * redialNanos, Timeouts.MAX_REDIAL_NANOS);
+      String failure = cause == null ? "closed" : String.valueOf(cause.getMessage());
+      if (loggedFailures.size() < MAX_LOGGED_FAILURES && loggedFailures.add(failure)) {
         logger
             .atInfo()
-            .addKeyValue("server", member.getId())
+            .addKeyValue("server", endpoint.serverId())
             .addKeyValue("error", failure)
             .log("peer unreachable");
       }
     }
 
-    /** Marks the link as working. A completed handshake does not: the peer may still refuse it. */
-    private synchronized void confirmConnection() {
-      logger.atInfo().addKeyValue("server", member.getId()).log("peer connected");
-      redialMillis = 0;
-      loggedFailures.clear();
+    void attachChannel(Channel channel) {
+      if (channel.isOutbound()) {
+        logger.atInfo().addKeyValue("server", endpoint.serverId()).log("peer connected");
+        redialNanos = Timeouts.TICK_NANOS;
+        loggedFailures.clear();
+      }
+      // A peer connects again only after its end of the previous connection has closed.
+      for (Channel other : new Channel[] {standby, active}) {
+        if (other != null && other.isOutbound() == channel.isOutbound()) {
+          other.connection.close();
+          detachChannel(other);
+        }
+      }
+      if (active == null) {
+        active = channel;
+      } else {
+        standby = channel;
+      }
     }
 
-    synchronized @Nullable ConnectionHandler attachConnection(Connection candidate) {
-      if (retired || !candidate.getPeer().equals(new Identity.Server(member.getId()))) {
-        return null;
+    @SuppressWarnings("ReferenceEquality")
+    void detachChannel(Channel channel) {
+      if (channel == active) {
+        active = standby;
+        standby = null;
+        if (active == null && receiver != null && channel.peer != null) {
+          receiver.onDisconnected(channel.peer);
+        }
+      } else if (channel == standby) {
+        standby = null;
       }
-      if (connection != null) {
-        // The peer dials again only after its end of the previous connection has closed.
+    }
+  }
+
+  /** One connection. It joins a link once the peer has said who it is. */
+  private final class Channel implements ConnectionHandler {
+    final Connection connection;
+    @Nullable Peer peer;
+    long heardNanos;
+    private final @Nullable Link dialler;
+    private @Nullable Link link;
+
+    /** {@code dialler} is null for a connection that the peer has opened. */
+    Channel(Connection connection, @Nullable Link dialler) {
+      this.connection = connection;
+      this.dialler = dialler;
+      connection.sendMessage(PeerFrame.newBuilder().setHello(self).build());
+    }
+
+    boolean isOutbound() {
+      return dialler != null;
+    }
+
+    void sendPing(boolean isLinkIdle) {
+      if (isLinkIdle && isOutbound()) {
         connection.close();
-        receiver.onDisconnected(member.getId());
+      } else {
+        connection.sendMessage(PeerFrame.getDefaultInstance());
       }
-      connection = candidate;
-      return new ConnectionHandler() {
-        private boolean confirmed;
-
-        @Override
-        public void onFrame(ByteBuffer frame) throws IOException {
-          if (!confirmed) {
-            confirmed = true;
-            confirmConnection();
-          }
-          int byteCount = frame.remaining();
-          receiver.onMessage(member.getId(), PeerMessage.parseFrom(frame), byteCount);
-        }
-
-        @Override
-        public void onClosed(@Nullable Throwable cause) {
-          detachConnection(candidate, cause);
-        }
-      };
     }
 
-    private synchronized void detachConnection(
-        Connection closedConnection, @Nullable Throwable cause) {
-      if (closedConnection.equals(connection)) {
-        connection = null;
-        logFailure(cause);
-        receiver.onDisconnected(member.getId());
-        scheduleDial();
+    @Override
+    public void onFrame(ByteBuffer bytes) throws IOException {
+      heardNanos = System.nanoTime();
+      PeerFrame frame = PeerFrame.parseFrom(bytes);
+      if (peer == null) {
+        acceptHello(frame);
+      } else if (receiver != null && frame.getKindCase() != PeerFrame.KindCase.KIND_NOT_SET) {
+        receiver.onFrame(peer, frame);
       }
+    }
+
+    @Override
+    public void onClosed(@Nullable Throwable cause) {
+      if (link != null) {
+        link.detachChannel(this);
+      }
+      if (dialler != null) {
+        dialler.endOutbound(cause);
+      }
+    }
+
+    private void acceptHello(PeerFrame frame) throws IOException {
+      if (!frame.hasHello()) {
+        throw new IOException("the peer runs an incompatible version of Tiller");
+      }
+      Peer sender = frame.getHello();
+      var endpoint = new Endpoint(sender);
+      if (!connection.getPeer().equals(new Identity.Server(sender.getId()))
+          || (dialler != null && !dialler.endpoint.equals(endpoint))) {
+        throw new IOException(
+            "%s is configured as server %d at %s"
+                .formatted(connection, sender.getId(), sender.getAddress()));
+      }
+      // Throws for a malformed address, which could not be dialled.
+      var _ = Peers.toMember(sender, false);
+      peer = sender;
+      link = links.computeIfAbsent(endpoint, Link::new);
+      link.attachChannel(this);
     }
   }
 }

@@ -14,11 +14,10 @@ import dev.tiller.server.replica.ServerNode;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.List;
 import java.util.concurrent.Executor;
 
 /** Connects a {@link ServerNode} to its peers and workers. Thread-safe. */
-public final class ServerNetwork implements AutoCloseable {
+public final class ServerNetwork implements LogRunner.MessageReceiver, AutoCloseable {
   private static final int WORKER_THREAD_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 2);
 
@@ -31,11 +30,9 @@ public final class ServerNetwork implements AutoCloseable {
   private final Executor gatewayExecutor;
   private final BacklogLimit peerBacklog;
 
-  // Separate event loops, so that no amount of worker traffic makes this server look silent.
-  private final Transport peerTransport;
+  // Apart from the peers' event loop, so that no amount of worker traffic makes this server silent.
   private final Transport workerTransport;
 
-  private final PeerMesh mesh;
   private final WorkerConnections workerConnections = new WorkerConnections();
   private final TaskLogRelay logRelay;
 
@@ -51,20 +48,12 @@ public final class ServerNetwork implements AutoCloseable {
     this.gatewayExecutor = environment.getExecutor(Component.GATEWAY);
     this.peerBacklog =
         new BacklogLimit(environment.getExecutor(Component.REPLICA), MAX_PEER_BACKLOG_BYTES);
-    this.peerTransport = new Transport("peer", 1, linkFilter);
     this.workerTransport = new Transport("worker", WORKER_THREAD_COUNT, linkFilter);
-    this.mesh = new PeerMesh(self.getId(), peerTransport, tls, new PeerReceiver());
-    this.logRelay = new TaskLogRelay(workerConnections, mesh);
+    this.logRelay = new TaskLogRelay(workerConnections, environment, node::getStatus);
   }
 
-  /** Binds the peer port and the worker port. */
-  public void openListeners(InetAddress address, CertificateAuthority authority)
+  public void openWorkerListener(InetAddress address, CertificateAuthority authority)
       throws IOException {
-    peerTransport.openListener(
-        new InetSocketAddress(address, self.getPeerPort()),
-        tls,
-        Limits.SERVER,
-        mesh::acceptConnection);
     workerTransport.openListener(
         new InetSocketAddress(address, self.getWorkerPort()),
         tls,
@@ -75,14 +64,6 @@ public final class ServerNetwork implements AutoCloseable {
             new CertificateIssuer(authority, node),
             workerConnections,
             logRelay));
-  }
-
-  public void updateMembers(List<Member> members) {
-    mesh.updateMembers(members);
-  }
-
-  public void sendToPeer(int serverId, PeerMessage message) {
-    mesh.sendMessage(serverId, message);
   }
 
   public TaskLogSource getTaskLogSource() {
@@ -96,25 +77,21 @@ public final class ServerNetwork implements AutoCloseable {
   @Override
   public void close() {
     workerTransport.close();
-    mesh.close();
-    peerTransport.close();
   }
 
-  private final class PeerReceiver implements PeerMesh.Receiver {
-    @Override
-    public void onDisconnected(int serverId) {
-      node.onPeerDisconnected(serverId);
-    }
+  @Override
+  public void onDisconnected(int serverId) {
+    node.onPeerDisconnected(serverId);
+  }
 
-    @Override
-    public void onMessage(int serverId, PeerMessage message, int byteCount) {
-      if (message.hasLogRequest()) {
-        logRelay.onPeerRequest(serverId, message.getLogRequest());
-      } else if (message.hasLogChunk()) {
-        logRelay.onChunk(new Identity.Server(serverId), message.getLogChunk());
-      } else if (peerBacklog.tryAdmit(byteCount)) {
-        node.onPeerMessage(serverId, message);
-      }
+  @Override
+  public void onMessage(int serverId, PeerMessage message) {
+    if (message.hasLogRequest()) {
+      logRelay.onPeerRequest(serverId, message.getLogRequest());
+    } else if (message.hasLogChunk()) {
+      logRelay.onChunk(new Identity.Server(serverId), message.getLogChunk());
+    } else if (peerBacklog.tryAdmit(message.getSerializedSize())) {
+      node.onPeerMessage(serverId, message);
     }
   }
 }

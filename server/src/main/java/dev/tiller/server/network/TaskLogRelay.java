@@ -6,7 +6,10 @@ import dev.tiller.protocol.wire.GatewayMessage;
 import dev.tiller.protocol.wire.LogChunk;
 import dev.tiller.protocol.wire.LogRequest;
 import dev.tiller.protocol.wire.PeerMessage;
+import dev.tiller.server.replica.NodeStatus;
+import dev.tiller.server.replica.ServerEnvironment;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +18,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 
 /**
  * Relays requests for task output. The state does not say where a worker is connected, so a server
@@ -34,16 +38,21 @@ final class TaskLogRelay implements TaskLogSource {
   private record PendingRequest(Set<Identity> respondents, CompletableFuture<LogChunk> result) {}
 
   private final WorkerConnections workers;
-  private final PeerMesh peers;
+  private final ServerEnvironment environment;
+  private final Supplier<NodeStatus> statusSupplier;
   private final Map<Long, PendingRequest> pendingRequests = new ConcurrentHashMap<>();
 
   /** Starts at random, so that no answer to a previous process matches a request. */
   private final AtomicLong lastRequestId =
       new AtomicLong(ThreadLocalRandom.current().nextLong(1L << 62));
 
-  TaskLogRelay(WorkerConnections workers, PeerMesh peers) {
+  TaskLogRelay(
+      WorkerConnections workers,
+      ServerEnvironment environment,
+      Supplier<NodeStatus> statusSupplier) {
     this.workers = workers;
-    this.peers = peers;
+    this.environment = environment;
+    this.statusSupplier = statusSupplier;
   }
 
   @Override
@@ -58,7 +67,7 @@ final class TaskLogRelay implements TaskLogSource {
     var _ =
         askWorker(request)
             .thenAccept(chunk ->
-                peers.sendMessage(
+                environment.sendToPeer(
                     serverId,
                     PeerMessage.newBuilder()
                         .setLogChunk(chunk.toBuilder().setRequestId(request.getRequestId()))
@@ -89,7 +98,13 @@ final class TaskLogRelay implements TaskLogSource {
   }
 
   private CompletableFuture<LogChunk> askPeers(LogRequest request) {
-    Set<Integer> serverIds = peers.getConnectedServerIds();
+    NodeStatus status = statusSupplier.get();
+    List<Integer> serverIds =
+        status.servers().stream()
+            .filter(NodeStatus.Server::responsive)
+            .map(server -> server.member().getId())
+            .filter(serverId -> serverId != status.serverId())
+            .toList();
     if (serverIds.isEmpty()) {
       return CompletableFuture.completedFuture(NOT_CONNECTED);
     }
@@ -100,7 +115,7 @@ final class TaskLogRelay implements TaskLogSource {
               PeerMessage.newBuilder()
                   .setLogRequest(request.toBuilder().setRequestId(requestId))
                   .build();
-          serverIds.forEach(serverId -> peers.sendMessage(serverId, message));
+          serverIds.forEach(serverId -> environment.sendToPeer(serverId, message));
         });
   }
 

@@ -12,6 +12,7 @@ import dev.tiller.protocol.wire.ForwardedCommand;
 import dev.tiller.protocol.wire.ForwardedCommands;
 import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.server.concurrent.CoalescedTask;
+import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.replica.ServerEnvironment.Component;
 import dev.tiller.server.replica.ServerEnvironment.Stage;
 import java.util.ArrayDeque;
@@ -27,10 +28,6 @@ import org.jspecify.annotations.Nullable;
  * changes, it forwards the command again.
  */
 final class CommandForwarder {
-  private static final long USER_TIMEOUT_NANOS = 5_000_000_000L;
-  private static final long MEMBERSHIP_TIMEOUT_NANOS = 120_000_000_000L;
-  private static final long URGENT_RESEND_NANOS = 250_000_000;
-  private static final long USER_RESEND_NANOS = 1_000_000_000;
   private static final int MAX_MESSAGE_BYTES = 512 * 1024;
   private static final int TERM_HISTORY_LENGTH = 1 << 12;
 
@@ -111,7 +108,7 @@ final class CommandForwarder {
     }
   }
 
-  /** The leader no longer talks to a server that it has removed, not even to say so. */
+  /** The leader accepts no further command from a server that it has removed. */
   void confirmOwnRemoval() {
     for (Pending pending : List.copyOf(pendingById.values())) {
       Command command = pending.message.getCommand();
@@ -206,9 +203,9 @@ final class CommandForwarder {
       Command command = pending.message.getCommand();
       long timeoutNanos =
           MembershipChanges.isMembershipCommand(command)
-              ? MEMBERSHIP_TIMEOUT_NANOS
-              : USER_TIMEOUT_NANOS;
-      long resendNanos = isUrgent(command) ? URGENT_RESEND_NANOS : USER_RESEND_NANOS;
+              ? Timeouts.MEMBERSHIP_COMMAND_NANOS
+              : Timeouts.COMMAND_NANOS;
+      long resendNanos = isUrgent(command) ? Timeouts.RESEND_NANOS : Timeouts.RETRY_NANOS;
       if (!command.hasWorkerBatch() && nowNanos - pending.acceptedNanos >= timeoutNanos) {
         expired.add(pending);
       } else if (pending.decisions == null && nowNanos - pending.sentNanos >= resendNanos) {

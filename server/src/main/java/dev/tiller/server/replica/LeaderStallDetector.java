@@ -1,18 +1,14 @@
 package dev.tiller.server.replica;
 
 import dev.tiller.protocol.wire.PeerStatus;
+import dev.tiller.server.config.Timeouts;
+import dev.tiller.server.consensus.ReplicatedLog.LogStatus;
 import dev.tiller.server.gateway.Gateway;
-import java.util.function.BooleanSupplier;
 
 /** Decides whether the leader has stopped serving this server's reads or its workers' renewals. */
 final class LeaderStallDetector {
-  static final long STALL_NANOS = 2_000_000_000;
-
-  /** A leader that is only slow still sends its status. One that sends nothing is stuck. */
-  private static final long SILENT_STALL_NANOS = 700_000_000;
-
   private static final int MAX_STALL_BACKOFF_COUNT = 3;
-  private static final long STALL_BACKOFF_RESET_NANOS = 10_000_000_000L;
+  private static final int BACKLOG_ENTRY_COUNT = 32;
 
   private final NodeContext context;
   private final PeerTable peers;
@@ -20,7 +16,6 @@ final class LeaderStallDetector {
   private final CommandForwarder forwarder;
   private final ReadBarriers barriers;
   private final Gateway gateway;
-  private final BooleanSupplier isApplyBacklogged;
   private final ServiceMonitor monitor;
   private long observedTerm;
   private long observedTermNanos;
@@ -37,7 +32,6 @@ final class LeaderStallDetector {
       CommandForwarder forwarder,
       ReadBarriers barriers,
       Gateway gateway,
-      BooleanSupplier isApplyBacklogged,
       ServiceMonitor monitor) {
     this.context = context;
     this.peers = peers;
@@ -45,7 +39,6 @@ final class LeaderStallDetector {
     this.forwarder = forwarder;
     this.barriers = barriers;
     this.gateway = gateway;
-    this.isApplyBacklogged = isApplyBacklogged;
     this.monitor = monitor;
     this.observedTermNanos = context.readNanos();
   }
@@ -66,12 +59,13 @@ final class LeaderStallDetector {
 
   /** {@code leaderTerm} is the term of the leader that this server follows. */
   void detectStall(long leaderTerm, long nowNanos) {
-    long term = context.getLog().getStatus().term();
+    LogStatus log = context.getLog().getStatus();
+    long term = log.term();
     long previousIndex = observedIndex;
     observedIndex = replica.getApplied().appliedIndex();
     boolean catchingUp = monitor.isLagging() && observedIndex != previousIndex;
     // A server that is behind with apply cannot tell whether the leader is at fault.
-    if (term != observedTerm || isApplyBacklogged.getAsBoolean() || catchingUp) {
+    if (term != observedTerm || log.backlogEntryCount() > BACKLOG_ENTRY_COUNT || catchingUp) {
       if (term != observedTerm && stalledTerm != 0) {
         stallBackoffCount = Math.min(stallBackoffCount + 1, MAX_STALL_BACKOFF_COUNT);
         replacedNanos = nowNanos;
@@ -88,10 +82,10 @@ final class LeaderStallDetector {
         peers.countPeers(
                 status -> status.getRenewalsStalled() && status.getStalledTerm() == term, nowNanos)
             >= 2;
-    if (waitingNanos >= STALL_NANOS || reportedByPeers) {
+    if (waitingNanos >= Timeouts.STALL_NANOS || reportedByPeers) {
       monitor.suspendAttestations(nowNanos);
     }
-    if (nowNanos - replacedNanos > STALL_BACKOFF_RESET_NANOS) {
+    if (nowNanos - replacedNanos > Timeouts.BACKOFF_RESET_NANOS) {
       stallBackoffCount = 0;
     }
     PeerTable.Peer leader = peers.findPeer(replica.getLeaderId());
@@ -99,14 +93,16 @@ final class LeaderStallDetector {
         stallBackoffCount == 0
             && leader != null
             && leaderTerm == term
-            && nowNanos - leader.heardNanos >= SILENT_STALL_NANOS;
+            && nowNanos - leader.heardNanos >= Timeouts.SILENT_STALL_NANOS;
     // Replacing each new leader of a cluster that is short of CPU would let every lease run out.
     long timeoutNanos =
-        silent ? SILENT_STALL_NANOS : STALL_NANOS << Math.max(0, stallBackoffCount - 1);
+        silent
+            ? Timeouts.SILENT_STALL_NANOS
+            : Timeouts.STALL_NANOS << Math.max(0, stallBackoffCount - 1);
     boolean stalled =
         Math.min(waitingNanos, nowNanos - observedTermNanos) >= timeoutNanos
             && replica.getReloadReason() == null;
     stalledTerm = stalled || reportedByPeers ? term : 0;
-    renewalsStalled = stalled && !silent && barrierNanos < STALL_NANOS / 2;
+    renewalsStalled = stalled && !silent && barrierNanos < Timeouts.STALL_NANOS / 2;
   }
 }

@@ -68,6 +68,7 @@ final class Leadership {
 
   private final NodeContext context;
   private final PeerTable peers;
+  private final long epoch;
   private final Tip tip;
   private final CaughtUpPlanners planners;
   private final Controller controller;
@@ -82,14 +83,16 @@ final class Leadership {
   private long proposedNanos;
   private boolean ended;
 
-  Leadership(NodeContext context, PeerTable peers, long term, ClusterState applied) {
+  Leadership(NodeContext context, PeerTable peers, long term, long epoch, ClusterState applied) {
     this.context = context;
+    this.epoch = epoch;
     this.peers = peers;
     this.tip = new Tip(applied, context.serverId(), term);
     setTime();
     this.planners = new CaughtUpPlanners(context, peers, term, applied.getSequence());
     this.controller =
         new Controller(tip, planners, context.random().split(), context.counters().controller);
+    recordHistory();
     this.membershipChanges = new MembershipChanges(context, peers);
     this.entryPacer = new Pacer(ENTRY_INTERVAL_NANOS, ENTRY_BURST_COUNT, context.readNanos());
     this.stepTask =
@@ -195,6 +198,7 @@ final class Leadership {
     }
     Entry openEntry = tip.sealEntry();
     tip.restartAt(outcome.state());
+    recordHistory();
     sendDecisions(openEntry);
     inFlight.forEach(proposal -> controller.retryEntry(proposal.entry));
     controller.retryEntry(openEntry);
@@ -270,6 +274,10 @@ final class Leadership {
             PeerMessage.newBuilder()
                 .setDecisions(decisions.setTerm(getTerm()).setSequence(entry.getSequence()))));
     decisionsByOrigin.clear();
+  }
+
+  private void recordHistory() {
+    controller.recordHistory(epoch, context.environment().getMaxLeaseMillis());
   }
 
   private void setTime() {

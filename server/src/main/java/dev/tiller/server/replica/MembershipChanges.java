@@ -1,27 +1,44 @@
 package dev.tiller.server.replica;
 
-import com.google.common.base.Throwables;
 import dev.tiller.core.controller.Results;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
+import dev.tiller.core.model.IdempotencyKey;
 import dev.tiller.core.model.Member;
 import dev.tiller.core.model.Members;
 import dev.tiller.protocol.wire.Decision;
 import dev.tiller.protocol.wire.Decisions;
 import dev.tiller.protocol.wire.ForwardedCommand;
 import dev.tiller.protocol.wire.PeerMessage;
+import dev.tiller.raft.Action.OperationFinished;
+import dev.tiller.raft.Operation;
+import dev.tiller.server.consensus.Peers;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
-/** On the leader: adds and removes servers and transfers leadership, one operation at a time. */
+/**
+ * On the leader: adds and removes servers and transfers leadership, one command at a time, unless
+ * too few healthy voters would remain.
+ */
 final class MembershipChanges {
+  private static final int MAX_QUEUED_COUNT = 64;
+  private static final int MAX_RESULT_COUNT = 4096;
+
+  private record Request(int originId, ForwardedCommand message) {}
+
   private final NodeContext context;
   private final PeerTable peers;
-  private boolean busy;
+  private final ArrayDeque<Request> queue = new ArrayDeque<>();
+
+  /** A late copy of a command must not undo the commands that followed its first copy. */
+  private final SequencedMap<IdempotencyKey, CommandResult> resultsByKey = new LinkedHashMap<>();
+
+  private boolean isBusy;
 
   MembershipChanges(NodeContext context, PeerTable peers) {
     this.context = context;
@@ -32,112 +49,99 @@ final class MembershipChanges {
     return command.hasAddServer() || command.hasRemoveServer() || command.hasTransferLeader();
   }
 
-  /** Ignores a command while another runs; its server sends it again. */
+  /** The server that accepted a command sends it again until it has the result. */
   void executeCommand(int originId, ForwardedCommand message) {
-    if (busy) {
-      return;
+    var request = new Request(originId, message);
+    if (queue.size() < MAX_QUEUED_COUNT && !queue.contains(request)) {
+      queue.add(request);
+      startNextCommand();
     }
-    busy = true;
-    var _ =
-        startOperation(message.getCommand())
-            .exceptionally(MembershipChanges::describeFailure)
-            .thenAccept(
-                result -> context.runOnReplica(() -> finishOperation(originId, message, result)));
   }
 
-  private static CommandResult describeFailure(Throwable failure) {
-    Throwable cause = Throwables.getRootCause(failure);
-    String message = String.valueOf(cause.getMessage());
-    return cause instanceof IllegalArgumentException
-        ? Results.createError(Code.CONFLICT, "%s", message)
-        : Results.createError(Code.OUTCOME_UNKNOWN, "the change did not finish: %s", message);
+  private void startNextCommand() {
+    while (!isBusy && !queue.isEmpty()) {
+      Command command = queue.element().message().getCommand();
+      CommandResult known = resultsByKey.get(command.getIdempotencyKey());
+      CommandResult result = known == null ? checkCommand(command) : known;
+      if (result != null) {
+        finishCommand(result);
+      } else {
+        isBusy = true;
+        var _ =
+            context
+                .getLog()
+                .submitOperation(toOperation(command))
+                .thenAccept(finished -> context.runOnReplica(() -> handleOutcome(finished)));
+      }
+    }
   }
 
-  private void finishOperation(
-      int originId, ForwardedCommand message, @Nullable CommandResult result) {
-    busy = false;
-    if (result != null) {
-      Decision.Builder decision =
-          Decision.newBuilder().setRequestId(message.getRequestId()).setResult(result);
-      context.sendMessage(
-          originId,
-          PeerMessage.newBuilder().setDecisions(Decisions.newBuilder().addDecisions(decision)));
-    }
+  private void handleOutcome(OperationFinished finished) {
+    isBusy = false;
+    boolean isTransfer = queue.element().message().getCommand().hasTransferLeader();
+    finishCommand(
+        switch (finished.outcome()) {
+          case APPLIED -> isTransfer ? null : Results.APPLIED;
+          case UNCHANGED -> Results.UNCHANGED;
+          case REFUSED -> Results.createError(Code.CONFLICT, "%s", finished.detail());
+          case NOT_LEADER -> null;
+        });
+    startNextCommand();
   }
 
   /** A null result leaves the command to the next leader. */
-  private CompletableFuture<@Nullable CommandResult> startOperation(Command command) {
+  private void finishCommand(@Nullable CommandResult result) {
+    Request request = queue.remove();
+    if (result == null) {
+      return;
+    }
+    if (result.getCode() != Code.CONFLICT) {
+      resultsByKey.put(request.message().getCommand().getIdempotencyKey(), result);
+      if (resultsByKey.size() > MAX_RESULT_COUNT) {
+        resultsByKey.pollFirstEntry();
+      }
+    }
+    Decision.Builder decision =
+        Decision.newBuilder().setRequestId(request.message().getRequestId()).setResult(result);
+    context.sendMessage(
+        request.originId(),
+        PeerMessage.newBuilder().setDecisions(Decisions.newBuilder().addDecisions(decision)));
+  }
+
+  /** Returns null if the log decides. It knows which servers answer, but not which serve. */
+  private @Nullable CommandResult checkCommand(Command command) {
+    if (command.hasTransferLeader()) {
+      int targetId = command.getTransferLeader().getServerId();
+      return targetId == context.serverId() || findSuccessorId(targetId) != 0
+          ? null
+          : Results.createError(Code.CONFLICT, "no healthy voter matches serverId=%d", targetId);
+    }
+    List<Member> members = new ArrayList<>(peers.getMembers());
+    if (command.hasRemoveServer()) {
+      members.removeIf(member -> member.getId() == command.getRemoveServer().getServerId());
+    } else if (!peers.isMember(command.getAddServer().getMember().getId())) {
+      members.add(command.getAddServer().getMember());
+    }
+    // A new server counts as healthy: the log makes it a voter only once it has caught up.
+    return Members.isVoterMajority(members, id -> peers.isHealthy(id, context.readNanos()))
+        ? null
+        : Results.createError(Code.CONFLICT, "the new set of voters would have no healthy quorum");
+  }
+
+  private Operation toOperation(Command command) {
     if (command.hasAddServer()) {
-      return addServer(command.getAddServer().getMember());
+      Member member = command.getAddServer().getMember();
+      return new Operation.AddServer(
+          member.getId(), Peers.formatAddress(member), member.getVoter());
     }
     if (command.hasRemoveServer()) {
-      return removeServer(command.getRemoveServer().getServerId());
+      return new Operation.RemoveServer(command.getRemoveServer().getServerId());
     }
     int targetId = command.getTransferLeader().getServerId();
-    if (targetId == context.serverId()) {
-      return createCompletedResult(Results.UNCHANGED);
-    }
-    boolean possible =
-        peers.getMembers().stream()
-            .anyMatch(member ->
-                member.getVoter()
-                    && member.getId() != context.serverId()
-                    && (targetId == 0 || member.getId() == targetId)
-                    && isHealthy(member.getId()));
-    return possible
-        ? context.getLog().transferLeadership(targetId).thenApply(_ -> null)
-        : createCompletedResult(
-            Results.createError(Code.CONFLICT, "no healthy voter matches serverId=%d", targetId));
+    return new Operation.TransferLeadership(targetId == 0 ? findSuccessorId(0) : targetId);
   }
 
-  private CompletableFuture<@Nullable CommandResult> addServer(Member member) {
-    List<Member> members = new ArrayList<>(peers.getMembers());
-    if (members.contains(member)) {
-      return createCompletedResult(Results.UNCHANGED);
-    }
-    if (peers.isMember(member.getId())) {
-      return createCompletedResult(
-          Results.createError(
-              Code.CONFLICT,
-              "serverId=%d is a member with another address or role; remove it first",
-              member.getId()));
-    }
-    members.add(member);
-    members.sort(Comparator.comparingInt(Member::getId));
-    return changeMembers(members);
-  }
-
-  private CompletableFuture<@Nullable CommandResult> removeServer(int serverId) {
-    List<Member> members = new ArrayList<>(peers.getMembers());
-    if (!members.removeIf(member -> member.getId() == serverId)) {
-      return createCompletedResult(Results.UNCHANGED);
-    }
-    if (serverId == context.serverId() && hasHealthyQuorum(members)) {
-      return context.getLog().transferLeadership(0).thenApply(_ -> null);
-    }
-    return changeMembers(members);
-  }
-
-  private CompletableFuture<@Nullable CommandResult> changeMembers(List<Member> members) {
-    if (!hasHealthyQuorum(members)) {
-      return createCompletedResult(
-          Results.createError(Code.CONFLICT, "the new set of voters would have no healthy quorum"));
-    }
-    return context.getLog().changeMembers(members).thenApply(_ -> Results.APPLIED);
-  }
-
-  /** A new server counts as healthy: the log adds it only once it has caught up. */
-  private boolean hasHealthyQuorum(List<Member> members) {
-    return Members.isVoterMajority(members, id -> !peers.isMember(id) || isHealthy(id));
-  }
-
-  private boolean isHealthy(int serverId) {
-    PeerTable.Peer peer = peers.findPeer(serverId);
-    return peer == null || (peer.isResponsive(context.readNanos()) && peer.isServing());
-  }
-
-  private static CompletableFuture<@Nullable CommandResult> createCompletedResult(
-      CommandResult result) {
-    return CompletableFuture.completedFuture(result);
+  private int findSuccessorId(int targetId) {
+    return peers.findSuccessorId(id -> targetId == 0 || id == targetId, context.readNanos());
   }
 }

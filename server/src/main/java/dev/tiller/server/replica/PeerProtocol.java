@@ -7,11 +7,11 @@ import dev.tiller.core.state.Snapshot;
 import dev.tiller.core.state.StateBudget;
 import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.protocol.wire.PeerStatus;
+import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.consensus.ReplicatedLog.LogStatus;
 import dev.tiller.server.gateway.Gateway;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,21 +21,6 @@ import org.slf4j.LoggerFactory;
  */
 final class PeerProtocol {
   private static final Logger LOG = LoggerFactory.getLogger(PeerProtocol.class);
-
-  private static final long STATUS_INTERVAL_NANOS = 40_000_000;
-  private static final long SHORT_PAUSE_NANOS = 60_000_000;
-  private static final long LONG_PAUSE_NANOS = 1_000_000_000;
-
-  /** Less than the time after which a server tells its client that the outcome is unknown. */
-  private static final long MAX_DELAY_MILLIS = 4_000;
-
-  private static final long RETRY_NANOS = 1_000_000_000;
-
-  /**
-   * Exceeds the 3 s for which the log rejects a leader. If no election is possible, that leader's
-   * entries must arrive in between, since the stall may be for lack of this server's confirmation.
-   */
-  private static final long REPLACEMENT_RETRY_NANOS = 4_000_000_000L;
 
   private final NodeContext context;
   private final PeerTable peers;
@@ -62,8 +47,7 @@ final class PeerProtocol {
       Replica replica,
       CommandForwarder forwarder,
       ReadBarriers barriers,
-      Gateway gateway,
-      BooleanSupplier isApplyBacklogged) {
+      Gateway gateway) {
     this.context = context;
     this.peers = peers;
     this.replica = replica;
@@ -76,9 +60,8 @@ final class PeerProtocol {
     this.tickNanos = nowNanos;
     this.statusNanos = nowNanos;
     this.stallDetector =
-        new LeaderStallDetector(
-            context, peers, replica, forwarder, barriers, gateway, isApplyBacklogged, monitor);
-    this.leaderActionNanos = nowNanos - RETRY_NANOS;
+        new LeaderStallDetector(context, peers, replica, forwarder, barriers, gateway, monitor);
+    this.leaderActionNanos = nowNanos - Timeouts.RETRY_NANOS;
     this.nodeStatus = new NodeStatus(context.serverId(), 0, 0, false, "starting", List.of());
   }
 
@@ -87,10 +70,10 @@ final class PeerProtocol {
     return nodeStatus;
   }
 
-  void acquireLeadership(long term) {
+  void acquireLeadership(long term, long epoch) {
     ownLogTerm = term;
     if (replica.getReloadReason() == null && term >= leaderTerm) {
-      replica.startLeadership(term);
+      replica.startLeadership(term, epoch);
       expireDelayedCommands(context.readNanos());
       followLeader(context.serverId(), term);
       broadcastStatus(context.readNanos());
@@ -102,6 +85,15 @@ final class PeerProtocol {
       ownLogTerm = 0;
       replica.endLeadership();
     }
+  }
+
+  void setMembers(List<Member> members) {
+    peers.setMembers(members, context.readNanos());
+    if (!peers.isMember(context.serverId())) {
+      forwarder.confirmOwnRemoval();
+    }
+    // A read that follows the change must see it.
+    broadcastStatus(context.readNanos());
   }
 
   void beginShutdown() {
@@ -143,8 +135,6 @@ final class PeerProtocol {
         }
       }
       case DECISIONS -> forwarder.handleDecisions(message.getDecisions());
-      case STATE_REQUEST -> replica.serveState(peerId, message.getStateRequest());
-      case STATE_CHUNK -> replica.receiveState(message.getStateChunk());
       default -> {}
     }
   }
@@ -188,7 +178,7 @@ final class PeerProtocol {
       leadership.handleTimers(() -> collectAttestations(leadership));
       leadership.getController().recordStateBudget(findSmallestBudgetBytes());
     }
-    if (nowNanos - statusNanos < STATUS_INTERVAL_NANOS) {
+    if (nowNanos - statusNanos < Timeouts.STATUS_INTERVAL_NANOS) {
       return;
     }
     replica.handleTimers(nowNanos);
@@ -204,7 +194,10 @@ final class PeerProtocol {
   private void expireDelayedCommands(long nowNanos) {
     Leadership leadership = replica.getLeadership();
     Attestation applied =
-        replica.getTimeline().createAttestation(context.serverId(), MAX_DELAY_MILLIS, nowNanos);
+        replica
+            .getTimeline()
+            .createAttestation(
+                context.serverId(), Timeouts.MAX_COMMAND_DELAY_NANOS / 1_000_000, nowNanos);
     if (leadership != null && applied != null) {
       leadership.getController().setOldestAcceptedSequence(applied.getSequence());
     }
@@ -224,10 +217,10 @@ final class PeerProtocol {
   private void detectOwnPause(long nowNanos) {
     long pauseNanos = nowNanos - tickNanos;
     tickNanos = nowNanos;
-    if (pauseNanos >= SHORT_PAUSE_NANOS) {
+    if (pauseNanos >= Timeouts.PAUSE_NANOS) {
       peers.discountPause(pauseNanos, nowNanos);
     }
-    if (pauseNanos >= LONG_PAUSE_NANOS) {
+    if (pauseNanos >= Timeouts.RESPONSIVE_NANOS) {
       LOG.warn("this server did not run for {} ms", pauseNanos / 1_000_000);
       stallDetector.restartTimeout(nowNanos);
       monitor.suspendAttestations(nowNanos);
@@ -236,16 +229,17 @@ final class PeerProtocol {
   }
 
   private void replaceLeaderIfNeeded(long nowNanos) {
-    if (nowNanos - leaderActionNanos < RETRY_NANOS) {
+    if (nowNanos - leaderActionNanos < Timeouts.RETRY_NANOS) {
       return;
     }
     long stalledTerm = stallDetector.getStalledTerm();
     if (isLeading() && (shuttingDown || replica.getLeadership() == null)) {
       leaderActionNanos = nowNanos;
-      var _ = context.getLog().transferLeadership(findSuccessorId(nowNanos));
+      var _ = context.getLog().transferLeadership(peers.findSuccessorId(_ -> true, nowNanos));
     } else if (stalledTerm != 0
         && !isLeading()
-        && (stalledTerm != rejectedTerm || nowNanos - leaderActionNanos >= REPLACEMENT_RETRY_NANOS)
+        && (stalledTerm != rejectedTerm
+            || nowNanos - leaderActionNanos >= Timeouts.REPLACEMENT_RETRY_NANOS)
         && peers.isSharedByMajority(
             true, status -> status.getStalledTerm() == stalledTerm, nowNanos)) {
       LOG.warn("a majority finds the leader of term={} stalled", stalledTerm);
@@ -254,17 +248,6 @@ final class PeerProtocol {
       context.counters().leaderReplacements.increment();
       context.getLog().replaceLeader(stalledTerm);
     }
-  }
-
-  /** Returns a voter that serves, or 0 to let the log choose. */
-  private int findSuccessorId(long nowNanos) {
-    for (Member member : peers.getMembers()) {
-      PeerTable.Peer peer = peers.findPeer(member.getId());
-      if (member.getVoter() && peer != null && peer.isServing() && !peer.isSilent(nowNanos)) {
-        return peer.id;
-      }
-    }
-    return 0;
   }
 
   private String findUnavailableReason(LogStatus log, boolean hasQuorum, long nowNanos) {
@@ -286,7 +269,7 @@ final class PeerProtocol {
     if (monitor.isLagging() || !barriers.hasPassed()) {
       return "catching up with the log";
     }
-    return nowNanos - barriers.getPassedNanos() >= LeaderStallDetector.STALL_NANOS
+    return nowNanos - barriers.getPassedNanos() >= Timeouts.STALL_NANOS
         ? "no leader has applied its requests for 2 s"
         : "";
   }
@@ -312,11 +295,20 @@ final class PeerProtocol {
             new NodeStatus.Server(member, peer.status, peer.isResponsive(nowNanos), silentMillis));
       }
     }
-    int leaderId = hasQuorum && leaderTerm >= log.term() ? replica.getLeaderId() : 0;
+    int leaderId =
+        hasQuorum && leaderTerm >= log.term() && isLeaderActive() ? replica.getLeaderId() : 0;
     nodeStatus =
         new NodeStatus(context.serverId(), leaderId, log.term(), hasQuorum, reason, servers);
     gateway.setView(
         new Gateway.View(reason.isEmpty(), peers.getMembers(), peers.getFailedIds(nowNanos)));
+  }
+
+  /** A leader that has lost its quorum steps down without a new term. */
+  private boolean isLeaderActive() {
+    PeerTable.Peer leader = peers.findPeer(replica.getLeaderId());
+    return (leader == null || leader.status == null)
+        ? isLeading()
+        : leader.status.getLeaderTerm() != 0;
   }
 
   private PeerStatus createStatus(String unavailableReason, long nowNanos) {

@@ -4,6 +4,7 @@ import dev.tiller.core.model.ChainHead;
 import dev.tiller.core.model.Member;
 import dev.tiller.core.model.Members;
 import dev.tiller.protocol.wire.PeerStatus;
+import dev.tiller.server.config.Timeouts;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -16,10 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The members, and the latest that this server has heard from each of the others. */
 final class PeerTable {
-  /** A suspicion only moves workers to their standby connections, so it can be quick. */
-  private static final long SUSPICION_NANOS = 160_000_000;
-
-  private static final long RESPONSIVE_NANOS = 1_000_000_000;
   private static final long MAX_WALL_CLOCK_SKEW_MILLIS = 10_000;
 
   static final class Peer {
@@ -34,16 +31,16 @@ final class PeerTable {
     }
 
     boolean isResponsive(long nowNanos) {
-      return status != null && nowNanos - heardNanos < RESPONSIVE_NANOS;
+      return status != null && nowNanos - heardNanos < Timeouts.RESPONSIVE_NANOS;
     }
 
     boolean isSilent(long nowNanos) {
-      return nowNanos - heardNanos >= SUSPICION_NANOS;
+      return nowNanos - heardNanos >= Timeouts.SUSPICION_NANOS;
     }
 
     void markSilent(long nowNanos) {
       if (!isSilent(nowNanos)) {
-        heardNanos = nowNanos - SUSPICION_NANOS;
+        heardNanos = nowNanos - Timeouts.SUSPICION_NANOS;
       }
     }
 
@@ -118,6 +115,30 @@ final class PeerTable {
       }
     }
     return true;
+  }
+
+  /** Returns true for this server, and for one that is not a member yet. */
+  boolean isHealthy(int id, long nowNanos) {
+    Peer peer = peers.get(id);
+    return peer == null || (peer.isResponsive(nowNanos) && peer.isServing());
+  }
+
+  /** Returns another voter that serves and that {@code isAcceptable}, or 0. */
+  int findSuccessorId(IntPredicate isAcceptable, long nowNanos) {
+    int successorId = 0;
+    for (Member member : members) {
+      Peer peer = peers.get(member.getId());
+      if (member.getVoter()
+          && peer != null
+          && isAcceptable.test(peer.id)
+          && isHealthy(peer.id, nowNanos)) {
+        if (!peer.isSilent(nowNanos)) {
+          return peer.id;
+        }
+        successorId = peer.id;
+      }
+    }
+    return successorId;
   }
 
   /** Counts the responsive peers whose status passes. */

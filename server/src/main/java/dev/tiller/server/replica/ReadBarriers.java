@@ -3,6 +3,7 @@ package dev.tiller.server.replica;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.ReadBarrier;
+import dev.tiller.server.config.Timeouts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -16,7 +17,6 @@ import java.util.function.Consumer;
 final class ReadBarriers {
   private static final Command BARRIER =
       Command.newBuilder().setReadBarrier(ReadBarrier.getDefaultInstance()).build();
-  private static final long PROBE_INTERVAL_NANOS = 250_000_000;
   private static final int MAX_BARRIERS_IN_FLIGHT = 2;
 
   private final NodeContext context;
@@ -31,7 +31,7 @@ final class ReadBarriers {
     this.context = context;
     this.forwarder = forwarder;
     this.passedNanos = context.readNanos();
-    this.sentNanos = passedNanos - PROBE_INTERVAL_NANOS;
+    this.sentNanos = passedNanos - Timeouts.RESEND_NANOS;
   }
 
   static boolean isPassed(CommandResult result) {
@@ -46,7 +46,7 @@ final class ReadBarriers {
   }
 
   void sendProbeIfDue(long nowNanos) {
-    if (inFlightCount == 0 && nowNanos - sentNanos >= PROBE_INTERVAL_NANOS) {
+    if (inFlightCount == 0 && nowNanos - sentNanos >= Timeouts.RESEND_NANOS) {
       sendBarrier();
     }
   }

@@ -2,7 +2,6 @@ package dev.tiller.server.replica;
 
 import dev.tiller.core.model.ChainHead;
 import dev.tiller.core.model.Command;
-import dev.tiller.core.model.Entry;
 import dev.tiller.core.model.Incident;
 import dev.tiller.core.model.RepairJob;
 import dev.tiller.core.state.ClusterState;
@@ -10,11 +9,9 @@ import dev.tiller.core.state.EntryApplier;
 import dev.tiller.core.state.Scrubber;
 import dev.tiller.core.state.Snapshot;
 import dev.tiller.protocol.wire.PeerMessage;
-import dev.tiller.protocol.wire.StateChunk;
-import dev.tiller.protocol.wire.StateRequest;
 import dev.tiller.server.concurrent.CoalescedTask;
 import dev.tiller.server.concurrent.Pacer;
-import dev.tiller.server.consensus.ReplicatedLog.SnapshotWriter;
+import dev.tiller.server.consensus.storage.FileContent;
 import dev.tiller.server.replica.ServerEnvironment.Component;
 import dev.tiller.server.replica.ServerEnvironment.Stage;
 import java.io.IOException;
@@ -37,20 +34,17 @@ final class Replica {
   private final StatePublisher publisher;
   private final DivergenceDetector divergence = new DivergenceDetector();
   private final StoredTimeline timeline;
-  private final StateSource stateSource;
   private final ScrubSchedule scrubSchedule;
   private final SnapshotGate snapshotGate;
-  private final CatchUpFetch catchUpFetch;
+  private final StateFetcher fetcher;
   private final IncidentReporter incidents;
   private final CoalescedTask acknowledgeTask;
   private final Pacer acknowledgePacer;
   private ClusterState applied = ClusterState.EMPTY;
-  // Also read by the log's thread.
-  private volatile long appliedIndex;
-  // The last index that the log has delivered. A state from a peer can be ahead of it.
-  private long deliveredIndex;
+  private long appliedIndex;
+  // Entries of earlier terms were not predicted from the state that this process holds.
+  private long firstLedTerm = Long.MAX_VALUE;
   private @Nullable Leadership leadership;
-  private @Nullable StateReload reload;
   private int leaderId;
 
   Replica(
@@ -61,8 +55,7 @@ final class Replica {
     this.publisher = publisher;
     this.timeline = new StoredTimeline(context);
     this.snapshotGate = new SnapshotGate(context, peers, divergence);
-    this.stateSource = new StateSource(context, snapshotGate);
-    this.catchUpFetch = new CatchUpFetch(context, peers, this::skipToSnapshot);
+    this.fetcher = new StateFetcher(context, peers);
     this.scrubSchedule = new ScrubSchedule(context, this::handleScrubReport);
     this.incidents = new IncidentReporter(context, this::submitCommand);
     this.acknowledgePacer = new Pacer(ACKNOWLEDGE_INTERVAL_NANOS, 4, context.readNanos());
@@ -73,11 +66,6 @@ final class Replica {
 
   Snapshot getApplied() {
     return new Snapshot(applied, appliedIndex);
-  }
-
-  /** Thread-safe. */
-  long getAppliedIndex() {
-    return appliedIndex;
   }
 
   DivergenceDetector getDivergence() {
@@ -94,15 +82,16 @@ final class Replica {
 
   /** Returns why the state is being reloaded from a peer, or null. */
   @Nullable String getReloadReason() {
-    return reload == null ? null : reload.getReason();
+    return fetcher.getReloadReason();
   }
 
-  void captureSnapshot(long logIndex, CompletableFuture<SnapshotWriter> future) {
-    if (reload != null) {
+  private boolean isReloading() {
+    return getReloadReason() != null;
+  }
+
+  void captureSnapshot(long logIndex, CompletableFuture<FileContent> future) {
+    if (isReloading()) {
       future.completeExceptionally(new IOException("the state is being reloaded from a peer"));
-    } else if (appliedIndex > deliveredIndex) {
-      // `cluster recover` would reuse the indexes in between, and this server would skip them.
-      future.completeExceptionally(new IOException("the state is ahead of the local log"));
     } else {
       snapshotGate.holdSnapshot(getApplied(), logIndex, future);
     }
@@ -116,9 +105,10 @@ final class Replica {
     leaderId = newLeaderId;
   }
 
-  void startLeadership(long term) {
+  void startLeadership(long term, long epoch) {
+    firstLedTerm = Math.min(firstLedTerm, term);
     endLeadership();
-    leadership = new Leadership(context, peers, term, applied);
+    leadership = new Leadership(context, peers, term, epoch, applied);
   }
 
   void endLeadership() {
@@ -128,21 +118,16 @@ final class Replica {
     }
   }
 
-  /** {@code parsed} is the content of {@code bytes}, if the caller has it. */
-  void applyEntry(long index, byte[] bytes, @Nullable Entry parsed) {
-    deliveredIndex = Math.max(deliveredIndex, index);
-    if (reload != null) {
-      reload.bufferEntry(index, bytes);
-      return;
-    }
-    if (index <= appliedIndex) {
-      // A state that was reloaded from a peer can be ahead of the local log.
+  void applyEntry(long index, byte[] bytes) {
+    if (isReloading()) {
+      // The snapshot that ends the reload covers this entry.
       return;
     }
     long startNanos = context.readNanos();
     EntryApplier.Outcome predicted =
         leadership == null ? null : leadership.takePredictedOutcome(bytes, applied);
-    EntryApplier.Outcome outcome = predicted == null ? computeOutcome(bytes, parsed) : predicted;
+    EntryApplier.Outcome outcome =
+        predicted == null ? EntryApplier.applyEntry(applied, bytes) : predicted;
     applied = outcome.state();
     appliedIndex = index;
     divergence.recordState(index, applied);
@@ -157,12 +142,6 @@ final class Replica {
     }
   }
 
-  private EntryApplier.Outcome computeOutcome(byte[] bytes, @Nullable Entry parsed) {
-    return parsed == null
-        ? EntryApplier.applyEntry(applied, bytes)
-        : EntryApplier.applyEntry(applied, parsed);
-  }
-
   private void publishEntry(EntryApplier.Applied success, byte[] bytes) {
     context.counters().appliedEntries.increment();
     if (!checkFeatureLevel()) {
@@ -170,6 +149,7 @@ final class Replica {
     }
     publisher.addEntry(success, bytes);
     if (success.entry().getProposerId() != context.serverId()
+        || success.entry().getTerm() < firstLedTerm
         || peers.isVoterMajority(id -> id == context.serverId())) {
       publisher.confirmHead(applied.getHead());
       if (peers.isFirstServingFollower(leaderId, context.readNanos())
@@ -201,7 +181,7 @@ final class Replica {
 
   void confirmHead(PeerTable.Peer peer, ChainHead head) {
     peer.head = head;
-    if (reload == null) {
+    if (!isReloading()) {
       publisher.confirmHead(head);
     }
   }
@@ -212,31 +192,22 @@ final class Replica {
     incidents.addRejection(index, reason, leadership != null);
   }
 
-  /** Takes a snapshot that the log has loaded, unless a reloaded state is already ahead of it. */
   void installSnapshot(Snapshot snapshot) {
-    deliveredIndex = Math.max(deliveredIndex, snapshot.appliedIndex());
-    if (reload != null || snapshot.appliedIndex() >= appliedIndex) {
-      replaceState(snapshot);
-    }
-  }
-
-  private void skipToSnapshot(Snapshot snapshot) {
-    if (leadership == null && snapshot.appliedIndex() > appliedIndex) {
-      replaceState(snapshot);
-    }
-  }
-
-  private void replaceState(Snapshot snapshot) {
-    reload = null;
+    String reloadReason = getReloadReason();
+    fetcher.endReload();
     applied = snapshot.state();
     appliedIndex = snapshot.appliedIndex();
     snapshotGate.abandonSnapshot("the state was replaced");
-    stateSource.dropTransfers();
     divergence.clear();
     divergence.recordState(appliedIndex, applied);
     scrubSchedule.discardPass();
     if (checkFeatureLevel()) {
       publisher.replaceState(applied);
+    }
+    if (reloadReason != null) {
+      context.counters().reloads.increment();
+      incidents.reportIncident(
+          Incident.Kind.REPLICA_RELOADED, "server:" + context.serverId(), reloadReason);
     }
   }
 
@@ -250,58 +221,30 @@ final class Replica {
   }
 
   void handleTimers(long nowNanos) {
-    stateSource.handleTimers(nowNanos);
     snapshotGate.releaseIfConfirmed();
     incidents.handleTimers(applied, leadership != null, nowNanos);
     scrubSchedule.startPassIfDue(applied, nowNanos);
-    if (reload != null) {
-      reload.handleTimers(nowNanos);
-    } else if (peers.isVoterMajority(divergence::isDisagreeing)) {
+    fetcher.handleTimers(appliedIndex, nowNanos);
+    if (isReloading()) {
+      return;
+    }
+    if (peers.isVoterMajority(divergence::isDisagreeing)) {
       startReload("its digest at index=%d differs from the majority's".formatted(appliedIndex));
     } else {
       timeline.recordSequence(publisher.getState().getSequence(), nowNanos);
-      catchUpFetch.handleTimers(appliedIndex, nowNanos);
-    }
-  }
-
-  void serveState(int peerId, StateRequest request) {
-    if (reload == null) {
-      stateSource.handleRequest(peerId, request, getApplied());
-    }
-  }
-
-  void receiveState(StateChunk chunk) {
-    if (reload != null) {
-      reload.handleChunk(chunk);
-    } else {
-      catchUpFetch.handleChunk(chunk);
     }
   }
 
   private void startReload(String reason) {
     LOG.error("leaving service to reload the state from a peer: {}", reason);
     endLeadership();
-    catchUpFetch.cancelTransfer();
     getTimeline().clear();
     incidents.discardRejections();
-    reload = new StateReload(context, peers, reason, appliedIndex, this::finishReload);
-  }
-
-  @SuppressWarnings("ReferenceEquality")
-  private void finishReload(StateReload finished, Snapshot snapshot) {
-    if (reload != finished) {
-      return;
-    }
-    replaceState(snapshot);
-    finished.getBufferedEntries().forEach(entry -> applyEntry(entry.index(), entry.bytes(), null));
-    context.counters().reloads.increment();
-    context.getLog().requestSnapshot();
-    incidents.reportIncident(
-        Incident.Kind.REPLICA_RELOADED, "server:" + context.serverId(), finished.getReason());
+    fetcher.startReload(reason);
   }
 
   private void handleScrubReport(Scrubber.Report report) {
-    if (reload != null) {
+    if (isReloading()) {
       // A reload waits for a quorum, and a rebuild needs none. Slot lists become assignments, so
       // they must not be rebuilt from damaged primary records.
       rebuildDerivedRecords(report.withoutSlotLists());

@@ -13,7 +13,7 @@ public interface ServerEnvironment {
     REPLICA,
     GATEWAY,
     PLANNER,
-    /** The scrubber and state transfers. A task may take seconds. */
+    /** The scrubber. A task may take seconds. */
     BACKGROUND
   }
 
@@ -51,11 +51,6 @@ public interface ServerEnvironment {
   void sendToPeer(int serverId, PeerMessage message);
 
   void recordLatency(Stage stage, long nanos);
-
-  /** Returns how many committed entries may wait for apply before the log's thread is blocked. */
-  default int getApplyQueueLimit() {
-    return 64;
-  }
 
   /** Returns the least lag at which a server fetches a peer's state instead of replaying. */
   default int getMinFetchLagEntryCount() {

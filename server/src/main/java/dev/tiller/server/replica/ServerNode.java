@@ -13,7 +13,9 @@ import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.Snapshot;
 import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.server.concurrent.CoalescedTask;
+import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.consensus.ReplicatedLog;
+import dev.tiller.server.consensus.storage.FileContent;
 import dev.tiller.server.gateway.Gateway;
 import dev.tiller.server.gateway.GatewayHost;
 import dev.tiller.server.replica.ServerEnvironment.Component;
@@ -29,13 +31,12 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One server's logic, without I/O or threads. Create it, open the log with it as the listener, call
- * {@link #start}, and then {@link #handleTimers} every {@link #TICK_MILLIS}. All methods are
- * thread-safe. Futures complete on the replica's executor, so their callbacks must be brief.
+ * One server's logic, without I/O or threads. Create it and a log that calls it on the replica's
+ * executor, call {@link #start}, start the log, and then call {@link #handleTimers} every {@link
+ * Timeouts#TICK_NANOS}. Other methods than the listener's are thread-safe. Futures complete on the
+ * replica's executor, so their callbacks must be brief.
  */
 public final class ServerNode implements ReplicatedLog.Listener {
-  public static final int TICK_MILLIS = 10;
-
   /** Beyond these, requests are refused as OVERLOADED. */
   private static final int MAX_PENDING_COMMANDS = 1024;
 
@@ -53,13 +54,11 @@ public final class ServerNode implements ReplicatedLog.Listener {
   private final PlannerService plannerService;
   private final PeerProtocol protocol;
   private final CoalescedTask tickTask;
-  private final ApplyQueue applyQueue;
   private final AdmissionLimit commandAdmission = new AdmissionLimit(MAX_PENDING_COMMANDS);
   private final AdmissionLimit readAdmission = new AdmissionLimit(MAX_PENDING_READS);
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
   private volatile @Nullable ReplicatedLog log;
   private volatile boolean shuttingDown;
-  private long deferredLeadershipTerm;
 
   /** {@code seed} must differ for each start of a server. */
   public ServerNode(int serverId, ServerEnvironment environment, long seed) {
@@ -82,11 +81,8 @@ public final class ServerNode implements ReplicatedLog.Listener {
     startLatencies = new StartLatencies(environment.readWallMillis());
     publisher = new StatePublisher(forwarder, changeLog, startLatencies, gateway::setState);
     replica = new Replica(context, peers, forwarder, publisher);
-    applyQueue = new ApplyQueue(context, replica);
     plannerService = new PlannerService(context, publisher::getState);
-    protocol =
-        new PeerProtocol(
-            context, peers, replica, forwarder, barriers, gateway, applyQueue::isBacklogged);
+    protocol = new PeerProtocol(context, peers, replica, forwarder, barriers, gateway);
     tickTask = new CoalescedTask(environment.getExecutor(Component.REPLICA), this::handleTick);
   }
 
@@ -106,10 +102,6 @@ public final class ServerNode implements ReplicatedLog.Listener {
   }
 
   private void handleTick() {
-    if (deferredLeadershipTerm != 0) {
-      protocol.acquireLeadership(deferredLeadershipTerm);
-      deferredLeadershipTerm = 0;
-    }
     protocol.handleTick();
     if (shuttingDown
         && commandAdmission.getPendingCount() + readAdmission.getPendingCount() == 0
@@ -254,46 +246,35 @@ public final class ServerNode implements ReplicatedLog.Listener {
 
   @Override
   public void onCommitted(long index, byte[] entry) {
-    applyQueue.addEntry(index, entry);
+    replica.applyEntry(index, entry);
   }
 
   @Override
-  public void onLeadershipAcquired(long term) {
-    context.runOnReplica(() -> {
-      if (log == null) {
-        deferredLeadershipTerm = term;
-      } else {
-        protocol.acquireLeadership(term);
-      }
-    });
+  public void onLeadershipAcquired(long term, long epoch) {
+    protocol.acquireLeadership(term, epoch);
   }
 
   @Override
   public void onLeadershipLost(long term) {
-    context.runOnReplica(() -> protocol.loseLeadership(term));
+    protocol.loseLeadership(term);
   }
 
   @Override
   public void onMembersChanged(List<Member> members) {
-    context.runOnReplica(() -> {
-      peers.setMembers(members, context.readNanos());
-      if (!peers.isMember(context.serverId())) {
-        forwarder.confirmOwnRemoval();
-      }
-    });
+    protocol.setMembers(members);
   }
 
   @Override
-  public CompletableFuture<ReplicatedLog.SnapshotWriter> captureSnapshot(long index) {
-    CompletableFuture<ReplicatedLog.SnapshotWriter> future = new CompletableFuture<>();
-    context.runOnReplica(() -> replica.captureSnapshot(index, future));
+  public CompletableFuture<FileContent> captureSnapshot(long index) {
+    CompletableFuture<FileContent> future = new CompletableFuture<>();
+    replica.captureSnapshot(index, future);
     return future;
   }
 
   @Override
-  public void loadSnapshot(InputStream input) throws IOException {
+  public Runnable readSnapshot(InputStream input) throws IOException {
     Snapshot snapshot = Snapshot.readFrom(input);
-    context.runOnReplica(() -> replica.installSnapshot(snapshot));
+    return () -> replica.installSnapshot(snapshot);
   }
 
   private final class Host implements GatewayHost {

@@ -1,15 +1,9 @@
 package dev.tiller.server.replica;
 
+import dev.tiller.server.config.Timeouts;
+
 /** Decides whether this server is fit to serve clients and workers, and to attest. */
 final class ServiceMonitor {
-  private static final long MAX_LAG_NANOS = 150_000_000;
-
-  /** A lagging server serves again once it has kept up for this long. */
-  private static final long RECOVERY_NANOS = 300_000_000;
-
-  /** After a disturbance, workers get this long to renew before this server attests anything. */
-  private static final long RECONNECT_GRACE_NANOS = 5_000_000_000L;
-
   private long targetIndex;
   private long targetNanos;
   private long laggedNanos;
@@ -27,12 +21,12 @@ final class ServiceMonitor {
     if (appliedIndex >= targetIndex) {
       targetIndex = peerIndex;
       targetNanos = nowNanos;
-    } else if (lagNanos > (lagging ? MAX_LAG_NANOS / 3 : MAX_LAG_NANOS)) {
+    } else if (lagNanos > (lagging ? Timeouts.MAX_LAG_NANOS / 3 : Timeouts.MAX_LAG_NANOS)) {
       markLagging(nowNanos);
       // A peer that was wrong about its index must not keep this server out of service.
       targetIndex = Math.min(targetIndex, peerIndex);
     }
-    if (lagging && nowNanos - laggedNanos >= RECOVERY_NANOS) {
+    if (lagging && nowNanos - laggedNanos >= Timeouts.LAG_RECOVERY_NANOS) {
       lagging = false;
     }
   }
@@ -52,6 +46,6 @@ final class ServiceMonitor {
   }
 
   boolean mayAttest(long nowNanos) {
-    return nowNanos - suspendedNanos >= RECONNECT_GRACE_NANOS;
+    return nowNanos - suspendedNanos >= Timeouts.RECONNECT_GRACE_NANOS;
   }
 }

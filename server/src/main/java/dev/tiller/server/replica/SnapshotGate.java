@@ -1,7 +1,8 @@
 package dev.tiller.server.replica;
 
 import dev.tiller.core.state.Snapshot;
-import dev.tiller.server.consensus.ReplicatedLog.SnapshotWriter;
+import dev.tiller.server.config.Timeouts;
+import dev.tiller.server.consensus.storage.FileContent;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -11,10 +12,8 @@ import org.jspecify.annotations.Nullable;
  * sends snapshots to other servers, so an unchecked one would spread one server's damage.
  */
 final class SnapshotGate {
-  private static final long TIMEOUT_NANOS = 3_000_000_000L;
-
   private record Capture(
-      Snapshot snapshot, long index, CompletableFuture<SnapshotWriter> future, long nanos) {}
+      Snapshot snapshot, long index, CompletableFuture<FileContent> future, long nanos) {}
 
   private final NodeContext context;
   private final PeerTable peers;
@@ -31,22 +30,17 @@ final class SnapshotGate {
    * Whoever loads the snapshot resumes after {@code logIndex}. Agreement before that index would
    * not reveal an entry that this server has missed in between.
    */
-  void holdSnapshot(Snapshot snapshot, long logIndex, CompletableFuture<SnapshotWriter> future) {
+  void holdSnapshot(Snapshot snapshot, long logIndex, CompletableFuture<FileContent> future) {
     abandonSnapshot("a newer snapshot was requested");
     capture =
         new Capture(
             snapshot, Math.max(logIndex, snapshot.appliedIndex()), future, context.readNanos());
-    beginConfirmation(snapshot);
+    divergence.restartConfirmation(snapshot);
     releaseIfConfirmed();
   }
 
-  /** Makes {@link #isConfirmed} count only comparisons from now on. */
-  void beginConfirmation(Snapshot current) {
-    divergence.restartConfirmation(current);
-  }
-
   /** Returns whether a majority has had this server's state at {@code index} or later. */
-  boolean isConfirmed(long index) {
+  private boolean isConfirmed(long index) {
     return peers.isVoterMajority(
         id -> id == context.serverId() || divergence.hasConfirmed(id, index));
   }
@@ -59,7 +53,7 @@ final class SnapshotGate {
     if (isConfirmed(held.index())) {
       capture = null;
       held.future().complete(held.snapshot()::writeTo);
-    } else if (context.readNanos() - held.nanos() >= TIMEOUT_NANOS) {
+    } else if (context.readNanos() - held.nanos() >= Timeouts.CONFIRMATION_NANOS) {
       abandonSnapshot("no majority has confirmed the digest at index=" + held.index());
     }
   }

@@ -58,8 +58,10 @@ final class StatePublisher {
     Unconfirmed confirmed = null;
     for (Unconfirmed candidate : unconfirmed) {
       ChainHead candidateHead = candidate.state.getHead();
-      if (candidateHead.getTerm() == head.getTerm()
-          && candidateHead.getSequence() <= head.getSequence()) {
+      if (candidateHead.getSequence() > head.getSequence()) {
+        break;
+      }
+      if (candidateHead.getTerm() == head.getTerm()) {
         confirmed = candidate;
       }
     }

@@ -1,11 +1,13 @@
 package dev.tiller.server.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tiller.core.model.Member;
+import dev.tiller.raft.Operation;
+import dev.tiller.raft.Operation.AddServer;
+import dev.tiller.raft.Operation.Outcome;
+import dev.tiller.raft.Operation.RemoveServer;
 import dev.tiller.server.consensus.TestCluster.Server;
-import dev.tiller.server.consensus.storage.Memberships;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -15,7 +17,7 @@ class MembershipTest {
   @TempDir Path directory;
 
   @Test
-  void peerIdPreservesEveryAddressOfAMember() {
+  void peerPreservesEveryAddressOfAMember() {
     Member member =
         Member.newBuilder()
             .setId(7)
@@ -27,9 +29,7 @@ class MembershipTest {
             .setVoter(true)
             .build();
 
-    assertThat(
-            RaftMembers.toMembers(
-                Memberships.toConfiguration(RaftMembers.toMembership(List.of(member)))))
+    assertThat(Peers.toMembers(Peers.toMembership(List.of(member), _ -> 1)))
         .containsExactly(member);
   }
 
@@ -44,8 +44,10 @@ class MembershipTest {
       List<Server> joined = List.of(cluster.addServer(), cluster.addServer());
       cluster.startServers(joined);
 
-      changeMembers(cluster, TestCluster.toMembers(cluster.getServers()), cluster.getServers());
-      changeMembers(cluster, TestCluster.toMembers(joined), joined);
+      joined.forEach(server -> cluster.addMember(server, true));
+      awaitMembers(cluster, TestCluster.toMembers(cluster.getServers()), cluster.getServers());
+      cluster.removeMember(founder);
+      awaitMembers(cluster, TestCluster.toMembers(joined), joined);
       founder.stop();
 
       cluster.assertConverged(joined);
@@ -53,7 +55,7 @@ class MembershipTest {
   }
 
   @Test
-  void deadVoterIsReplacedInOneChange() throws Exception {
+  void deadVoterIsReplaced() throws Exception {
     try (var cluster = TestCluster.start(directory, 3)) {
       cluster.commitValues(100);
       Server dead = cluster.getServersExcept(cluster.awaitLeader()).getFirst();
@@ -62,7 +64,9 @@ class MembershipTest {
       replacement.start();
       List<Server> remaining = cluster.getServersExcept(dead);
 
-      changeMembers(cluster, TestCluster.toMembers(remaining), remaining);
+      cluster.addMember(replacement, true);
+      cluster.removeMember(dead);
+      awaitMembers(cluster, TestCluster.toMembers(remaining), remaining);
 
       // Its configuration file still lists the dead voter instead of the replacement.
       Server wiped = remaining.getFirst();
@@ -81,14 +85,19 @@ class MembershipTest {
       Server follower = cluster.getServersExcept(leader).getFirst();
       Server learner = cluster.addServer();
       learner.start();
-      changeMembers(cluster, listMembers(cluster, learner), cluster.getServers());
+      cluster.addMember(learner, false);
+      awaitMembers(cluster, listMembers(cluster, learner), cluster.getServers());
 
       follower.stop();
       assertThat(cluster.tryCommitValues(1, 8)).isFalse();
       follower.start();
       cluster.assertConverged();
 
-      changeMembers(cluster, listMembers(cluster, follower), cluster.getServers());
+      cluster.removeMember(learner);
+      cluster.addMember(learner, true);
+      cluster.removeMember(follower);
+      cluster.addMember(follower, false);
+      awaitMembers(cluster, listMembers(cluster, follower), cluster.getServers());
       follower.stop();
       cluster.assertConverged(List.of(leader, learner));
     }
@@ -105,12 +114,21 @@ class MembershipTest {
       cluster.commitValues(1);
       Member moved = leader.member.toBuilder().setHttpPort(9).build();
 
-      assertRefused(follower, List.of(follower.member), "not the leader");
-      assertRefused(leader, List.of(), "at least one voter");
-      assertRefused(leader, List.of(leader.member, leader.member), "positive and unique");
-      assertRefused(leader, List.of(moved, follower.member), "another address");
-      assertRefused(leader, List.of(leader.member, dead.member), "no quorum");
+      assertThat(follower.log.submitOperation(new RemoveServer(dead.getId())).join().outcome())
+          .isEqualTo(Outcome.NOT_LEADER);
+      assertRefused(cluster, new AddServer(leader.getId(), Peers.formatAddress(moved), true));
+      cluster.waitUntil(
+          "the dead server's silence",
+          () -> leader.log.transferLeadership(dead.getId()).join().outcome() == Outcome.REFUSED);
+      assertRefused(cluster, new RemoveServer(follower.getId()));
       assertThat(leader.listener.members).isEqualTo(TestCluster.toMembers(cluster.getServers()));
+    }
+  }
+
+  @Test
+  void lastVoterIsNotRemoved() throws Exception {
+    try (var cluster = TestCluster.start(directory, 1)) {
+      assertRefused(cluster, new RemoveServer(1));
     }
   }
 
@@ -120,16 +138,14 @@ class MembershipTest {
         .toList();
   }
 
-  private static void changeMembers(TestCluster cluster, List<Member> members, List<Server> group) {
-    cluster.assertConverged(List.of(cluster.awaitLeader()));
-    cluster.changeMembers(cluster.awaitLeader(), members).join();
+  private static void awaitMembers(TestCluster cluster, List<Member> members, List<Server> group) {
     cluster.waitUntil(
         "the new members",
         () -> group.stream().allMatch(server -> server.listener.members.equals(members)));
     cluster.assertConverged(group);
   }
 
-  private static void assertRefused(Server server, List<Member> members, String reason) {
-    assertThatThrownBy(server.log.changeMembers(members)::join).hasMessageContaining(reason);
+  private static void assertRefused(TestCluster cluster, Operation operation) {
+    assertThat(cluster.executeOperation(operation).outcome()).isEqualTo(Outcome.REFUSED);
   }
 }

@@ -2,34 +2,39 @@ package dev.tiller.server.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
+import com.google.protobuf.UnknownFieldSet.Field;
 import dev.tiller.protocol.tls.Identity;
 import dev.tiller.protocol.transport.Connection;
 import dev.tiller.protocol.transport.ConnectionHandler;
 import dev.tiller.protocol.transport.Limits;
 import dev.tiller.protocol.transport.Transport;
+import dev.tiller.raft.model.AppendRequest;
+import dev.tiller.raft.model.Epoch;
+import dev.tiller.raft.model.Peer;
+import dev.tiller.raft.model.RaftMessage;
 import dev.tiller.server.consensus.TestCluster.Server;
-import dev.tiller.server.consensus.model.RaftFrame;
-import java.io.IOException;
+import dev.tiller.server.consensus.model.PeerFrame;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.Optional;
+import java.util.List;
 import java.util.Random;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RaftFrameFuzzTest {
+  /** Nothing can listen on port 0. */
+  private static final String UNUSED_ADDRESS = "127.0.0.1/0/0/0/0";
+
   @TempDir Path directory;
 
   private final Transport transport = new Transport("test", 1);
 
-  /** Empty if the connection has closed. */
-  private final BlockingQueue<Optional<RaftFrame>> responses = new ArrayBlockingQueue<>(16);
+  private final Semaphore closures = new Semaphore(0);
 
   @AfterEach
   void closeTransport() {
@@ -37,82 +42,91 @@ class RaftFrameFuzzTest {
   }
 
   @Test
-  void malformedRequestIsRefusedOrClosesOnlyItsConnection() throws Exception {
+  void malformedFrameClosesOnlyItsConnection() throws Exception {
     var random = new Random(1);
     try (var cluster = TestCluster.start(directory, 1)) {
       Server server = cluster.awaitLeader();
       long term = server.listener.leaderTerm;
-      int closeCount = 0;
-      Connection connection = openConnection(server, new Identity.Server(2));
-      for (int trial = 0; trial < 150; trial++) {
-        byte[] body = new byte[1 + random.nextInt(40)];
-        random.nextBytes(body);
-        RaftFrame frame =
-            RaftFrame.newBuilder()
-                .setTypeValue(1 + random.nextInt(10))
-                .setBody(ByteString.copyFrom(body))
-                .build();
-        connection.sendMessage(trial % 10 == 0 ? body : frame.toByteArray());
-        connection.sendMessage(RaftFrame.newBuilder().setRequestId(1).build());
-        Optional<RaftFrame> response;
-        do {
-          response = responses.poll(30, TimeUnit.SECONDS);
-        } while (response.isPresent() && response.get().getRequestId() != 1);
-        if (response.isEmpty()) {
-          closeCount++;
-          connection = openConnection(server, new Identity.Server(2));
+      for (int trial = 0; trial < 50; trial++) {
+        Connection connection = openConnection(server, new Identity.Server(2));
+        if (trial % 10 != 0) {
+          connection.sendMessage(createHello(2));
         }
+        // Every kind of frame with a random body, and then one that cannot be parsed.
+        for (int field : List.of(12, 13, 14, 15, 100)) {
+          byte[] body = new byte[random.nextInt(4)];
+          random.nextBytes(body);
+          connection.sendMessage(
+              UnknownFieldSet.newBuilder()
+                  .addField(
+                      field,
+                      Field.newBuilder().addLengthDelimited(ByteString.copyFrom(body)).build())
+                  .build());
+        }
+        connection.sendMessage(new byte[] {-1});
+        assertThat(closures.tryAcquire(30, TimeUnit.SECONDS)).isTrue();
       }
 
       cluster.assertConverged();
       assertThat(server.listener.leaderTerm).isEqualTo(term);
-      assertThat(closeCount).isGreaterThan(50);
     }
   }
 
   @Test
   void onlyTheCertifiedServerMaySendItsRequests() throws Exception {
-    try (var cluster = TestCluster.start(directory, 1)) {
-      Server server = cluster.awaitLeader();
-      TimeoutNowRequest request =
-          TimeoutNowRequest.newBuilder()
-              .setGroupId("")
-              .setServerId("host/1/2/3/4:3")
-              .setPeerId(RaftMembers.toPeerId(server.member).toString())
-              .setTerm(99)
-              .build();
-      RaftFrame frame =
-          RaftFrame.newBuilder()
-              .setType(RaftFrame.Type.TIMEOUT_NOW)
-              .setBody(request.toByteString())
+    try (var cluster = TestCluster.start(directory, 2)) {
+      cluster.assertConverged();
+      Server server = cluster.getServers().getFirst();
+      Peer impersonated = cluster.getServers().getLast().getPeer();
+      PeerFrame request =
+          PeerFrame.newBuilder()
+              .setRaft(
+                  RaftMessage.newBuilder()
+                      .setFrom(impersonated)
+                      .setTo(server.getPeer())
+                      .setEpoch(Epoch.getDefaultInstance())
+                      .setTerm(99)
+                      .setAppendRequest(AppendRequest.getDefaultInstance()))
               .build();
 
-      openConnection(server, new Identity.Worker("worker")).sendMessage(frame);
-      assertThat(responses.poll(30, TimeUnit.SECONDS)).isEmpty();
-      openConnection(server, new Identity.Server(2)).sendMessage(frame);
-      assertThat(responses.poll(30, TimeUnit.SECONDS).orElseThrow().getError())
-          .contains("server 2 cannot speak for");
+      for (Identity identity : List.of(new Identity.Worker("worker"), new Identity.Server(3))) {
+        Connection connection = openConnection(server, identity);
+        connection.sendMessage(PeerFrame.newBuilder().setHello(impersonated).build());
+        connection.sendMessage(request);
+        assertThat(closures.tryAcquire(30, TimeUnit.SECONDS)).isTrue();
+      }
+      Connection connection = openConnection(server, new Identity.Server(3));
+      connection.sendMessage(createHello(3));
+      connection.sendMessage(request);
+      connection.sendMessage(new byte[] {-1});
+      assertThat(closures.tryAcquire(30, TimeUnit.SECONDS)).isTrue();
+
+      cluster.assertConverged();
       assertThat(server.log.getStatus().term()).isLessThan(99);
     }
+  }
+
+  private static PeerFrame createHello(int serverId) {
+    return PeerFrame.newBuilder()
+        .setHello(Peer.newBuilder().setId(serverId).setIncarnation(1).setAddress(UNUSED_ADDRESS))
+        .build();
   }
 
   private Connection openConnection(Server server, Identity identity) {
     var handler =
         new ConnectionHandler() {
           @Override
-          public void onFrame(ByteBuffer frame) throws IOException {
-            responses.add(Optional.of(RaftFrame.parseFrom(frame)));
-          }
+          public void onFrame(ByteBuffer frame) {}
 
           @Override
           public void onClosed(Throwable cause) {
-            responses.add(Optional.empty());
+            closures.release();
           }
         };
     return transport
         .openConnection(
             server.member.getHost(),
-            server.member.getRaftPort(),
+            server.member.getPeerPort(),
             TestCluster.createTls(identity),
             Limits.SERVER,
             _ -> handler)

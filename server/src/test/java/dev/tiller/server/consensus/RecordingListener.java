@@ -1,7 +1,7 @@
 package dev.tiller.server.consensus;
 
 import dev.tiller.core.model.Member;
-import dev.tiller.server.consensus.ReplicatedLog.SnapshotWriter;
+import dev.tiller.server.consensus.storage.FileContent;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -65,7 +65,7 @@ final class RecordingListener implements ReplicatedLog.Listener {
   }
 
   @Override
-  public void onLeadershipAcquired(long term) {
+  public void onLeadershipAcquired(long term, long epoch) {
     if (term <= lastLedTerm || leaderTerm != 0) {
       contractViolations.add("acquired term %d after term %d".formatted(term, lastLedTerm));
     }
@@ -87,7 +87,7 @@ final class RecordingListener implements ReplicatedLog.Listener {
   }
 
   @Override
-  public CompletableFuture<SnapshotWriter> captureSnapshot(long index) {
+  public CompletableFuture<FileContent> captureSnapshot(long index) {
     captureCount.incrementAndGet();
     List<Long> captured = getValues();
     return CompletableFuture.completedFuture(output -> {
@@ -98,7 +98,7 @@ final class RecordingListener implements ReplicatedLog.Listener {
   }
 
   @Override
-  public void loadSnapshot(InputStream input) throws IOException {
+  public Runnable readSnapshot(InputStream input) throws IOException {
     beforeLoad.run();
     if (refusesSnapshots) {
       refusesSnapshots = false;
@@ -109,12 +109,15 @@ final class RecordingListener implements ReplicatedLog.Listener {
     for (int count = data.readInt(); count > 0; count--) {
       loaded.add(data.readLong());
     }
-    synchronized (this) {
-      values.clear();
-      values.addAll(loaded);
-      valueSet.clear();
-      valueSet.addAll(loaded);
-    }
-    loadCount.incrementAndGet();
+    return () -> replaceValues(loaded);
+  }
+
+  private synchronized void replaceValues(List<Long> loaded) {
+    values.clear();
+    values.addAll(loaded);
+    valueSet.clear();
+    valueSet.addAll(loaded);
+    // The snapshot with which the cluster is founded is empty, and does not count.
+    loadCount.addAndGet(loaded.isEmpty() ? 0 : 1);
   }
 }

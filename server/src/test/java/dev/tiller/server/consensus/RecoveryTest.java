@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tiller.server.consensus.TestCluster.Server;
 import dev.tiller.server.consensus.storage.DiskHook;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -111,7 +110,7 @@ class RecoveryTest {
       leader.loseVolatileStorage();
       cluster.cutLink(leader, stale.get(0));
       cluster.startServers(List.of(leader, stale.get(0), stale.get(1), wiped));
-      cluster.waitUntil("recovery", () -> wiped.getRecoveryDetail().contains("up to index"));
+      cluster.waitUntil("recovery", () -> wiped.getRecoveryDetail().contains("send it the log"));
 
       cluster.assertNoLeader();
       cluster.healNetwork();
@@ -223,8 +222,6 @@ class RecoveryTest {
       cluster.startServers(survivors);
       cluster.assertNoLeader();
       cluster.waitUntil("the advice", () -> leader.getRecoveryDetail().contains("cluster recover"));
-      assertThatThrownBy(() -> forceMembers(leader, survivors))
-          .hasMessageContaining("stop it first");
 
       cluster.stopServers(survivors);
       for (Server survivor : survivors) {
@@ -242,7 +239,7 @@ class RecoveryTest {
       replacement.wipeDisk();
       replacement.start();
       List<Server> grown = List.of(stale.get(0), stale.get(1), leader, replacement);
-      cluster.changeMembers(cluster.awaitLeader(), TestCluster.toMembers(grown)).join();
+      cluster.addMember(replacement, true);
       cluster.stopServers(grown);
       cluster.startServers(grown);
       cluster.assertConverged(grown);
@@ -326,13 +323,14 @@ class RecoveryTest {
 
   @Test
   void restoredClusterStartsFromTheSeededSnapshot() throws Exception {
-    byte[] backup = RecordingListener.encodeSnapshot(List.of(-2L, -1L));
+    List<Long> backup = List.of(-2L, -1L);
     try (var cluster = new TestCluster(directory, 3, TestCluster.MANUAL_COMPACTION)) {
       for (Server server : cluster.getServers()) {
-        seedSnapshot(server, backup);
+        server.wipeDisk();
+        server.seedSnapshot(backup);
       }
       Server wiped = cluster.getServers().getFirst();
-      assertThatThrownBy(() -> seedSnapshot(wiped, backup)).hasMessageContaining("already holds");
+      assertThatThrownBy(() -> wiped.seedSnapshot(backup)).hasMessageContaining("already holds");
       cluster.startServers(cluster.getServers());
       cluster.commitValues(1);
       wiped.stop();
@@ -341,13 +339,13 @@ class RecoveryTest {
 
       cluster.assertConverged();
       assertThat(wiped.listener.getValues()).startsWith(-2L, -1L);
-      assertThat(wiped.listener.getLastIndex()).isGreaterThan(5_000);
     }
   }
 
   @Test
   void directoryOfAnotherServerIsRefused() throws Exception {
     try (var cluster = TestCluster.start(directory, 2)) {
+      cluster.assertConverged();
       cluster.stopServers(cluster.getServers());
       Server first = cluster.getServers().getFirst();
       Server second = cluster.getServers().getLast();
@@ -366,15 +364,6 @@ class RecoveryTest {
   }
 
   private static void forceMembers(Server server, List<Server> survivors) throws IOException {
-    RaftAdmin.forceMembers(
-        server.dataDirectory,
-        server.markDirectory,
-        server.getId(),
-        TestCluster.toMembers(survivors));
-  }
-
-  private static void seedSnapshot(Server server, byte[] snapshot) throws IOException {
-    RaftAdmin.seedSnapshot(
-        server.dataDirectory, server.initialMembers, 5_000, new ByteArrayInputStream(snapshot));
+    RaftAdmin.forceMembers(server.getStorageOptions(), TestCluster.toMembers(survivors));
   }
 }

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tiller.raft.Operation.Outcome;
 import dev.tiller.server.consensus.TestCluster.Server;
 import dev.tiller.server.consensus.storage.DiskHook;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -82,12 +84,7 @@ class ReplicationTest {
 
       cluster.waitUntil(
           "a refusal",
-          () ->
-              second
-                  .log
-                  .transferLeadership(first.getId())
-                  .handle((_, error) -> String.valueOf(error).contains("not a responsive voter"))
-                  .join());
+          () -> second.log.transferLeadership(first.getId()).join().outcome() == Outcome.REFUSED);
       cluster.commitValues(1);
       Server leader = cluster.awaitLeader();
       leader.log.transferLeadership(0).join();
@@ -185,16 +182,18 @@ class ReplicationTest {
   }
 
   @Test
-  void entryIsDeliveredAgainAfterTheListenerThrows() throws Exception {
+  void noEntryIsDeliveredAgainAfterAFailureOfTheDisk() throws Exception {
     try (var cluster = TestCluster.start(directory, 3)) {
       cluster.assertConverged();
       Server follower = cluster.getServersExcept(cluster.awaitLeader()).getFirst();
       follower.takeSnapshot();
       cluster.assertConverged();
-      follower.listener.beforeApply =
-          () -> {
-            follower.listener.beforeApply = () -> {};
-            throw new IllegalStateException("a local failure");
+      follower.diskHook =
+          target -> {
+            if (target == DiskHook.Target.LOG) {
+              follower.diskHook = DiskHook.NONE;
+              throw new IOException("Input/output error");
+            }
           };
 
       cluster.commitValues(10);

@@ -7,7 +7,16 @@ import dev.tiller.core.model.Member;
 import dev.tiller.protocol.tls.CertificateAuthority;
 import dev.tiller.protocol.tls.Identity;
 import dev.tiller.protocol.tls.TlsContext;
+import dev.tiller.protocol.wire.PeerMessage;
+import dev.tiller.raft.Action.OperationFinished;
+import dev.tiller.raft.Operation;
+import dev.tiller.raft.RaftOptions;
+import dev.tiller.raft.model.Peer;
+import dev.tiller.server.consensus.storage.DataDirectory;
 import dev.tiller.server.consensus.storage.DiskHook;
+import dev.tiller.server.consensus.storage.LocalDisk;
+import dev.tiller.server.jvm.ComponentThread;
+import dev.tiller.server.network.LogRunner;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -22,13 +31,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
@@ -46,6 +56,15 @@ final class TestCluster implements AutoCloseable {
   private static final CertificateAuthority AUTHORITY = CertificateAuthority.generateAuthority();
   private static final String HOST = InetAddress.getLoopbackAddress().getHostAddress();
 
+  private static final LogRunner.MessageReceiver IGNORING_RECEIVER =
+      new LogRunner.MessageReceiver() {
+        @Override
+        public void onMessage(int serverId, PeerMessage message) {}
+
+        @Override
+        public void onDisconnected(int serverId) {}
+      };
+
   final class Server {
     final Member member;
     final Path directory;
@@ -57,6 +76,8 @@ final class TestCluster implements AutoCloseable {
     volatile DiskHook diskHook = DiskHook.NONE;
     volatile RecordingListener listener;
     volatile RaftLog log;
+    private LogRunner runner;
+    private ComponentThread applyThread;
 
     private Server(int id) throws IOException {
       // A bound socket that does not listen keeps the kernel from assigning the port elsewhere.
@@ -68,16 +89,16 @@ final class TestCluster implements AutoCloseable {
           Member.newBuilder()
               .setId(id)
               .setHost(HOST)
-              .setRaftPort(reservation.socket().getLocalPort())
-              .setPeerPort(1)
+              .setRaftPort(1)
+              .setPeerPort(reservation.socket().getLocalPort())
               .setWorkerPort(2)
               .setHttpPort(3)
               .setVoter(true)
               .build();
       directory = Files.createDirectories(root.resolve("server-" + id));
-      dataDirectory = directory.resolve("data");
+      dataDirectory = Files.createDirectories(directory.resolve("data"));
       markDirectory = directory.resolve("volatile");
-      tokenFile = directory.resolve("token");
+      tokenFile = LocalDisk.getTokenFile(dataDirectory);
       tls = createTls(new Identity.Server(id));
     }
 
@@ -92,29 +113,57 @@ final class TestCluster implements AutoCloseable {
     void start(RecordingListener newListener) throws IOException {
       listener = newListener;
       listeners.add(newListener);
-      var newLog =
-          new RaftLog(
+      applyThread =
+          new ComponentThread(
+              "apply", (_, error) -> newListener.contractViolations.add("" + error));
+      applyThread.start();
+      runner =
+          new LogRunner(
               new RaftLogOptions(
-                  dataDirectory,
-                  markDirectory,
-                  tokenFile,
-                  member,
-                  initialMembers,
-                  HOST,
-                  tls,
+                  getPeer(),
+                  Peers.toMembership(initialMembers, _ -> 0),
+                  new LocalDisk(dataDirectory, markDirectory),
+                  target -> diskHook.beforeWrite(target),
+                  DataDirectory.DEFAULT_SEGMENT_BYTES,
                   compaction,
-                  TestCluster.this::isBlocked,
-                  target -> diskHook.beforeWrite(target)));
-      newLog.start(newListener);
-      log = newLog;
+                  RaftOptions.Limits.DEFAULT,
+                  new Random()),
+              tls,
+              TestCluster.this::isBlocked,
+              newListener,
+              applyThread,
+              newListener.contractViolations::add);
+      runner.start(new InetSocketAddress(HOST, member.getPeerPort()), IGNORING_RECEIVER);
+      log = runner.getLog();
     }
 
+    /** Hands leadership over first, as a server does. */
     void stop() {
       RaftLog running = log;
       log = null;
       if (running != null) {
-        running.close();
+        running.transferLeadership(0).completeOnTimeout(null, 1, TimeUnit.SECONDS).join();
       }
+      if (runner != null) {
+        runner.close();
+        runner = null;
+        applyThread.stop();
+      }
+    }
+
+    Peer getPeer() {
+      return Peers.toPeer(member, getId());
+    }
+
+    DataDirectory.Options getStorageOptions() throws IOException {
+      return new DataDirectory.Options(new LocalDisk(dataDirectory, markDirectory), getId());
+    }
+
+    void seedSnapshot(List<Long> values) throws IOException {
+      RaftAdmin.seedSnapshot(
+          getStorageOptions(),
+          Peers.toMembership(initialMembers, id -> id),
+          output -> output.write(RecordingListener.encodeSnapshot(values)));
     }
 
     /** Removes the high-water mark, as a reboot of the machine does. */
@@ -178,6 +227,7 @@ final class TestCluster implements AutoCloseable {
     for (Server server : servers.values()) {
       server.initialMembers = toMembers(getServers());
       Files.writeString(server.tokenFile, UUID.randomUUID().toString());
+      server.seedSnapshot(List.of());
     }
   }
 
@@ -269,19 +319,27 @@ final class TestCluster implements AutoCloseable {
     return value;
   }
 
-  /**
-   * Returns the finished change. It proposes values meanwhile, as a server's read barriers do:
-   * JRaft notices that a new voter has caught up only when that voter acknowledges a further entry.
-   */
-  CompletableFuture<Void> changeMembers(Server leader, List<Member> members) {
-    CompletableFuture<Void> change = leader.log.changeMembers(members);
-    waitUntil(
-        "the change of members",
-        () -> {
-          proposeValue(leader, Long.BYTES);
-          return change.isDone();
-        });
-    return change;
+  /** Submits {@code operation} to the leader, and again to the next if leadership changes. */
+  OperationFinished executeOperation(Operation operation) {
+    return createCondition(operation.toString())
+        .until(
+            () -> awaitLeader().log.submitOperation(operation).get(),
+            finished -> finished.outcome() != Operation.Outcome.NOT_LEADER);
+  }
+
+  void addMember(Server server, boolean isVoter) {
+    assertApplied(new Operation.AddServer(server.getId(), server.getPeer().getAddress(), isVoter));
+  }
+
+  void removeMember(Server server) {
+    assertApplied(new Operation.RemoveServer(server.getId()));
+  }
+
+  private void assertApplied(Operation operation) {
+    OperationFinished finished = executeOperation(operation);
+    assertThat(finished.outcome())
+        .as(finished.detail())
+        .isIn(Operation.Outcome.APPLIED, Operation.Outcome.UNCHANGED);
   }
 
   /** Returns once a leader has applied {@code count} new values, which must then never be lost. */

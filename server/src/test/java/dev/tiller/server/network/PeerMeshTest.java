@@ -8,113 +8,96 @@ import dev.tiller.core.model.Member;
 import dev.tiller.protocol.tls.CertificateAuthority;
 import dev.tiller.protocol.tls.Identity;
 import dev.tiller.protocol.tls.TlsContext;
-import dev.tiller.protocol.transport.Limits;
-import dev.tiller.protocol.transport.Transport;
+import dev.tiller.protocol.transport.LinkFilter;
 import dev.tiller.protocol.wire.PeerMessage;
-import dev.tiller.protocol.wire.PeerStatus;
+import dev.tiller.raft.model.Peer;
+import dev.tiller.server.TestCluster;
+import dev.tiller.server.consensus.Peers;
+import dev.tiller.server.consensus.model.PeerFrame;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class PeerMeshTest {
+  private static final PeerFrame FRAME =
+      PeerFrame.newBuilder().setMessage(PeerMessage.getDefaultInstance()).build();
+
   private final CertificateAuthority authority = CertificateAuthority.generateAuthority();
-  private final List<Peer> peers = new ArrayList<>();
+  private final List<Node> nodes = new ArrayList<>();
 
-  private final class Peer implements PeerMesh.Receiver {
-    final Transport transport = new Transport("peer", 1);
-    final BlockingQueue<String> events = new LinkedBlockingQueue<>();
-    final BlockingQueue<Integer> disconnectedIds = new LinkedBlockingQueue<>();
+  private final class Node implements PeerMesh.Receiver {
+    final BlockingQueue<Peer> senders = new LinkedBlockingQueue<>();
+    final BlockingQueue<Peer> disconnectedPeers = new LinkedBlockingQueue<>();
+    final Peer peer;
     final PeerMesh mesh;
-    final Member member;
 
-    Peer(int id, int port) throws IOException {
-      var tls = new TlsContext(authority.issueCredentials(new Identity.Server(id), List.of()));
-      mesh = new PeerMesh(id, transport, tls, this);
-      var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
-      int boundPort =
-          transport.openListener(address, tls, Limits.SERVER, mesh::acceptConnection).getPort();
-      member = Member.newBuilder().setId(id).setHost("127.0.0.1").setPeerPort(boundPort).build();
-      peers.add(this);
+    Node(Member member) throws IOException {
+      peer = Peers.toPeer(member, nodes.size() + 1);
+      var tls =
+          new TlsContext(
+              authority.issueCredentials(new Identity.Server(member.getId()), List.of()));
+      mesh = new PeerMesh(peer, tls, LinkFilter.NONE);
+      nodes.add(this);
+      mesh.start(new InetSocketAddress(member.getHost(), member.getPeerPort()), this, () -> {});
     }
 
     @Override
-    public void onMessage(int serverId, PeerMessage message, int byteCount) {
-      events.add("index %d from %d".formatted(message.getStatus().getAppliedIndex(), serverId));
+    public void onFrame(Peer sender, PeerFrame frame) {
+      senders.add(sender);
     }
 
     @Override
-    public void onDisconnected(int serverId) {
-      disconnectedIds.add(serverId);
+    public void onDisconnected(Peer other) {
+      disconnectedPeers.add(other);
     }
 
-    void awaitPeers(Integer... serverIds) {
-      await().until(() -> mesh.getConnectedServerIds().equals(Set.of(serverIds)));
-    }
-
-    void stop() {
-      mesh.close();
-      transport.close();
+    void awaitDelivery(Node receiver) {
+      await()
+          .pollInterval(Duration.ofMillis(5))
+          .until(() -> {
+            mesh.sendFrame(receiver.peer, FRAME);
+            return receiver.senders.contains(peer);
+          });
     }
   }
 
   @AfterEach
-  void stopPeers() {
-    peers.forEach(Peer::stop);
+  void stopNodes() {
+    nodes.forEach(node -> node.mesh.close());
   }
 
   @Test
   void restartedPeerIsReconnectedInBothDirections() throws Exception {
-    var first = new Peer(1, 0);
-    var second = new Peer(2, 0);
-    List<Member> members = List.of(first.member, second.member);
-    second.mesh.updateMembers(members);
-    first.mesh.updateMembers(members);
-    first.awaitPeers(2);
+    Member member = TestCluster.createMember(2);
+    var first = new Node(TestCluster.createMember(1));
+    var second = new Node(member);
+    first.awaitDelivery(second);
 
-    second.stop();
-    assertThat(first.disconnectedIds.poll(10, SECONDS)).isEqualTo(2);
-    var restarted = new Peer(2, second.member.getPeerPort());
-    restarted.mesh.updateMembers(members);
-    restarted.awaitPeers(1);
-    first.awaitPeers(2);
-    first.mesh.sendMessage(2, createStatus(7));
-    restarted.mesh.sendMessage(1, createStatus(8));
+    second.mesh.close();
+    assertThat(first.disconnectedPeers.poll(10, SECONDS)).isEqualTo(second.peer);
+    var restarted = new Node(member);
 
-    assertThat(restarted.events.poll(10, SECONDS)).isEqualTo("index 7 from 1");
-    await().until(() -> first.events.contains("index 8 from 2"));
+    restarted.awaitDelivery(first);
+    first.awaitDelivery(restarted);
   }
 
   @Test
-  void removedMemberIsDisconnectedAndRefused() throws Exception {
-    var removed = new Peer(1, 0);
-    var remaining = new Peer(2, 0);
-    remaining.mesh.updateMembers(List.of(removed.member, remaining.member));
-    removed.mesh.updateMembers(List.of(removed.member, remaining.member));
-    remaining.awaitPeers(1);
+  void serverWithTheSameIdAtAnotherAddressGetsNoFrameOfTheOther() throws Exception {
+    var sender = new Node(TestCluster.createMember(1));
+    var current = new Node(TestCluster.createMember(2));
+    var removed = new Node(TestCluster.createMember(2));
+    current.awaitDelivery(sender);
+    removed.awaitDelivery(sender);
 
-    remaining.mesh.updateMembers(List.of(remaining.member));
-    await()
-        .pollInterval(Duration.ofMillis(1))
-        .during(Duration.ofSeconds(1))
-        .until(() -> {
-          removed.mesh.sendMessage(2, createStatus(1));
-          return remaining.events.isEmpty();
-        });
+    sender.awaitDelivery(current);
 
-    assertThat(remaining.mesh.getConnectedServerIds()).isEmpty();
-  }
-
-  private static PeerMessage createStatus(long appliedIndex) {
-    return PeerMessage.newBuilder()
-        .setStatus(PeerStatus.newBuilder().setAppliedIndex(appliedIndex))
-        .build();
+    assertThat(removed.senders).isEmpty();
+    assertThat(sender.disconnectedPeers).isEmpty();
   }
 }

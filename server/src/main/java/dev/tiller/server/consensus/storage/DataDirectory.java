@@ -1,47 +1,49 @@
 package dev.tiller.server.consensus.storage;
 
-import com.alipay.sofa.jraft.entity.LogEntry;
-import com.google.common.hash.Hashing;
-import dev.tiller.server.consensus.model.LogPosition;
-import dev.tiller.server.consensus.model.Membership;
+import dev.tiller.raft.DiskStatus;
+import dev.tiller.raft.Positions;
+import dev.tiller.raft.RaftCore;
+import dev.tiller.raft.StoredState;
+import dev.tiller.raft.model.HardState;
+import dev.tiller.raft.model.Peer;
+import dev.tiller.raft.model.Position;
+import dev.tiller.raft.model.SnapshotInfo;
 import dev.tiller.server.consensus.model.Metadata;
-import dev.tiller.server.consensus.model.SnapshotDescriptor;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.Objects;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The Raft files of one server. Opening them checks every checksum and the high-water mark, and
- * leaves a consistent log. The caller holds the {@link DirectoryLock}.
+ * leaves a consistent log. No other instance may use the same {@link Disk} meanwhile.
  */
 public final class DataDirectory implements Closeable {
+  public static final int DEFAULT_SEGMENT_BYTES = 8 << 20;
+
   private static final Logger logger = LoggerFactory.getLogger(DataDirectory.class);
 
-  private static final int SEGMENT_BYTES = 8 << 20;
-
-  /** How far the files can be trusted. */
-  public enum Status {
-    /** They hold everything that this server has acknowledged. */
-    INTACT,
-    /** They show no damage, but without a mark they could be an old copy. */
-    UNVERIFIED,
-    /** They are known to lack something that this server may have acknowledged. */
-    DAMAGED
-  }
-
   /**
-   * Locates a data directory.
+   * How to open a data directory.
    *
    * @param segmentBytes the size of new log segments
+   * @param random yields the segments' salts, which users must not be able to predict
+   * @param allocationExecutor prepares the next segment ahead of the append that needs it
    */
   public record Options(
-      Path directory, Path markDirectory, int serverId, DiskHook diskHook, int segmentBytes) {
-    public Options(Path directory, Path markDirectory, int serverId, DiskHook diskHook) {
-      this(directory, markDirectory, serverId, diskHook, SEGMENT_BYTES);
+      Disk disk,
+      int serverId,
+      DiskHook diskHook,
+      int segmentBytes,
+      Random random,
+      Executor allocationExecutor) {
+    /** For a command on the files of a stopped server. */
+    public Options(Disk disk, int serverId) {
+      this(disk, serverId, DiskHook.NONE, DEFAULT_SEGMENT_BYTES, new SecureRandom(), Runnable::run);
     }
   }
 
@@ -50,31 +52,38 @@ public final class DataDirectory implements Closeable {
   private final MetadataFile metadata;
   private final SnapshotStore snapshots;
   private final SegmentedLog log;
+  private final long snapshotWallMillis;
+  private long tokenHash;
 
   private DataDirectory(Options options) throws IOException {
-    disk = new Disk(options.directory(), options.diskHook());
-    mark = new HighWaterMark(options.markDirectory(), options.directory());
-    metadata = new MetadataFile(disk, mark, options.serverId());
-    snapshots = new SnapshotStore(disk);
-    disk.deleteTemporaryFiles();
+    disk = options.disk();
+    var directory = new DurableFiles(disk, options.diskHook(), options.random());
+    mark = new HighWaterMark(disk);
+    metadata = new MetadataFile(directory, mark, options.serverId());
+    snapshots = new SnapshotStore(directory);
+    directory.deleteTemporaryFiles();
     // A process that was killed may have renamed a file without syncing the directory.
-    Disk.syncDirectory(options.directory());
+    disk.syncDirectory();
+    loadToken();
     loadMetadata();
     loadSnapshot();
-    LogPosition snapshot = snapshots.getDescriptor().getPosition();
+    snapshotWallMillis = snapshots.readWrittenWallMillis();
+    Position snapshot = getSnapshotPosition();
     log =
         new SegmentedLog(
-            disk,
+            directory,
             mark,
-            options.segmentBytes(),
+            options,
             snapshot,
-            SegmentScanner.openSegments(disk, snapshot, this::recordDamage));
+            SegmentScanner.openSegments(directory, snapshot, this::recordDamage));
   }
 
   public static DataDirectory open(Options options) throws IOException {
     var directory = new DataDirectory(options);
     try {
+      directory.checkTokenUnused();
       directory.compareLogWithMark();
+      directory.upgradeMetadata();
       return directory;
     } catch (IOException e) {
       directory.close();
@@ -82,52 +91,14 @@ public final class DataDirectory implements Closeable {
     }
   }
 
-  /**
-   * Makes an unused directory that of a founding member, if {@code tokenFile} exists, and deletes
-   * that file in any case. The directory may hold a snapshot from {@link #seedSnapshot}.
-   */
-  public static void consumeBootstrapToken(Options options, Path tokenFile, Membership founders)
+  /** Stores the snapshot from which a founding server starts. */
+  public static void seedSnapshot(Options options, SnapshotInfo info, FileContent body)
       throws IOException {
-    if (!Files.exists(tokenFile)) {
-      return;
+    var directory = new DurableFiles(options.disk(), options.diskHook(), options.random());
+    if (!options.disk().listFiles().isEmpty()) {
+      throw new IOException("the data directory already holds data; a new cluster needs it empty");
     }
-    long tokenHash = Hashing.sha256().hashBytes(Files.readAllBytes(tokenFile)).asLong();
-    var disk = new Disk(options.directory(), options.diskHook());
-    var mark = new HighWaterMark(options.markDirectory(), options.directory());
-    var metadata = new MetadataFile(disk, mark, options.serverId());
-    // A mark with another token was left by an earlier cluster in the same directory.
-    if (isUnused(disk) && mark.getTokenHash() != tokenHash) {
-      var snapshots = new SnapshotStore(disk);
-      snapshots.loadLatestSnapshot();
-      LogPosition position = snapshots.getDescriptor().getPosition();
-      mark.deleteFile();
-      metadata.updateMetadata(
-          builder -> builder.setTerm(position.getTerm()).setMembership(founders));
-      mark.create(tokenHash, metadata.get().getSequence(), position);
-    }
-    Files.delete(tokenFile);
-    Disk.syncDirectory(Objects.requireNonNull(tokenFile.toAbsolutePath().getParent()));
-  }
-
-  public static void deleteMark(Path directory, Path markDirectory) throws IOException {
-    new HighWaterMark(markDirectory, directory).deleteFile();
-  }
-
-  /** Stores the snapshot from which a founding member of a restored cluster starts. */
-  public static void seedSnapshot(Path directory, SnapshotDescriptor descriptor, FileContent body)
-      throws IOException {
-    var disk = new Disk(directory, DiskHook.NONE);
-    var snapshots = new SnapshotStore(disk);
-    snapshots.loadLatestSnapshot();
-    if (!isUnused(disk) || snapshots.getLatest() != null) {
-      throw new IOException(
-          "%s already holds data; restore needs an empty one".formatted(directory));
-    }
-    snapshots.publishSnapshot(snapshots.writeSnapshot(descriptor, body));
-  }
-
-  public MetadataFile getMetadata() {
-    return metadata;
+    new SnapshotStore(directory).writeSnapshot(info, body);
   }
 
   public SnapshotStore getSnapshots() {
@@ -138,87 +109,99 @@ public final class DataDirectory implements Closeable {
     return log;
   }
 
-  public Status getStatus() {
-    if (!metadata.get().getDamage().isEmpty()) {
-      return Status.DAMAGED;
+  /** Returns when the snapshot that was found at opening had been written, or 0. */
+  public long getSnapshotWallMillis() {
+    return snapshotWallMillis;
+  }
+
+  /** Returns what is wrong with the files. It is empty unless the status is DAMAGED. */
+  public String getDamage() {
+    return metadata.get().getDamage();
+  }
+
+  public DiskStatus getStatus() {
+    if (!getDamage().isEmpty()) {
+      return DiskStatus.DAMAGED;
     }
-    return mark.isPresent() ? Status.INTACT : Status.UNVERIFIED;
-  }
-
-  /** Returns the last entry that the log or the snapshot holds durably. */
-  public LogPosition getLastPosition() {
-    return Positions.selectNewer(log.getLastPosition(), snapshots.getDescriptor().getPosition());
-  }
-
-  /** Returns whether the log may still lack an entry that this server acknowledged and lost. */
-  public boolean isBelowFloor() {
-    return Positions.isOlder(getLastPosition(), metadata.get().getFloor());
-  }
-
-  /** Returns the newest membership that this server knows, which may be uncommitted or empty. */
-  public Membership getMembership() {
-    Metadata stored = metadata.get();
-    if (stored.getIsMembershipForced() || isBelowFloor() || getLastPosition().getIndex() == 0) {
-      return stored.getMembership();
+    if (tokenHash != 0) {
+      return DiskStatus.FOUNDING;
     }
-    SnapshotDescriptor snapshot = snapshots.getDescriptor();
-    return Objects.requireNonNullElse(
-        log.findMembershipAfter(snapshot.getPosition().getIndex()), snapshot.getMembership());
+    return mark.isPresent() ? DiskStatus.INTACT : DiskStatus.UNVERIFIED;
   }
 
-  /** Stores the outcome of recovery, after which the directory is intact. */
-  public void completeRecovery(long term, String spentVote, LogPosition floor, Membership members)
-      throws IOException {
-    metadata.updateMetadata(builder ->
-        builder
-            .setTerm(Math.max(term, builder.getTerm()))
-            .setVotedFor(spentVote)
-            .setFloor(Positions.selectNewer(floor, builder.getFloor()))
-            .setMembership(members)
-            .clearDamage());
-    mark.create(mark.getTokenHash(), metadata.get().getSequence(), getLastPosition());
+  public StoredState readStoredState() {
+    return new StoredState(
+        getStatus(),
+        metadata.get().getHardState(),
+        snapshots.getLatest().info(),
+        log.listTermStarts(),
+        log.getLastPosition().getIndex(),
+        log.listMemberships());
   }
 
-  /** Imposes {@code survivors}, and gives up whatever none of their disks holds. */
-  public void forceMembership(Membership survivors) throws IOException {
-    mark.deleteFile();
-    metadata.updateMetadata(builder ->
-        builder.clearFloor().clearDamage().setMembership(survivors).setIsMembershipForced(true));
+  public void saveHardState(HardState state) throws IOException {
+    metadata.updateMetadata(builder -> builder.setHardState(state));
   }
 
-  /** Sets the snapshot aside. The directory must be reopened, which also removes the log. */
-  public void discardSnapshot(String damage) throws IOException {
-    recordDamage(damage);
-    snapshots.discardFiles();
+  /** Declares that the files hold everything that this server has acknowledged. */
+  public void markIntact() throws IOException {
+    metadata.updateMetadata(Metadata.Builder::clearDamage);
+    mark.create(
+        tokenHash == 0 ? mark.getTokenHash() : tokenHash,
+        metadata.get().getSequence(),
+        log.getLastPosition());
+    deleteToken();
+  }
+
+  /** Starts a new epoch with {@code survivors}, and gives up whatever none of their disks holds. */
+  public void forceMembership(List<Peer> survivors) throws IOException {
+    HardState forced = RaftCore.forceMembership(readStoredState(), survivors);
+    mark.delete();
+    deleteToken();
+    metadata.updateMetadata(
+        builder -> builder.clearDamage().clearLegacyIsMembershipForced().setHardState(forced));
   }
 
   @Override
   public void close() throws IOException {
+    snapshots.close();
     log.close();
   }
 
-  private static boolean isUnused(Disk disk) throws IOException {
-    return !MetadataFile.existsIn(disk) && disk.listFiles(Segment.SUFFIX).isEmpty();
+  private Position getSnapshotPosition() {
+    return snapshots.getLatest().info().getPosition();
+  }
+
+  private void loadToken() throws IOException {
+    tokenHash = disk.readTokenHash();
+    if (tokenHash != 0 && tokenHash == mark.getTokenHash()) {
+      deleteToken();
+    } else if (tokenHash != 0 && mark.isPresent()) {
+      // The mark may be that of an earlier cluster in the same directory.
+      mark.delete();
+    }
+  }
+
+  private void deleteToken() throws IOException {
+    disk.deleteToken();
+    tokenHash = 0;
   }
 
   private void loadMetadata() throws IOException {
-    if (!MetadataFile.existsIn(disk)) {
-      recordDamage("the data directory is empty or lacks its metadata file");
-      return;
-    }
     try {
-      metadata.loadFile();
+      if (!metadata.loadFile() && tokenHash == 0) {
+        recordDamage("the data directory is empty or lacks its metadata file");
+      }
     } catch (CorruptionException e) {
       recordDamage(String.valueOf(e.getMessage()));
-      return;
     }
     if (metadata.get().getSequence() < mark.getMetadataSequence()) {
       recordDamage(
           "the metadata has sequence %d, but the high-water mark has %d"
               .formatted(metadata.get().getSequence(), mark.getMetadataSequence()));
-    } else if (metadata.get().getSequence() > mark.getMetadataSequence()) {
+    } else if (mark.isPresent() && metadata.get().getSequence() > mark.getMetadataSequence()) {
       // The directory may have run under another mark, for example on another machine.
-      mark.deleteFile();
+      mark.delete();
     }
   }
 
@@ -226,31 +209,54 @@ public final class DataDirectory implements Closeable {
     try {
       snapshots.loadLatestSnapshot();
     } catch (CorruptionException e) {
-      discardSnapshot(String.valueOf(e.getMessage()));
+      recordDamage(String.valueOf(e.getMessage()));
+      snapshots.discardFiles();
+    }
+  }
+
+  /** A token lets a server found a cluster only from the files that were written with it. */
+  private void checkTokenUnused() throws IOException {
+    if (tokenHash != 0 && log.getLastPosition().getIndex() != StoredState.FOUNDING_INDEX) {
+      recordDamage("the data directory has a bootstrap token, but is empty or has been used");
     }
   }
 
   private void compareLogWithMark() throws IOException {
-    if (getStatus() != Status.INTACT) {
+    if (getStatus() != DiskStatus.INTACT) {
       return;
     }
     long markIndex = mark.getLogIndex();
-    long snapshotIndex = snapshots.getDescriptor().getPosition().getIndex();
-    LogEntry entry = log.readEntry(markIndex);
-    if (markIndex > snapshotIndex
-        && (entry == null || !mark.matchesLogTerm(entry.getId().getTerm()))) {
+    Position snapshot = getSnapshotPosition();
+    long storedTerm = log.findTerm(markIndex);
+    if (markIndex <= snapshot.getIndex()
+        || (storedTerm != 0 && mark.compareLogTerm(storedTerm) == 0)) {
+      // Later entries were never acknowledged. If their sync failed, Linux may have kept them in
+      // the page cache as clean pages, which a second sync would not write.
+      log.truncateSuffix(Math.max(markIndex, snapshot.getIndex()));
+    } else if (storedTerm != 0 || mark.compareLogTerm(snapshot.getTerm()) >= 0) {
+      // Otherwise a fetched snapshot of a later term has superseded the marked entry.
       recordDamage(
           "the log ends at index %d and lacks the entry at the high-water mark, index %d"
               .formatted(log.getLastPosition().getIndex(), markIndex));
-      return;
     }
-    // Later entries were never acknowledged. If their sync failed, Linux may have kept them in the
-    // page cache as clean pages, which a second sync would not write.
-    log.truncateSuffix(Math.max(markIndex, snapshotIndex));
+  }
+
+  /** Format version 1 stores an unfinished recovery as a floor, or as a forced membership. */
+  private void upgradeMetadata() throws IOException {
+    Metadata legacy = metadata.get();
+    if (!legacy.hasHardState() && legacy.getLegacyTerm() != 0) {
+      if (Positions.isOlder(log.getLastPosition(), legacy.getLegacyFloor())) {
+        recordDamage("its recovery was unfinished at the upgrade");
+      }
+      saveHardState(LegacyFormat.toHardState(legacy));
+    }
+    if (legacy.getLegacyIsMembershipForced()) {
+      forceMembership(LegacyFormat.parsePeers(legacy.getLegacyMembership().getVotersList()));
+    }
   }
 
   private void recordDamage(String damage) throws IOException {
-    if (metadata.get().getDamage().isEmpty()) {
+    if (getDamage().isEmpty()) {
       logger.warn("this server recovers from its peers: {}", damage);
       metadata.updateMetadata(builder -> builder.setDamage(damage));
     }

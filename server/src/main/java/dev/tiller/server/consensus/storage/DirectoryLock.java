@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import dev.tiller.protocol.tls.PrivateFiles;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +15,8 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Excludes other users of a data directory, in this process and in others. */
 public final class DirectoryLock implements Closeable {
+  static final String FILE_NAME = "lock";
+
   /** Closing any descriptor of a file drops the process's POSIX lock, so none is opened twice. */
   private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
 
@@ -32,13 +35,12 @@ public final class DirectoryLock implements Closeable {
     for (Path parent = realDirectory.getParent();
         parent != null && Files.isWritable(parent);
         parent = parent.getParent()) {
-      Disk.syncDirectory(parent);
+      LocalDisk.syncDirectory(parent);
     }
     if (LOCKED_DIRECTORIES.add(realDirectory)) {
-
       boolean isLocked = false;
       try {
-        FileChannel channel = FileChannel.open(realDirectory.resolve("lock"), CREATE, WRITE);
+        FileChannel channel = FileChannel.open(realDirectory.resolve(FILE_NAME), CREATE, WRITE);
         isLocked = channel.tryLock() != null;
         if (isLocked) {
           return new DirectoryLock(realDirectory, channel);
@@ -54,9 +56,13 @@ public final class DirectoryLock implements Closeable {
   }
 
   @Override
-  public void close() throws IOException {
+  public void close() {
     if (channel.isOpen()) {
-      channel.close();
+      try {
+        channel.close();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
       LOCKED_DIRECTORIES.remove(directory);
     }
   }

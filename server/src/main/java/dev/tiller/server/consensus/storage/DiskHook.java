@@ -10,6 +10,8 @@ public interface DiskHook {
   /** The kind of file that is written. */
   enum Target {
     LOG,
+    /** An empty log segment, which is created ahead of the appends. */
+    SEGMENT,
     METADATA,
     SNAPSHOT
   }

@@ -2,8 +2,6 @@ package dev.tiller.server.consensus.storage;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Path;
 import java.util.zip.CRC32C;
 
 /**
@@ -16,7 +14,7 @@ enum FileHeader {
   SEGMENT(0x544c5347), // TLSG
   SNAPSHOT(0x544c534e); // TLSN
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int PREFIX_BYTES = 3 * Integer.BYTES;
   private static final int MAX_PAYLOAD_BYTES = 1 << 20;
 
@@ -36,27 +34,27 @@ enum FileHeader {
     return header.putInt(computeChecksum(header, header.position())).flip();
   }
 
-  byte[] readPayload(FileChannel channel, Path file) throws IOException {
-    long fileBytes = channel.size();
+  byte[] readPayload(Disk.File content, String file) throws IOException {
+    long fileBytes = content.getSize();
     if (fileBytes < computeSize(0)) {
       throw new CorruptionException("%s has only %d bytes".formatted(file, fileBytes));
     }
-    int payloadBytes = Disk.readBytes(channel, 2 * Integer.BYTES, Integer.BYTES).getInt();
+    int payloadBytes = content.readBytes(2 * Integer.BYTES, Integer.BYTES).getInt();
     if (payloadBytes < 0
         || payloadBytes > MAX_PAYLOAD_BYTES
         || computeSize(payloadBytes) > fileBytes) {
       throw new CorruptionException("%s has header length %d".formatted(file, payloadBytes));
     }
-    ByteBuffer header = Disk.readBytes(channel, 0, computeSize(payloadBytes));
+    ByteBuffer header = content.readBytes(0, computeSize(payloadBytes));
     int checksumOffset = PREFIX_BYTES + payloadBytes;
     if (header.getInt(checksumOffset) != computeChecksum(header, checksumOffset)
         || header.getInt(0) != magic) {
       throw new CorruptionException("the header of %s fails its checksum".formatted(file));
     }
     int version = header.getInt(Integer.BYTES);
-    if (version != FORMAT_VERSION) {
+    if (version < 1 || version > FORMAT_VERSION) {
       throw new IncompatibleDataException(
-          "%s has format version %d, but this Tiller reads version %d; upgrade this server"
+          "%s has format version %d, but this Tiller reads up to version %d; upgrade this server"
               .formatted(file, version, FORMAT_VERSION));
     }
     byte[] payload = new byte[payloadBytes];

@@ -1,35 +1,18 @@
 package dev.tiller.server.consensus.storage;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
-import com.google.common.hash.Hashing;
-import dev.tiller.server.consensus.model.LogPosition;
+import dev.tiller.raft.model.Position;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.channels.FileChannel;
-import java.nio.file.DirectoryStream;
-import java.nio.file.FileSystemException;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Records in volatile storage what the disk has confirmed, before that is acknowledged. The mark
  * survives a crash of the process but not of the machine, and does not roll back with the disk.
  *
- * <p>Each update is one aligned store to a mapped file, so it needs no system call and a kill
+ * <p>Each update is one aligned store to mapped memory, so it needs no system call and a kill
  * cannot tear it. Updates have no effect until the mark exists.
  */
 final class HighWaterMark {
@@ -38,7 +21,6 @@ final class HighWaterMark {
   private static final int SEQUENCE_OFFSET = 16;
   private static final int POSITION_OFFSET = 24;
   private static final int FILE_BYTES = 32;
-  private static final int ROOT_USER_ID = 0;
 
   /** A position is its index in the high bits, and the low bits of its term. */
   private static final int TERM_BITS = 18;
@@ -47,35 +29,14 @@ final class HighWaterMark {
   private static final VarHandle LONGS =
       MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-  private final Path markDirectory;
-  private final String namePrefix;
-  private Path file;
+  private final Disk disk;
   private volatile @Nullable ByteBuffer mapping;
 
-  HighWaterMark(Path markDirectory, Path dataDirectory) throws IOException {
-    this.markDirectory = Files.createDirectories(markDirectory);
-    String pathHash =
-        Hashing.sha256().hashString(dataDirectory.toRealPath().toString(), UTF_8).toString();
-    namePrefix = "tiller-" + pathHash.substring(0, 32);
-    file = markDirectory.resolve(namePrefix + ".mark");
-    List<Path> trustedFiles = new ArrayList<>();
-    try (DirectoryStream<Path> files =
-        Files.newDirectoryStream(markDirectory, namePrefix + "*.mark")) {
-      for (Path candidate : files) {
-        if (isTrusted(candidate, dataDirectory)) {
-          trustedFiles.add(candidate);
-        }
-      }
-    }
-    if (trustedFiles.size() == 1) {
-      file = trustedFiles.getFirst();
-      ByteBuffer stored = mapFile();
-      mapping = stored.getLong(0) == MAGIC_AND_VERSION ? stored : null;
-    } else {
-      // Servers of different users have run on the directory, and any of their marks may be stale.
-      for (Path ambiguousFile : trustedFiles) {
-        Files.deleteIfExists(ambiguousFile);
-      }
+  HighWaterMark(Disk disk) throws IOException {
+    this.disk = disk;
+    ByteBuffer stored = disk.openMark();
+    if (stored != null && stored.limit() == FILE_BYTES && stored.getLong(0) == MAGIC_AND_VERSION) {
+      mapping = stored;
     }
   }
 
@@ -96,69 +57,36 @@ final class HighWaterMark {
     return readField(POSITION_OFFSET) >>> TERM_BITS;
   }
 
-  boolean matchesLogTerm(long term) {
-    return (readField(POSITION_OFFSET) & TERM_MASK) == (term & TERM_MASK);
+  /**
+   * Returns a negative number, 0 or a positive number as the marked term is before, at or after.
+   */
+  long compareLogTerm(long term) {
+    return (readField(POSITION_OFFSET) - term) << (Long.SIZE - TERM_BITS);
   }
 
   void setMetadataSequence(long sequence) {
     writeField(SEQUENCE_OFFSET, sequence);
   }
 
-  void setLogPosition(long term, long index) {
-    writeField(POSITION_OFFSET, packPosition(term, index));
+  void setLogPosition(Position position) {
+    writeField(POSITION_OFFSET, packPosition(position));
   }
 
   /** Creates or replaces the mark atomically. */
-  void create(long tokenHash, long metadataSequence, LogPosition position) throws IOException {
-    ByteBuffer content =
-        ByteBuffer.allocate(FILE_BYTES)
-            .putLong(MAGIC_AND_VERSION)
-            .putLong(tokenHash)
-            .putLong(metadataSequence)
-            .putLong(packPosition(position.getTerm(), position.getIndex()));
-    Path temporaryFile = Files.createTempFile(markDirectory, "tiller-", ".tmp");
-    try {
-      Files.write(temporaryFile, content.array());
-      try {
-        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-      } catch (FileSystemException _) {
-        // Another user holds the name, and cannot predict a random one.
-        file = markDirectory.resolve("%s-%s.mark".formatted(namePrefix, UUID.randomUUID()));
-        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-      }
-    } finally {
-      Files.deleteIfExists(temporaryFile);
-    }
-    mapping = mapFile();
+  void create(long tokenHash, long metadataSequence, Position position) throws IOException {
+    mapping =
+        disk.createMark(
+            ByteBuffer.allocate(FILE_BYTES)
+                .putLong(MAGIC_AND_VERSION)
+                .putLong(tokenHash)
+                .putLong(metadataSequence)
+                .putLong(packPosition(position))
+                .array());
   }
 
-  void deleteFile() throws IOException {
-    if (mapping != null) {
-      mapping = null;
-      Files.deleteIfExists(file);
-    }
-  }
-
-  /** Any user may create files in the mark directory, so only two owners are trusted. */
-  private static boolean isTrusted(Path file, Path dataDirectory) throws IOException {
-    Map<String, Object> attributes;
-    try {
-      attributes = Files.readAttributes(file, "unix:isRegularFile,size,uid", NOFOLLOW_LINKS);
-    } catch (NoSuchFileException _) {
-      return false;
-    }
-    Object ownerId = attributes.get("uid");
-    return Boolean.TRUE.equals(attributes.get("isRegularFile"))
-        && Long.valueOf(FILE_BYTES).equals(attributes.get("size"))
-        && Files.isWritable(file)
-        && (Integer.valueOf(ROOT_USER_ID).equals(ownerId)
-            || Files.getAttribute(dataDirectory, "unix:uid").equals(ownerId));
-  }
-
-  private ByteBuffer mapFile() throws IOException {
-    try (FileChannel channel = FileChannel.open(file, READ, WRITE)) {
-      return channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES);
-    }
+  void delete() throws IOException {
+    mapping = null;
+    disk.deleteMark();
   }
 
   private long readField(int offset) {
@@ -173,7 +101,7 @@ final class HighWaterMark {
     }
   }
 
-  private static long packPosition(long term, long index) {
-    return index << TERM_BITS | (term & TERM_MASK);
+  private static long packPosition(Position position) {
+    return position.getIndex() << TERM_BITS | (position.getTerm() & TERM_MASK);
   }
 }

@@ -1,9 +1,10 @@
 package dev.tiller.server.consensus.storage;
 
-import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
-import com.alipay.sofa.jraft.entity.LogEntry;
-import com.alipay.sofa.jraft.entity.LogId;
-import dev.tiller.server.consensus.model.Membership;
+import com.google.protobuf.ByteString;
+import dev.tiller.raft.Positions;
+import dev.tiller.raft.model.Entry;
+import dev.tiller.raft.model.Membership;
+import dev.tiller.server.consensus.model.LegacyMembership;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
@@ -18,10 +19,12 @@ final class RecordCodec {
   private static final int TERM_OFFSET = 16;
   private static final int BATCH_POSITION_OFFSET = 24;
   private static final int TYPE_OFFSET = 28;
-  static final int HEADER_BYTES = 29;
+  private static final int HEADER_BYTES = 29;
 
   private static final byte DATA = 1;
-  private static final byte CONFIGURATION = 2;
+  private static final byte LEGACY_MEMBERSHIP = 2;
+  private static final byte MEMBERSHIP = 3;
+  private static final byte NO_OP = 4;
 
   private final byte[] salt;
 
@@ -29,13 +32,12 @@ final class RecordCodec {
     this.salt = salt;
   }
 
-  static ByteBuffer encodePayload(LogEntry entry) {
-    return switch (entry.getType()) {
-      case ENTRY_TYPE_DATA -> entry.sliceData();
-      case ENTRY_TYPE_CONFIGURATION -> ByteBuffer.wrap(Memberships.fromEntry(entry).toByteArray());
-      case ENTRY_TYPE_UNKNOWN, ENTRY_TYPE_NO_OP ->
-          throw new IllegalArgumentException("unsupported entry type " + entry.getType());
-    };
+  static int computeSize(Entry entry) {
+    return HEADER_BYTES + getPayload(entry).size();
+  }
+
+  static long getTerm(ByteBuffer buffer, int offset) {
+    return buffer.getLong(offset + TERM_OFFSET);
   }
 
   static long getIndex(ByteBuffer buffer, int offset) {
@@ -47,35 +49,39 @@ final class RecordCodec {
     return getIndex(buffer, offset) - buffer.getInt(offset + BATCH_POSITION_OFFSET);
   }
 
-  static boolean isConfiguration(ByteBuffer buffer, int offset) {
-    return buffer.get(offset + TYPE_OFFSET) == CONFIGURATION;
+  static boolean isData(ByteBuffer buffer, int offset) {
+    return buffer.get(offset + TYPE_OFFSET) == DATA;
   }
 
   /** Decodes a record that {@link #measureRecord} has accepted. */
-  static LogEntry decodeRecord(ByteBuffer buffer, int offset) throws IOException {
+  static Entry decodeRecord(ByteBuffer buffer, int offset) throws IOException {
     ByteBuffer payload = buffer.slice(offset + HEADER_BYTES, buffer.getInt(offset + LENGTH_OFFSET));
-    var entry = new LogEntry();
-    entry.setId(new LogId(getIndex(buffer, offset), buffer.getLong(offset + TERM_OFFSET)));
-    if (isConfiguration(buffer, offset)) {
-      entry.setType(EntryType.ENTRY_TYPE_CONFIGURATION);
-      Memberships.copyToEntry(Membership.parseFrom(payload), entry);
-    } else {
-      entry.setType(EntryType.ENTRY_TYPE_DATA);
-      entry.setData(payload);
+    Entry.Builder entry =
+        Entry.newBuilder().setTerm(getTerm(buffer, offset)).setIndex(getIndex(buffer, offset));
+    switch (buffer.get(offset + TYPE_OFFSET)) {
+      case DATA -> entry.setData(ByteString.copyFrom(payload));
+      case MEMBERSHIP -> entry.setMembership(Membership.parseFrom(payload));
+      case LEGACY_MEMBERSHIP ->
+          entry.setMembership(
+              LegacyFormat.toMembership(
+                  LegacyMembership.parseFrom(payload),
+                  Positions.of(entry.getTerm(), entry.getIndex())));
+      default -> {}
     }
-    return entry;
+    return entry.build();
   }
 
-  void encodeRecord(ByteBuffer buffer, LogEntry entry, ByteBuffer payload, int batchPosition) {
+  void encodeRecord(ByteBuffer buffer, Entry entry, int batchPosition) {
     int offset = buffer.position();
+    ByteString payload = getPayload(entry);
     buffer
         .putInt(0)
-        .putInt(payload.remaining())
-        .putLong(entry.getId().getIndex())
-        .putLong(entry.getId().getTerm())
+        .putInt(payload.size())
+        .putLong(entry.getIndex())
+        .putLong(entry.getTerm())
         .putInt(batchPosition)
-        .put(entry.getType() == EntryType.ENTRY_TYPE_DATA ? DATA : CONFIGURATION)
-        .put(payload);
+        .put(entry.hasData() ? DATA : entry.hasMembership() ? MEMBERSHIP : NO_OP);
+    payload.copyTo(buffer);
     buffer.putInt(offset, computeChecksum(buffer, offset, buffer.position() - offset));
   }
 
@@ -86,7 +92,7 @@ final class RecordCodec {
       return 0;
     }
     byte type = buffer.get(offset + TYPE_OFFSET);
-    if (type != DATA && type != CONFIGURATION) {
+    if (type < DATA || type > NO_OP) {
       return 0;
     }
     int payloadBytes = buffer.getInt(offset + LENGTH_OFFSET);
@@ -95,6 +101,10 @@ final class RecordCodec {
     }
     int recordBytes = HEADER_BYTES + payloadBytes;
     return buffer.getInt(offset) == computeChecksum(buffer, offset, recordBytes) ? recordBytes : 0;
+  }
+
+  private static ByteString getPayload(Entry entry) {
+    return entry.hasMembership() ? entry.getMembership().toByteString() : entry.getData();
   }
 
   private int computeChecksum(ByteBuffer buffer, int offset, int recordBytes) {

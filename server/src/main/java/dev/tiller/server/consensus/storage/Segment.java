@@ -1,19 +1,18 @@
 package dev.tiller.server.consensus.storage;
 
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
-import com.alipay.sofa.jraft.entity.LogEntry;
+import com.google.common.primitives.Longs;
+import dev.tiller.raft.model.Entry;
+import dev.tiller.raft.model.Membership;
 import dev.tiller.server.consensus.storage.DiskHook.Target;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 
 /**
  * One file of consecutive log records. It is filled with zeros beforehand, so that a sync after an
@@ -27,12 +26,14 @@ final class Segment implements Closeable {
   private static final int MAX_FILE_BYTES = 64 << 20;
   private static final int PAGE_BYTES = 4096;
   private static final byte[] ZERO_PAGE = new byte[PAGE_BYTES];
-  private static final SecureRandom RANDOM = new SecureRandom();
 
-  private final Path file;
-  private final FileChannel channel;
+  private final String name;
+  private final Disk.File file;
   private final RecordCodec codec;
-  private final List<LogEntry> scannedConfigurations = new ArrayList<>();
+
+  // Only the writing thread uses these two.
+  private final NavigableMap<Long, Long> termsByFirstIndex = new TreeMap<>();
+  private final NavigableMap<Long, Membership> membershipsByIndex = new TreeMap<>();
 
   /** Record {@code i} occupies {@code offsets[i]} up to {@code offsets[i + 1]}. */
   private int[] offsets = {FIRST_RECORD_OFFSET};
@@ -42,54 +43,62 @@ final class Segment implements Closeable {
   private int capacityBytes;
   private long lastStrandedBatchIndex;
 
-  private Segment(Path file, FileChannel channel, byte[] salt, int capacityBytes) {
+  private Segment(String name, Disk.File file, byte[] salt, int capacityBytes) {
+    this.name = name;
     this.file = file;
-    this.channel = channel;
     this.codec = new RecordCodec(salt);
     this.capacityBytes = capacityBytes;
   }
 
   /** Files are numbered in order of creation, which precedes knowledge of their first index. */
-  static Segment create(Disk disk, long fileNumber, int capacityBytes) throws IOException {
-    byte[] salt = new byte[SALT_BYTES];
-    RANDOM.nextBytes(salt);
-    Path temporaryFile =
-        disk.writeTemporaryFile(
-            Target.LOG,
-            output -> {
-              output.write(FileHeader.SEGMENT.encodeHeader(salt).array());
-              // Larger writes create large folios, which each append would then dirty as a whole.
-              int offset = FIRST_RECORD_OFFSET;
-              while (offset < capacityBytes) {
-                int length = Math.min(PAGE_BYTES - offset % PAGE_BYTES, capacityBytes - offset);
-                output.write(ZERO_PAGE, 0, length);
-                offset += length;
-              }
-            });
-    Path file = disk.publishFile(temporaryFile, "%016d%s".formatted(fileNumber, SUFFIX));
-    return new Segment(file, FileChannel.open(file, READ, WRITE), salt, capacityBytes);
+  static Segment create(DurableFiles directory, long fileNumber, int capacityBytes)
+      throws IOException {
+    byte[] salt = Longs.toByteArray(directory.drawSalt());
+    String name = "%016d%s".formatted(fileNumber, SUFFIX);
+    directory.writeFile(
+        name,
+        Target.SEGMENT,
+        output -> {
+          output.write(FileHeader.SEGMENT.encodeHeader(salt).array());
+          // Larger writes create large folios, which each append would then dirty as a whole.
+          int offset = FIRST_RECORD_OFFSET;
+          while (offset < capacityBytes) {
+            int length = Math.min(PAGE_BYTES - offset % PAGE_BYTES, capacityBytes - offset);
+            output.write(ZERO_PAGE, 0, length);
+            offset += length;
+          }
+        });
+    return new Segment(name, directory.getDisk().openFile(name), salt, capacityBytes);
   }
 
-  /** Opens {@code file} for reading, up to its first invalid record. */
-  static Segment scanFile(Path file) throws IOException {
-    FileChannel channel = FileChannel.open(file, READ, WRITE);
+  /** Opens a file for reading, up to its first invalid record. */
+  static Segment scanFile(Disk disk, String name) throws IOException {
+    Disk.File file = disk.openFile(name);
     try {
-      var segment = new Segment(file, channel, FileHeader.SEGMENT.readPayload(channel, file), 0);
-      segment.scanRecords(
-          Disk.readBytes(channel, 0, (int) Math.min(channel.size(), MAX_FILE_BYTES)));
+      var segment = new Segment(name, file, FileHeader.SEGMENT.readPayload(file, name), 0);
+      segment.scanRecords(file.readBytes(0, (int) Math.min(file.getSize(), MAX_FILE_BYTES)));
       return segment;
     } catch (IOException e) {
-      channel.close();
+      file.close();
       throw e;
     }
   }
 
-  Path getFile() {
-    return file;
+  String getName() {
+    return name;
   }
 
-  List<LogEntry> getScannedConfigurations() {
-    return scannedConfigurations;
+  NavigableMap<Long, Long> getTermsByFirstIndex() {
+    return termsByFirstIndex;
+  }
+
+  /** Returns the term of a record that this segment holds. */
+  long getTerm(long index) {
+    return Objects.requireNonNull(termsByFirstIndex.floorEntry(index)).getValue();
+  }
+
+  List<Membership> listMemberships() {
+    return List.copyOf(membershipsByIndex.values());
   }
 
   /**
@@ -121,58 +130,67 @@ final class Segment implements Closeable {
    * Writes and syncs as many of {@code entries} as fit, and returns their number. An empty segment
    * grows to fit one entry.
    */
-  int appendEntries(List<LogEntry> entries, ByteBuffer scratch) throws IOException {
+  int appendEntries(List<Entry> entries, ByteBuffer scratch) throws IOException {
     int startOffset = getEndOffset();
-    var payloads = new ArrayList<ByteBuffer>(entries.size());
-    int batchBytes = 0;
-    for (LogEntry entry : entries) {
-      ByteBuffer payload = RecordCodec.encodePayload(entry);
-      int recordBytes = RecordCodec.HEADER_BYTES + payload.remaining();
-      int recordOffset = startOffset + batchBytes;
-      if (recordOffset + recordBytes > capacityBytes && recordOffset > FIRST_RECORD_OFFSET) {
+    int endOffset = startOffset;
+    int count = 0;
+    for (Entry entry : entries) {
+      int recordBytes = RecordCodec.computeSize(entry);
+      if (endOffset + recordBytes > capacityBytes && endOffset > FIRST_RECORD_OFFSET) {
         break;
       }
-      payloads.add(payload);
-      batchBytes += recordBytes;
+      endOffset += recordBytes;
+      count++;
     }
-    if (payloads.isEmpty()) {
+    if (count == 0) {
       return 0;
     }
+    int batchBytes = endOffset - startOffset;
     ByteBuffer batch =
         batchBytes <= scratch.capacity() ? scratch.clear() : ByteBuffer.allocate(batchBytes);
-    int[] endOffsets = new int[payloads.size()];
-    for (int position = 0; position < payloads.size(); position++) {
-      codec.encodeRecord(batch, entries.get(position), payloads.get(position), position);
-      endOffsets[position] = startOffset + batch.position();
+    for (int position = 0; position < count; position++) {
+      codec.encodeRecord(batch, entries.get(position), position);
     }
-    batch.flip();
-    while (batch.hasRemaining()) {
-      channel.write(batch, startOffset + batch.position());
+    file.writeBytes(startOffset, batch.flip());
+    file.sync();
+    for (Entry entry : entries.subList(0, count)) {
+      addRecord(entry.getTerm(), entry.getIndex(), RecordCodec.computeSize(entry));
+      addMembership(entry);
     }
-    channel.force(false);
-    for (int position = 0; position < endOffsets.length; position++) {
-      addRecord(entries.get(position).getId().getIndex(), endOffsets[position]);
-    }
-    return endOffsets.length;
+    return count;
   }
 
-  LogEntry readEntry(long index) throws IOException {
-    int offset;
-    int recordBytes;
+  /**
+   * Reads from {@code fromIndex} to at most {@code toIndex} with one system call, and stops once
+   * the records exceed {@code maxBytes}.
+   */
+  List<Entry> readEntries(long fromIndex, long toIndex, int maxBytes) throws IOException {
+    int startOffset;
+    int endOffset;
     synchronized (this) {
-      if (index < firstIndex || index > getLastIndex()) {
-        throw new IOException("%s does not hold index %d".formatted(file, index));
+      if (fromIndex < firstIndex || fromIndex > getLastIndex()) {
+        return List.of();
       }
-      int position = (int) (index - firstIndex);
-      offset = offsets[position];
-      recordBytes = offsets[position + 1] - offset;
+      int position = (int) (fromIndex - firstIndex);
+      startOffset = offsets[position];
+      do {
+        endOffset = offsets[++position];
+      } while (position < recordCount
+          && firstIndex + position <= toIndex
+          && endOffset - startOffset <= maxBytes);
     }
-    ByteBuffer record = Disk.readBytes(channel, offset, recordBytes);
-    if (codec.measureRecord(record, 0) != recordBytes || RecordCodec.getIndex(record, 0) != index) {
-      throw new CorruptionException(
-          "index %d at offset %d of %s fails its checksum".formatted(index, offset, file));
+    ByteBuffer records = file.readBytes(startOffset, endOffset - startOffset);
+    var entries = new ArrayList<Entry>();
+    for (int offset = 0; offset < records.limit(); ) {
+      long index = fromIndex + entries.size();
+      int recordBytes = codec.measureRecord(records, offset);
+      if (recordBytes == 0 || RecordCodec.getIndex(records, offset) != index) {
+        throw new CorruptionException("index %d in %s fails its checksum".formatted(index, name));
+      }
+      entries.add(RecordCodec.decodeRecord(records, offset));
+      offset += recordBytes;
     }
-    return RecordCodec.decodeRecord(record, 0);
+    return entries;
   }
 
   /**
@@ -184,13 +202,15 @@ final class Segment implements Closeable {
       recordCount = Math.clamp(lastIndexKept + 1 - firstIndex, 0, recordCount);
     }
     capacityBytes = 0;
-    channel.truncate(getEndOffset());
-    channel.force(true);
+    termsByFirstIndex.tailMap(lastIndexKept, false).clear();
+    membershipsByIndex.tailMap(lastIndexKept, false).clear();
+    file.truncate(getEndOffset());
+    file.sync();
   }
 
   @Override
   public void close() throws IOException {
-    channel.close();
+    file.close();
   }
 
   private void scanRecords(ByteBuffer content) throws IOException {
@@ -201,10 +221,11 @@ final class Segment implements Closeable {
           || (!isEmpty() && RecordCodec.getIndex(content, offset) != getLastIndex() + 1)) {
         break;
       }
-      if (RecordCodec.isConfiguration(content, offset)) {
-        scannedConfigurations.add(RecordCodec.decodeRecord(content, offset));
+      if (!RecordCodec.isData(content, offset)) {
+        addMembership(RecordCodec.decodeRecord(content, offset));
       }
-      addRecord(RecordCodec.getIndex(content, offset), offset + recordBytes);
+      addRecord(
+          RecordCodec.getTerm(content, offset), RecordCodec.getIndex(content, offset), recordBytes);
       offset += recordBytes;
     }
     int endOffset = findEndOfNonZeroBytes(content, offset);
@@ -231,13 +252,23 @@ final class Segment implements Closeable {
     return offsets[recordCount];
   }
 
-  private synchronized void addRecord(long index, int endOffset) {
+  private void addMembership(Entry entry) {
+    if (entry.hasMembership()) {
+      membershipsByIndex.put(entry.getIndex(), entry.getMembership());
+    }
+  }
+
+  private synchronized void addRecord(long term, long index, int recordBytes) {
     if (recordCount == 0) {
       firstIndex = index;
+    }
+    if (recordCount == 0 || getTerm(index) != term) {
+      termsByFirstIndex.put(index, term);
     }
     if (recordCount + 1 == offsets.length) {
       offsets = Arrays.copyOf(offsets, 2 * offsets.length);
     }
-    offsets[++recordCount] = endOffset;
+    offsets[recordCount + 1] = offsets[recordCount] + recordBytes;
+    recordCount++;
   }
 }

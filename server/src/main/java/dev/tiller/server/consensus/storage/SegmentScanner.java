@@ -1,8 +1,7 @@
 package dev.tiller.server.consensus.storage;
 
-import dev.tiller.server.consensus.model.LogPosition;
+import dev.tiller.raft.model.Position;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -29,13 +28,13 @@ final class SegmentScanner {
   }
 
   /** Returns consecutive, non-empty and durable segments. */
-  static List<Segment> openSegments(Disk disk, LogPosition snapshot, DamageRecorder recorder)
-      throws IOException {
+  static List<Segment> openSegments(
+      DurableFiles directory, Position snapshot, DamageRecorder recorder) throws IOException {
     var scanner = new SegmentScanner(snapshot.getIndex());
     try {
-      List<Path> files = disk.listFiles(Segment.SUFFIX);
-      for (Path file : files) {
-        scanner.scanFile(file);
+      List<String> files = directory.listFiles(Segment.SUFFIX);
+      for (String file : files) {
+        scanner.scanFile(directory.getDisk(), file);
       }
       if (!scanner.damage.isEmpty()) {
         recorder.recordDamage(scanner.damage);
@@ -43,7 +42,7 @@ final class SegmentScanner {
       if (!scanner.continuesSnapshot(snapshot)) {
         scanner.closeSegments();
       }
-      scanner.removeOtherData(disk, files);
+      scanner.removeOtherData(directory, files);
       return scanner.segments;
     } catch (IOException e) {
       scanner.closeSegments();
@@ -51,10 +50,10 @@ final class SegmentScanner {
     }
   }
 
-  private void scanFile(Path file) throws IOException {
+  private void scanFile(Disk disk, String file) throws IOException {
     Segment segment;
     try {
-      segment = Segment.scanFile(file);
+      segment = Segment.scanFile(disk, file);
     } catch (CorruptionException e) {
       noteDamage(String.valueOf(e.getMessage()));
       return;
@@ -82,35 +81,35 @@ final class SegmentScanner {
   }
 
   /** The log may end before the snapshot, or conflict with it, after a crash in an installation. */
-  private boolean continuesSnapshot(LogPosition snapshot) throws IOException {
+  private boolean continuesSnapshot(Position snapshot) {
     for (Segment segment : segments) {
       if (segment.getFirstIndex() > snapshotIndex) {
         return true;
       }
       if (segment.getLastIndex() >= snapshotIndex) {
-        return segment.readEntry(snapshotIndex).getId().getTerm() == snapshot.getTerm();
+        return segment.getTerm(snapshotIndex) == snapshot.getTerm();
       }
     }
     return false;
   }
 
   /** Proceeds from the newest file, so that a crash leaves a prefix of the log. */
-  private void removeOtherData(Disk disk, List<Path> files) throws IOException {
-    Set<Path> keptFiles = new HashSet<>(segments.stream().map(Segment::getFile).toList());
-    for (Path file : files.reversed()) {
+  private void removeOtherData(DurableFiles directory, List<String> files) throws IOException {
+    Set<String> keptFiles = new HashSet<>(segments.stream().map(Segment::getName).toList());
+    for (String file : files.reversed()) {
       if (keptFiles.contains(file)) {
         continue;
       }
       if (damage.isEmpty()) {
-        disk.deleteDurably(file);
+        directory.deleteFile(file);
       } else {
-        disk.discardFile(file);
+        directory.discardFile(file);
       }
     }
     if (!segments.isEmpty()) {
       Segment last = segments.getLast();
       if (!damage.isEmpty()) {
-        disk.discardCopy(last.getFile());
+        directory.getDisk().preserveFile(last.getName());
       }
       last.sealAtIndex(last.getLastIndex());
     }

@@ -1,111 +1,85 @@
 package dev.tiller.server.consensus.storage;
 
-import com.alipay.sofa.jraft.conf.ConfigurationEntry;
-import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
-import com.alipay.sofa.jraft.entity.LogEntry;
-import com.alipay.sofa.jraft.entity.LogId;
-import com.google.common.util.concurrent.Uninterruptibles;
-import dev.tiller.server.consensus.model.LogPosition;
-import dev.tiller.server.consensus.model.Membership;
+import dev.tiller.raft.Positions;
+import dev.tiller.raft.model.Entry;
+import dev.tiller.raft.model.Membership;
+import dev.tiller.raft.model.Position;
 import dev.tiller.server.consensus.storage.DiskHook.Target;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
-import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The Raft log, as a sequence of segments. One thread appends and truncates, and any thread may
- * read. A background thread prepares the next segment and deletes compacted ones.
+ * The Raft log, as a sequence of segments. One thread appends and removes suffixes. Any thread may
+ * read, and delete a prefix.
  */
 public final class SegmentedLog implements Closeable {
   private static final Logger logger = LoggerFactory.getLogger(SegmentedLog.class);
 
-  /** JRaft checks an index against the first index, and reads it after releasing its lock. */
-  private static final Duration DELETION_DELAY = Duration.ofSeconds(1);
+  private static final int MAX_SCRATCH_BYTES = 512 << 10;
 
-  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
-
-  private final Disk disk;
+  private final DurableFiles directory;
   private final HighWaterMark mark;
   private final int segmentBytes;
+  private final Executor allocationExecutor;
   private final ConcurrentNavigableMap<Long, Segment> segmentsByFirstIndex =
       new ConcurrentSkipListMap<>();
-  private final ConcurrentNavigableMap<Long, Configuration> configurationsByIndex =
-      new ConcurrentSkipListMap<>();
-  private final TailCache cache = new TailCache();
-  private final ByteBuffer scratch = ByteBuffer.allocateDirect(512 << 10);
-  private final ScheduledThreadPoolExecutor background =
-      new ScheduledThreadPoolExecutor(
-          1, Thread.ofPlatform().name("raft-segments").daemon().factory());
+  private final ByteBuffer scratch;
 
+  /** Keeps reads apart from the removal of records. An append never waits for it. */
+  private final Object removalLock = new Object();
+
+  // Guarded by this.
   private long lastFileNumber;
-  private Future<Segment> spareSegment;
-  private volatile LogPosition lastPosition;
-  private volatile long writeStartNanos;
+  private @Nullable Segment spareSegment;
+  private boolean isClosed;
 
-  private record Configuration(long term, Membership membership) {}
+  private Position lastPosition;
 
   SegmentedLog(
-      Disk disk, HighWaterMark mark, int segmentBytes, LogPosition snapshot, List<Segment> segments)
-      throws IOException {
-    this.disk = disk;
+      DurableFiles directory,
+      HighWaterMark mark,
+      DataDirectory.Options options,
+      Position snapshot,
+      List<Segment> segments) {
+    this.directory = directory;
     this.mark = mark;
-    this.segmentBytes = segmentBytes;
+    segmentBytes = options.segmentBytes();
+    allocationExecutor = options.allocationExecutor();
+    scratch = ByteBuffer.allocateDirect(Math.min(segmentBytes, MAX_SCRATCH_BYTES));
     lastPosition = snapshot;
     for (Segment segment : segments) {
       segmentsByFirstIndex.put(segment.getFirstIndex(), segment);
-      segment.getScannedConfigurations().forEach(this::addConfiguration);
+      lastPosition = Positions.of(segment.getTerm(segment.getLastIndex()), segment.getLastIndex());
+      lastFileNumber = Long.parseLong(segment.getName().replace(Segment.SUFFIX, ""));
     }
-    if (!segments.isEmpty()) {
-      Segment last = segments.getLast();
-      lastPosition = toPosition(last.readEntry(last.getLastIndex()));
-      lastFileNumber = parseFileNumber(last.getFile());
-    }
-    background.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
-    spareSegment = prepareSegment();
   }
 
-  public long getFirstIndex() {
-    Map.Entry<Long, Segment> first = segmentsByFirstIndex.firstEntry();
-    return first == null ? lastPosition.getIndex() + 1 : first.getKey();
-  }
-
-  /** Returns the last durable entry. The term is 0 if {@link #resetToIndex} has emptied the log. */
-  public LogPosition getLastPosition() {
+  /** Returns the last durable entry, or the position after which an empty log continues. */
+  public Position getLastPosition() {
     return lastPosition;
   }
 
-  /** Returns null if the log does not hold {@code index}. */
-  public @Nullable LogEntry readEntry(long index) throws IOException {
-    LogEntry cached = cache.getEntry(index);
-    if (cached != null) {
-      return cached;
+  /**
+   * Returns consecutive entries from {@code firstIndex} to at most {@code lastIndex}, or none if
+   * the log lacks the first. It stops once they exceed {@code maxBytes}, and may stop earlier.
+   */
+  public List<Entry> readEntries(long firstIndex, long lastIndex, int maxBytes) throws IOException {
+    synchronized (removalLock) {
+      Map.Entry<Long, Segment> holder = segmentsByFirstIndex.floorEntry(firstIndex);
+      return holder == null
+          ? List.of()
+          : holder.getValue().readEntries(firstIndex, lastIndex, maxBytes);
     }
-    Map.Entry<Long, Segment> holder = segmentsByFirstIndex.floorEntry(index);
-    return holder == null || index > holder.getValue().getLastIndex()
-        ? null
-        : holder.getValue().readEntry(index);
-  }
-
-  public List<ConfigurationEntry> listConfigurations() {
-    return configurationsByIndex.entrySet().stream()
-        .map(entry ->
-            Memberships.toConfigurationEntry(
-                new LogId(entry.getKey(), entry.getValue().term()), entry.getValue().membership()))
-        .toList();
   }
 
   /** Returns the size of the records after {@code index}. */
@@ -115,169 +89,152 @@ public final class SegmentedLog implements Closeable {
         .sum();
   }
 
-  /** Returns how long the current append has taken, or 0. */
-  public long getStallMillis() {
-    long startNanos = writeStartNanos;
-    return startNanos == 0 ? 0 : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-  }
-
-  /** Appends durably, with one sync for each segment that it touches. */
-  public void appendEntries(List<LogEntry> entries) throws IOException {
-    if (entries.isEmpty()) {
-      return;
-    }
-    long firstIndex = entries.getFirst().getId().getIndex();
+  /**
+   * Replaces the stored entries from the index of the first of {@code entries}, durably, with one
+   * sync for each segment that it touches.
+   */
+  public void appendEntries(List<Entry> entries) throws IOException {
+    long firstIndex = entries.getFirst().getIndex();
+    truncateSuffix(firstIndex - 1);
     if (firstIndex != lastPosition.getIndex() + 1) {
       throw new IllegalArgumentException(
           "index %d does not follow index %d".formatted(firstIndex, lastPosition.getIndex()));
     }
-    writeStartNanos = System.nanoTime();
-    try {
-      disk.beginWrite(Target.LOG);
-      writeEntries(entries);
-    } finally {
-      writeStartNanos = 0;
-    }
-    for (LogEntry entry : entries) {
-      cache.addEntry(entry);
-      if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION) {
-        addConfiguration(entry);
+    directory.beginWrite(Target.LOG);
+    Map.Entry<Long, Segment> last = segmentsByFirstIndex.lastEntry();
+    int writtenCount = last == null ? 0 : last.getValue().appendEntries(entries, scratch);
+    while (writtenCount < entries.size()) {
+      Segment segment = takeSpareSegment();
+      try {
+        writtenCount +=
+            segment.appendEntries(entries.subList(writtenCount, entries.size()), scratch);
+      } catch (IOException e) {
+        segment.close();
+        throw e;
       }
+      segmentsByFirstIndex.put(segment.getFirstIndex(), segment);
+      allocationExecutor.execute(this::tryAllocateSpareSegment);
     }
-    setLastPosition(toPosition(entries.getLast()));
+    setLastPosition(Positions.of(entries.getLast().getTerm(), entries.getLast().getIndex()));
   }
 
   /** Deletes whole segments before {@code firstIndexKept}, which a durable snapshot must cover. */
   public void truncatePrefix(long firstIndexKept) throws IOException {
-    if (firstIndexKept > lastPosition.getIndex()) {
-      resetToIndex(firstIndexKept);
-      return;
+    synchronized (removalLock) {
+      Long firstKept = segmentsByFirstIndex.floorKey(firstIndexKept);
+      if (firstKept != null) {
+        deleteSegments(segmentsByFirstIndex.headMap(firstKept));
+      }
     }
-    var _ =
-        background.schedule(
-            () -> deleteSegmentsBefore(firstIndexKept),
-            DELETION_DELAY.toMillis(),
-            TimeUnit.MILLISECONDS);
   }
 
-  public void truncateSuffix(long lastIndexKept) throws IOException {
-    if (lastIndexKept >= lastPosition.getIndex()) {
-      return;
-    }
-    LogEntry lastKept = readEntry(lastIndexKept);
-    // The mark is lowered first, so that a crash does not look like lost entries.
-    setLastPosition(lastKept == null ? Positions.of(0, lastIndexKept) : toPosition(lastKept));
-    deleteEntriesAfter(lastIndexKept);
-  }
-
-  /** Deletes all entries. A durable snapshot must cover the indexes before {@code nextIndex}. */
-  public void resetToIndex(long nextIndex) throws IOException {
-    setLastPosition(Positions.of(0, nextIndex - 1));
+  /** Deletes all entries. The log continues after {@code snapshot}, which must be durable. */
+  public void resetToPosition(Position snapshot) throws IOException {
+    setLastPosition(snapshot);
     deleteEntriesAfter(0);
   }
 
-  /** Throws if the next segment could not be written, for example because the disk is full. */
+  /** Throws if the next segment cannot be written, for example because the disk is full. */
   public void checkWritable() throws IOException {
-    awaitSpareSegment();
+    allocateSpareSegment();
+  }
+
+  private synchronized Segment allocateSpareSegment() throws IOException {
+    if (isClosed) {
+      throw new IOException("the log is closed");
+    }
+    if (spareSegment == null) {
+      spareSegment = Segment.create(directory, ++lastFileNumber, segmentBytes);
+    }
+    return spareSegment;
   }
 
   @Override
-  public void close() throws IOException {
-    background.shutdown();
-    var _ = Uninterruptibles.awaitTerminationUninterruptibly(background, CLOSE_TIMEOUT);
-    background.shutdownNow();
-    if (spareSegment.state() == Future.State.SUCCESS) {
-      spareSegment.resultNow().close();
+  public synchronized void close() throws IOException {
+    isClosed = true;
+    if (spareSegment != null) {
+      spareSegment.close();
     }
+    synchronized (removalLock) {
+      for (Segment segment : segmentsByFirstIndex.values()) {
+        segment.close();
+      }
+      segmentsByFirstIndex.clear();
+    }
+  }
+
+  /** Returns 0 if the log lacks {@code index}. */
+  long findTerm(long index) {
+    Map.Entry<Long, Segment> holder = segmentsByFirstIndex.floorEntry(index);
+    return holder == null || index > holder.getValue().getLastIndex()
+        ? 0
+        : holder.getValue().getTerm(index);
+  }
+
+  List<Position> listTermStarts() {
+    var starts = new ArrayList<Position>();
     for (Segment segment : segmentsByFirstIndex.values()) {
-      segment.close();
+      segment
+          .getTermsByFirstIndex()
+          .forEach((index, term) -> {
+            if (starts.isEmpty() || starts.getLast().getTerm() != term) {
+              starts.add(Positions.of(term, index));
+            }
+          });
+    }
+    return starts;
+  }
+
+  List<Membership> listMemberships() {
+    return segmentsByFirstIndex.values().stream()
+        .flatMap(segment -> segment.listMemberships().stream())
+        .toList();
+  }
+
+  void truncateSuffix(long lastIndexKept) throws IOException {
+    if (lastIndexKept < lastPosition.getIndex()) {
+      // The mark is lowered first, so that a crash does not look like lost entries.
+      setLastPosition(Positions.of(findTerm(lastIndexKept), lastIndexKept));
+      deleteEntriesAfter(lastIndexKept);
     }
   }
 
-  /** Returns the membership of the last configuration entry after {@code index}, if any. */
-  @Nullable Membership findMembershipAfter(long index) {
-    Map.Entry<Long, Configuration> last = configurationsByIndex.lastEntry();
-    return last == null || last.getKey() <= index ? null : last.getValue().membership();
+  private synchronized Segment takeSpareSegment() throws IOException {
+    Segment segment = allocateSpareSegment();
+    spareSegment = null;
+    return segment;
   }
 
-  private Segment awaitSpareSegment() throws IOException {
+  private void tryAllocateSpareSegment() {
     try {
-      return Objects.requireNonNull(Uninterruptibles.getUninterruptibly(spareSegment));
-    } catch (ExecutionException e) {
-      throw new IOException("cannot allocate a log segment: " + e.getCause(), e);
+      allocateSpareSegment();
+    } catch (IOException e) {
+      logger.debug("the append that needs the next segment allocates it: {}", e.toString());
     }
-  }
-
-  private void writeEntries(List<LogEntry> entries) throws IOException {
-    Map.Entry<Long, Segment> last = segmentsByFirstIndex.lastEntry();
-    int writtenCount = last == null ? 0 : last.getValue().appendEntries(entries, scratch);
-    while (writtenCount < entries.size()) {
-      Segment segment = awaitSpareSegment();
-      writtenCount += segment.appendEntries(entries.subList(writtenCount, entries.size()), scratch);
-      segmentsByFirstIndex.put(segment.getFirstIndex(), segment);
-      spareSegment = prepareSegment();
-    }
-  }
-
-  private Future<Segment> prepareSegment() {
-    long fileNumber = ++lastFileNumber;
-    return background.submit(() -> Segment.create(disk, fileNumber, segmentBytes));
   }
 
   /** Proceeds from the newest segment, so that a crash leaves a prefix of the log. */
   private void deleteEntriesAfter(long index) throws IOException {
-    disk.beginWrite(Target.LOG);
-    cache.clear();
-    configurationsByIndex.tailMap(index, false).clear();
-    Map<Long, Segment> deleted = segmentsByFirstIndex.tailMap(index, false).descendingMap();
-    for (long firstIndex : List.copyOf(deleted.keySet())) {
-      deleteSegment(firstIndex);
-    }
-    Map.Entry<Long, Segment> last = segmentsByFirstIndex.lastEntry();
-    if (last != null) {
-      last.getValue().sealAtIndex(index);
-    }
-  }
-
-  private void deleteSegmentsBefore(long index) {
-    Long firstKept = segmentsByFirstIndex.floorKey(index);
-    if (firstKept == null) {
-      return;
-    }
-    configurationsByIndex.headMap(firstKept).clear();
-    try {
-      for (long firstIndex : List.copyOf(segmentsByFirstIndex.headMap(firstKept).keySet())) {
-        deleteSegment(firstIndex);
+    directory.beginWrite(Target.LOG);
+    synchronized (removalLock) {
+      deleteSegments(segmentsByFirstIndex.tailMap(index, false).descendingMap());
+      Map.Entry<Long, Segment> last = segmentsByFirstIndex.lastEntry();
+      if (last != null) {
+        last.getValue().sealAtIndex(index);
       }
-    } catch (IOException e) {
-      logger.warn("cannot delete a compacted segment: firstIndexKept={}", index, e);
     }
   }
 
-  private void deleteSegment(long firstIndex) throws IOException {
-    Segment segment = segmentsByFirstIndex.remove(firstIndex);
-    if (segment != null) {
+  private void deleteSegments(Map<Long, Segment> segments) throws IOException {
+    for (Segment segment : List.copyOf(segments.values())) {
+      segments.remove(segment.getFirstIndex());
       segment.close();
-      disk.deleteDurably(segment.getFile());
+      directory.deleteFile(segment.getName());
     }
   }
 
-  private void setLastPosition(LogPosition position) {
-    mark.setLogPosition(position.getTerm(), position.getIndex());
+  private void setLastPosition(Position position) {
+    mark.setLogPosition(position);
     lastPosition = position;
-  }
-
-  private void addConfiguration(LogEntry entry) {
-    configurationsByIndex.put(
-        entry.getId().getIndex(),
-        new Configuration(entry.getId().getTerm(), Memberships.fromEntry(entry)));
-  }
-
-  private static LogPosition toPosition(LogEntry entry) {
-    return Positions.of(entry.getId().getTerm(), entry.getId().getIndex());
-  }
-
-  private static long parseFileNumber(Path file) {
-    return Long.parseLong(String.valueOf(file.getFileName()).replace(Segment.SUFFIX, ""));
   }
 }

@@ -1,174 +1,236 @@
 package dev.tiller.server.consensus.storage;
 
-import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.tiller.raft.model.SnapshotInfo;
 import dev.tiller.server.consensus.model.SnapshotDescriptor;
 import dev.tiller.server.consensus.storage.DiskHook.Target;
+import dev.tiller.server.consensus.storage.DurableFiles.TemporaryFile;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
-import org.jspecify.annotations.Nullable;
 
-/** Keeps the latest snapshot. Its file is a header, an opaque body and the body's CRC-32C. */
+/**
+ * Keeps the latest snapshot. Its file is a header, an opaque body and the body's CRC-32C. One
+ * thread writes and reads the files; any thread may call {@link #getLatest}.
+ */
 public final class SnapshotStore {
   private static final String SUFFIX = ".snapshot";
   private static final int BUFFER_BYTES = 64 << 10;
 
+  private final DurableFiles directory;
   private final Disk disk;
-  private volatile @Nullable Snapshot latest;
+  private volatile Snapshot latest = Snapshot.NONE;
+  private boolean isClosed;
 
   /** A durable file whose body starts at {@code bodyOffset}. */
-  public record Snapshot(
-      SnapshotDescriptor descriptor,
-      Path file,
-      int bodyOffset,
-      long bodyBytes,
-      long writtenWallMillis) {
+  public record Snapshot(SnapshotInfo info, int bodyOffset, long bodyBytes) {
+    static final Snapshot NONE = new Snapshot(SnapshotInfo.getDefaultInstance(), 0, 0);
+
+    /** Returns 0 if there is no snapshot. */
     public long getIndex() {
-      return descriptor.getPosition().getIndex();
+      return info.getPosition().getIndex();
+    }
+
+    public long getFileBytes() {
+      return bodyOffset + bodyBytes + Integer.BYTES;
+    }
+
+    private String getName() {
+      return "%016d%s".formatted(getIndex(), SUFFIX);
     }
   }
 
-  SnapshotStore(Disk disk) {
-    this.disk = disk;
+  /** A copy of another server's file. Closing it deletes the copy unless it was published. */
+  public final class Download implements Closeable {
+    private final TemporaryFile file;
+
+    private Download(TemporaryFile file) {
+      this.file = file;
+    }
+
+    public void appendChunk(ByteString chunk) throws IOException {
+      chunk.writeTo(file);
+    }
+
+    /** Verifies the copy, and makes it the latest snapshot. */
+    public SnapshotInfo publishSnapshot() throws IOException {
+      Snapshot snapshot = verifyFile(file.getFile(), "the fetched snapshot");
+      publishFile(file, snapshot);
+      return snapshot.info();
+    }
+
+    @Override
+    public void close() throws IOException {
+      file.deleteIfUnpublished();
+    }
   }
 
-  public @Nullable Snapshot getLatest() {
+  SnapshotStore(DurableFiles directory) {
+    this.directory = directory;
+    disk = directory.getDisk();
+  }
+
+  public Snapshot getLatest() {
     return latest;
   }
 
-  /** Returns the descriptor of the latest snapshot; its index is 0 if there is none. */
-  public SnapshotDescriptor getDescriptor() {
-    Snapshot snapshot = latest;
-    return snapshot == null ? SnapshotDescriptor.getDefaultInstance() : snapshot.descriptor();
-  }
-
-  /** Writes a temporary file, which the caller must publish or abandon. */
-  public Snapshot writeSnapshot(SnapshotDescriptor descriptor, FileContent body)
-      throws IOException {
+  public void writeSnapshot(SnapshotInfo info, FileContent body) throws IOException {
+    SnapshotDescriptor descriptor =
+        SnapshotDescriptor.newBuilder()
+            .setPosition(info.getPosition())
+            .setMembership(info.getMembership())
+            .build();
     byte[] header = FileHeader.SNAPSHOT.encodeHeader(descriptor.toByteArray()).array();
-    Path file =
-        disk.writeTemporaryFile(
-            Target.SNAPSHOT,
-            output -> {
-              output.write(header);
-              var checksum = new CRC32C();
-              try (var bodyOutput =
-                  new BufferedOutputStream(
-                      new CheckedOutputStream(output, checksum), BUFFER_BYTES)) {
-                body.writeTo(bodyOutput);
-              }
-              output.write(Ints.toByteArray((int) checksum.getValue()));
-            });
-    return new Snapshot(
-        descriptor,
-        file,
-        header.length,
-        Files.size(file) - header.length - Integer.BYTES,
-        System.currentTimeMillis());
-  }
-
-  /** Like {@link #writeSnapshot}, from the bytes of another server's file, which it verifies. */
-  public Snapshot downloadSnapshot(FileContent fileContent) throws IOException {
-    Path file = disk.writeTemporaryFile(Target.SNAPSHOT, fileContent);
+    TemporaryFile file = directory.createTemporaryFile(Target.SNAPSHOT);
     try {
-      return verifyFile(file);
-    } catch (IOException e) {
-      Files.delete(file);
-      throw e;
+      file.write(header);
+      var checksum = new CRC32C();
+      try (var output =
+          new BufferedOutputStream(new CheckedOutputStream(file, checksum), BUFFER_BYTES)) {
+        body.writeTo(output);
+      }
+      long bodyBytes = file.getFile().getSize() - header.length;
+      file.write(Ints.toByteArray((int) checksum.getValue()));
+      publishFile(file, new Snapshot(info, header.length, bodyBytes));
+    } finally {
+      file.deleteIfUnpublished();
     }
   }
 
-  public synchronized void publishSnapshot(Snapshot pending) throws IOException {
-    Path file = disk.publishFile(pending.file(), "%016d%s".formatted(pending.getIndex(), SUFFIX));
-    Snapshot previous = latest;
-    latest =
-        new Snapshot(
-            pending.descriptor(),
-            file,
-            pending.bodyOffset(),
-            pending.bodyBytes(),
-            pending.writtenWallMillis());
-    if (previous != null && !previous.file().equals(file)) {
-      disk.deleteDurably(previous.file());
-    }
-  }
-
-  public void abandonSnapshot(Snapshot pending) throws IOException {
-    Files.deleteIfExists(pending.file());
+  public Download beginDownload() throws IOException {
+    return new Download(directory.createTemporaryFile(Target.SNAPSHOT));
   }
 
   public InputStream openBody(Snapshot snapshot) throws IOException {
-    FileChannel channel = FileChannel.open(snapshot.file()).position(snapshot.bodyOffset());
     return new BufferedInputStream(
-        ByteStreams.limit(Channels.newInputStream(channel), snapshot.bodyBytes()), BUFFER_BYTES);
+        new BodyStream(disk.openFile(snapshot.getName()), snapshot), BUFFER_BYTES);
   }
 
   /**
    * Reads up to {@code maxBytes} of the file for another server. The read at offset 0 verifies the
    * whole file, because only its owner can replace a corrupt one.
    */
-  public ByteBuffer readChunk(long index, long offset, int maxBytes) throws IOException {
-    Snapshot snapshot = latest;
-    if (snapshot == null || snapshot.getIndex() != index || offset < 0) {
-      throw new IOException("no snapshot has index=%d and offset=%d".formatted(index, offset));
+  public ByteString readChunk(Snapshot snapshot, long offset, int maxBytes) throws IOException {
+    try (Disk.File file = disk.openFile(snapshot.getName())) {
+      if (offset == 0) {
+        verifyFile(file, snapshot.getName());
+      }
+      return UnsafeByteOperations.unsafeWrap(
+          file.readBytes(offset, Math.clamp(snapshot.getFileBytes() - offset, 0, maxBytes)));
     }
-    if (offset == 0) {
-      verifyFile(snapshot.file());
-    }
-    try (FileChannel channel = FileChannel.open(snapshot.file())) {
-      return Disk.readBytes(channel, offset, Math.clamp(channel.size() - offset, 0, maxBytes));
-    }
+  }
+
+  /** Keeps a copy of the latest snapshot for inspection. */
+  public void preserveLatest() throws IOException {
+    disk.preserveFile(latest.getName());
+  }
+
+  /** Returns when the latest snapshot was written, or 0 if there is none. */
+  long readWrittenWallMillis() throws IOException {
+    return latest.getIndex() == 0 ? 0 : disk.getModifiedWallMillis(latest.getName());
   }
 
   /** Verifies the newest file and deletes older ones. */
   void loadLatestSnapshot() throws IOException {
-    List<Path> files = disk.listFiles(SUFFIX);
-    if (!files.isEmpty()) {
-      latest = verifyFile(files.getLast());
-      for (Path file : files.subList(0, files.size() - 1)) {
-        disk.deleteDurably(file);
+    List<String> names = directory.listFiles(SUFFIX);
+    if (!names.isEmpty()) {
+      try (Disk.File file = disk.openFile(names.getLast())) {
+        latest = verifyFile(file, names.getLast());
+      }
+      for (String name : names.subList(0, names.size() - 1)) {
+        directory.deleteFile(name);
       }
     }
   }
 
   void discardFiles() throws IOException {
-    latest = null;
-    for (Path file : disk.listFiles(SUFFIX)) {
-      disk.discardFile(file);
+    for (String name : directory.listFiles(SUFFIX)) {
+      directory.discardFile(name);
     }
   }
 
-  private static Snapshot verifyFile(Path file) throws IOException {
-    try (FileChannel channel = FileChannel.open(file)) {
-      byte[] payload = FileHeader.SNAPSHOT.readPayload(channel, file);
-      int bodyOffset = FileHeader.computeSize(payload.length);
-      long checksumOffset = channel.size() - Integer.BYTES;
-      var checksum = new CRC32C();
-      for (long offset = bodyOffset; offset < checksumOffset; offset += BUFFER_BYTES) {
-        checksum.update(
-            Disk.readBytes(channel, offset, (int) Math.min(BUFFER_BYTES, checksumOffset - offset)));
+  /** A snapshot that is in progress must not appear in a directory that has been opened again. */
+  synchronized void close() {
+    isClosed = true;
+  }
+
+  private synchronized void publishFile(TemporaryFile file, Snapshot snapshot) throws IOException {
+    Snapshot previous = latest;
+    if (isClosed || snapshot.getIndex() < previous.getIndex()) {
+      throw new IOException("the snapshot at index %d is obsolete".formatted(snapshot.getIndex()));
+    }
+    file.publishAs(snapshot.getName());
+    latest = snapshot;
+    if (previous.getIndex() != 0 && previous.getIndex() != snapshot.getIndex()) {
+      directory.deleteFile(previous.getName());
+    }
+  }
+
+  private static Snapshot verifyFile(Disk.File file, String name) throws IOException {
+    byte[] payload = FileHeader.SNAPSHOT.readPayload(file, name);
+    int bodyOffset = FileHeader.computeSize(payload.length);
+    long checksumOffset = file.getSize() - Integer.BYTES;
+    var checksum = new CRC32C();
+    for (long offset = bodyOffset; offset < checksumOffset; offset += BUFFER_BYTES) {
+      checksum.update(
+          file.readBytes(offset, (int) Math.min(BUFFER_BYTES, checksumOffset - offset)));
+    }
+    if (checksumOffset < bodyOffset
+        || file.readBytes(checksumOffset, Integer.BYTES).getInt() != (int) checksum.getValue()) {
+      throw new CorruptionException("%s fails its checksum".formatted(name));
+    }
+    SnapshotDescriptor descriptor = SnapshotDescriptor.parseFrom(payload);
+    SnapshotInfo info =
+        SnapshotInfo.newBuilder()
+            .setPosition(descriptor.getPosition())
+            .setMembership(
+                descriptor.hasLegacyMembership()
+                    ? LegacyFormat.toMembership(
+                        descriptor.getLegacyMembership(), descriptor.getPosition())
+                    : descriptor.getMembership())
+            .build();
+    return new Snapshot(info, bodyOffset, checksumOffset - bodyOffset);
+  }
+
+  private static final class BodyStream extends InputStream {
+    private final Disk.File file;
+    private final long endOffset;
+    private long offset;
+
+    BodyStream(Disk.File file, Snapshot snapshot) {
+      this.file = file;
+      offset = snapshot.bodyOffset();
+      endOffset = offset + snapshot.bodyBytes();
+    }
+
+    @Override
+    public int read() throws IOException {
+      return offset == endOffset ? -1 : Byte.toUnsignedInt(file.readBytes(offset++, 1).get());
+    }
+
+    @Override
+    public int read(byte[] bytes, int start, int maxLength) throws IOException {
+      if (offset == endOffset) {
+        return -1;
       }
-      if (checksumOffset < bodyOffset
-          || Disk.readBytes(channel, checksumOffset, Integer.BYTES).getInt()
-              != (int) checksum.getValue()) {
-        throw new CorruptionException("%s fails its checksum".formatted(file));
-      }
-      return new Snapshot(
-          SnapshotDescriptor.parseFrom(payload),
-          file,
-          bodyOffset,
-          checksumOffset - bodyOffset,
-          Files.getLastModifiedTime(file).toMillis());
+      int length = (int) Math.min(maxLength, endOffset - offset);
+      ByteBuffer content = file.readBytes(offset, length);
+      content.get(bytes, start, length);
+      offset += length;
+      return length;
+    }
+
+    @Override
+    public void close() throws IOException {
+      file.close();
     }
   }
 }

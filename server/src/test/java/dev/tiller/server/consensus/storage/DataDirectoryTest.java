@@ -3,14 +3,16 @@ package dev.tiller.server.consensus.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
-import com.alipay.sofa.jraft.entity.LogEntry;
-import com.alipay.sofa.jraft.entity.LogId;
 import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Bytes;
-import dev.tiller.server.consensus.model.Membership;
-import dev.tiller.server.consensus.model.SnapshotDescriptor;
-import dev.tiller.server.consensus.storage.DataDirectory.Status;
+import com.google.protobuf.ByteString;
+import dev.tiller.raft.DiskStatus;
+import dev.tiller.raft.Positions;
+import dev.tiller.raft.model.Entry;
+import dev.tiller.raft.model.HardState;
+import dev.tiller.raft.model.Membership;
+import dev.tiller.raft.model.Peer;
+import dev.tiller.raft.model.SnapshotInfo;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -31,27 +33,31 @@ import org.junit.jupiter.api.io.TempDir;
 
 class DataDirectoryTest {
   private static final int SEGMENT_BYTES = 1024;
-  private static final Membership MEMBERSHIP = Membership.newBuilder().addVoters("s:1").build();
+  private static final Membership MEMBERSHIP =
+      Membership.newBuilder().addVoters(Peer.newBuilder().setId(1)).build();
   private static final byte[] SNAPSHOT_BODY = {1, 2, 3, 4, 5};
 
-  @TempDir Path dataDirectory;
+  @TempDir Path root;
   @TempDir Path markDirectory;
 
   private final Random random = new Random(1);
 
   /** Element {@code i} has index {@code i + 1}. */
-  private final List<LogEntry> expected = new ArrayList<>();
+  private final List<Entry> expected = new ArrayList<>();
 
+  private Path dataDirectory;
   private DataDirectory.Options options;
   private DataDirectory storage;
 
   @BeforeEach
   void bootstrapDirectory() throws IOException {
+    dataDirectory = Files.createDirectories(root.resolve("raft"));
+    var disk = new LocalDisk(dataDirectory, markDirectory);
     options =
-        new DataDirectory.Options(dataDirectory, markDirectory, 1, DiskHook.NONE, SEGMENT_BYTES);
-    DataDirectory.consumeBootstrapToken(
-        options, Files.writeString(dataDirectory.resolve("token"), "token"), MEMBERSHIP);
+        new DataDirectory.Options(
+            disk, 1, DiskHook.NONE, SEGMENT_BYTES, new Random(2), Runnable::run);
     storage = DataDirectory.open(options);
+    storage.markIntact();
   }
 
   @AfterEach
@@ -75,15 +81,15 @@ class DataDirectoryTest {
           if (expected.size() > snapshotIndex) {
             long previousIndex = snapshotIndex;
             snapshotIndex = random.nextLong(snapshotIndex, expected.size()) + 1;
-            saveSnapshot(expected.get((int) snapshotIndex - 1).getId().getTerm(), snapshotIndex);
+            saveSnapshot(expected.get((int) snapshotIndex - 1).getTerm(), snapshotIndex);
             storage.getLog().truncatePrefix(previousIndex + 1);
           }
         }
         case 2 -> reopenDirectory();
         default -> appendBatch(term, 1 + random.nextInt(8), random.nextInt(10) == 0 ? 2_000 : 60);
       }
-      assertThat(storage.getStatus()).isEqualTo(Status.INTACT);
-      assertThat(storage.getLastPosition().getIndex()).isEqualTo(expected.size());
+      assertThat(storage.getStatus()).isEqualTo(DiskStatus.INTACT);
+      assertThat(storage.getLog().getLastPosition().getIndex()).isEqualTo(expected.size());
       assertLogIsPrefixAfter(snapshotIndex);
     }
   }
@@ -96,8 +102,8 @@ class DataDirectoryTest {
 
     rebootMachine();
 
-    assertThat(storage.getStatus()).isEqualTo(Status.UNVERIFIED);
-    assertThat(storage.getLastPosition().getIndex()).isEqualTo(3);
+    assertThat(storage.getStatus()).isEqualTo(DiskStatus.UNVERIFIED);
+    assertThat(storage.getLog().getLastPosition().getIndex()).isEqualTo(3);
   }
 
   @Test
@@ -108,11 +114,11 @@ class DataDirectoryTest {
 
     rebootMachine();
 
-    assertThat(storage.getMetadata().get().getDamage()).contains("index 3 in");
-    assertThat(storage.getLastPosition().getIndex()).isEqualTo(2);
+    assertThat(storage.getDamage()).contains("index 3 in");
+    assertThat(storage.getLog().getLastPosition().getIndex()).isEqualTo(2);
     assertThat(dataDirectory.resolve("discarded")).isNotEmptyDirectory();
     rebootMachine();
-    assertThat(storage.getStatus()).isEqualTo(Status.DAMAGED);
+    assertThat(storage.getStatus()).isEqualTo(DiskStatus.DAMAGED);
   }
 
   @Test
@@ -122,7 +128,7 @@ class DataDirectoryTest {
 
     reopenDirectory();
 
-    assertThat(storage.getMetadata().get().getDamage()).contains("high-water mark, index 3");
+    assertThat(storage.getDamage()).contains("high-water mark, index 3");
   }
 
   @Test
@@ -134,16 +140,16 @@ class DataDirectoryTest {
     appendBatch(3, 1, 20);
     Map<Path, byte[]> beforeVote = readFiles(dataDirectory);
     Map<Path, byte[]> mark = readFiles(markDirectory);
-    storage.getMetadata().updateMetadata(metadata -> metadata.setVotedFor("s:2"));
+    storage.saveHardState(HardState.newBuilder().setVotedFor(Peer.newBuilder().setId(2)).build());
 
     restoreFiles(dataDirectory, beforeVote);
     reopenDirectory();
-    assertThat(storage.getMetadata().get().getDamage()).contains("sequence");
+    assertThat(storage.getDamage()).contains("sequence");
 
     restoreFiles(dataDirectory, beforeOverwrite);
     restoreFiles(markDirectory, mark);
     reopenDirectory();
-    assertThat(storage.getMetadata().get().getDamage()).contains("high-water mark, index 2");
+    assertThat(storage.getDamage()).contains("high-water mark, index 2");
   }
 
   @Test
@@ -155,8 +161,8 @@ class DataDirectoryTest {
     restoreFiles(markDirectory, mark);
     reopenDirectory();
 
-    assertThat(storage.getStatus()).isEqualTo(Status.INTACT);
-    assertThat(storage.getLastPosition().getIndex()).isEqualTo(2);
+    assertThat(storage.getStatus()).isEqualTo(DiskStatus.INTACT);
+    assertThat(storage.getLog().getLastPosition().getIndex()).isEqualTo(2);
   }
 
   @Test
@@ -164,14 +170,14 @@ class DataDirectoryTest {
     appendBatch(1, 2, 20);
     Map<Path, byte[]> staleMark = readFiles(markDirectory);
     rebootMachine();
-    storage.completeRecovery(1, "s:1", storage.getLastPosition(), MEMBERSHIP);
+    storage.markIntact();
     appendBatch(1, 2, 20);
 
     restoreFiles(markDirectory, staleMark);
     reopenDirectory();
 
-    assertThat(storage.getStatus()).isEqualTo(Status.UNVERIFIED);
-    assertThat(storage.getLastPosition().getIndex()).isEqualTo(4);
+    assertThat(storage.getStatus()).isEqualTo(DiskStatus.UNVERIFIED);
+    assertThat(storage.getLog().getLastPosition().getIndex()).isEqualTo(4);
   }
 
   @Test
@@ -181,22 +187,33 @@ class DataDirectoryTest {
 
     rebootMachine();
 
-    assertThat(storage.getStatus()).isEqualTo(Status.UNVERIFIED);
-    assertThat(storage.getLastPosition()).isEqualTo(Positions.of(2, 4));
-    assertThat(storage.getLog().getFirstIndex()).isEqualTo(5);
+    assertThat(storage.getStatus()).isEqualTo(DiskStatus.UNVERIFIED);
+    assertThat(storage.getLog().getLastPosition()).isEqualTo(Positions.of(2, 4));
+    assertThat(storage.readStoredState().termStarts()).isEmpty();
+  }
+
+  @Test
+  void markedEntryThatASnapshotSupersedesIsNotMissed() throws IOException {
+    appendBatch(1, 5, 20);
+    saveSnapshot(2, 4);
+
+    reopenDirectory();
+
+    assertThat(storage.getStatus()).isEqualTo(DiskStatus.INTACT);
+    assertThat(storage.getLog().getLastPosition()).isEqualTo(Positions.of(2, 4));
   }
 
   @Test
   void newerFormatIsRefusedAndLeftUntouched() throws IOException {
     Path file = dataDirectory.resolve("metadata");
-    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file)).putInt(4, 2);
+    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file)).putInt(4, 3);
     var checksum = new CRC32C();
     checksum.update(bytes.array(), 0, bytes.limit() - 4);
     Files.write(file, bytes.putInt(bytes.limit() - 4, (int) checksum.getValue()).array());
 
     assertThatThrownBy(this::reopenDirectory)
         .isInstanceOf(IncompatibleDataException.class)
-        .hasMessageContaining("format version 2");
+        .hasMessageContaining("format version 3");
     assertThat(file).hasBinaryContent(bytes.array());
   }
 
@@ -207,7 +224,7 @@ class DataDirectoryTest {
       appendBatch(1, 3, 60);
     }
     saveSnapshot(1, 12);
-    storage.getMetadata().advanceTerm(7);
+    storage.saveHardState(HardState.newBuilder().setTerm(7).build());
     storage.close();
     Map<Path, byte[]> data = readFiles(dataDirectory);
     Map<Path, byte[]> mark = readFiles(markDirectory);
@@ -222,18 +239,20 @@ class DataDirectoryTest {
       storage = DataDirectory.open(options);
 
       SnapshotStore.Snapshot snapshot = storage.getSnapshots().getLatest();
-      if (snapshot != null) {
+      if (snapshot.getIndex() != 0) {
         try (InputStream body = storage.getSnapshots().openBody(snapshot)) {
           assertThat(body).hasBinaryContent(SNAPSHOT_BODY);
         }
       }
-      assertLogIsPrefixAfter(snapshot == null ? 0 : snapshot.getIndex());
-      if (storage.getStatus() == Status.DAMAGED) {
+      assertLogIsPrefixAfter(snapshot.getIndex());
+      if (storage.getStatus() == DiskStatus.DAMAGED) {
         damagedCount++;
       } else {
-        assertThat(storage.getStatus()).isEqualTo(hasMark ? Status.INTACT : Status.UNVERIFIED);
-        assertThat(storage.getMetadata().get().getTerm()).isEqualTo(7);
-        assertThat(!hasMark || storage.getLastPosition().getIndex() == expected.size()).isTrue();
+        assertThat(storage.getStatus())
+            .isEqualTo(hasMark ? DiskStatus.INTACT : DiskStatus.UNVERIFIED);
+        assertThat(storage.readStoredState().hardState().getTerm()).isEqualTo(7);
+        assertThat(!hasMark || storage.getLog().getLastPosition().getIndex() == expected.size())
+            .isTrue();
       }
       storage.close();
     }
@@ -259,13 +278,16 @@ class DataDirectoryTest {
   }
 
   private void appendBatch(long term, int entryCount, int maxPayloadBytes) throws IOException {
-    var batch = new ArrayList<LogEntry>();
+    var batch = new ArrayList<Entry>();
     for (int count = 0; count < entryCount; count++) {
-      var entry = new LogEntry(EntryType.ENTRY_TYPE_DATA);
-      entry.setId(new LogId(expected.size() + 1, term));
       byte[] payload = new byte[random.nextInt(8, maxPayloadBytes)];
       random.nextBytes(payload);
-      entry.setData(ByteBuffer.wrap(payload));
+      Entry entry =
+          Entry.newBuilder()
+              .setTerm(term)
+              .setIndex(expected.size() + 1)
+              .setData(ByteString.copyFrom(payload))
+              .build();
       batch.add(entry);
       expected.add(entry);
     }
@@ -273,24 +295,26 @@ class DataDirectoryTest {
   }
 
   private void saveSnapshot(long term, long index) throws IOException {
-    SnapshotDescriptor descriptor =
-        SnapshotDescriptor.newBuilder()
+    SnapshotInfo info =
+        SnapshotInfo.newBuilder()
             .setPosition(Positions.of(term, index))
             .setMembership(MEMBERSHIP)
             .build();
-    SnapshotStore store = storage.getSnapshots();
-    store.publishSnapshot(store.writeSnapshot(descriptor, output -> output.write(SNAPSHOT_BODY)));
+    storage.getSnapshots().writeSnapshot(info, output -> output.write(SNAPSHOT_BODY));
   }
 
   private void assertLogIsPrefixAfter(long snapshotIndex) throws IOException {
-    for (long index = snapshotIndex + 1; index <= storage.getLastPosition().getIndex(); index++) {
-      assertThat(storage.getLog().readEntry(index)).isEqualTo(expected.get((int) index - 1));
+    for (long index = snapshotIndex + 1;
+        index <= storage.getLog().getLastPosition().getIndex();
+        index++) {
+      assertThat(storage.getLog().readEntries(index, index, 0))
+          .containsExactly(expected.get((int) index - 1));
     }
   }
 
   private void corruptEntry(int index) throws IOException {
     for (Map.Entry<Path, byte[]> file : readFiles(dataDirectory).entrySet()) {
-      int offset = Bytes.indexOf(file.getValue(), expected.get(index - 1).getData().array());
+      int offset = Bytes.indexOf(file.getValue(), expected.get(index - 1).getData().toByteArray());
       if (offset >= 0) {
         file.getValue()[offset] ^= 1;
         Files.write(file.getKey(), file.getValue());
@@ -309,7 +333,6 @@ class DataDirectoryTest {
   }
 
   private Map<Path, byte[]> readFiles(Path directory) throws IOException {
-    storage.getLog().checkWritable();
     var contents = new TreeMap<Path, byte[]>();
     try (Stream<Path> files = Files.list(directory)) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {

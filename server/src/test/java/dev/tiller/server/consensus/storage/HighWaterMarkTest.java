@@ -3,7 +3,7 @@ package dev.tiller.server.consensus.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.MoreCollectors;
-import dev.tiller.server.consensus.model.LogPosition;
+import dev.tiller.raft.model.Position;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,12 +22,12 @@ final class HighWaterMarkTest {
     Files.delete(takenPath);
     Files.createDirectories(takenPath.resolve("content"));
 
-    new HighWaterMark(markDirectory, dataDirectory).create(0, 2, LogPosition.getDefaultInstance());
+    openMark().create(0, 2, Position.getDefaultInstance());
 
-    var mark = new HighWaterMark(markDirectory, dataDirectory);
+    var mark = openMark();
     assertThat(mark.getMetadataSequence()).isEqualTo(2);
-    mark.deleteFile();
-    assertThat(new HighWaterMark(markDirectory, dataDirectory).isPresent()).isFalse();
+    mark.delete();
+    assertThat(openMark().isPresent()).isFalse();
   }
 
   @Test
@@ -35,13 +35,16 @@ final class HighWaterMarkTest {
     Path file = createMark(1);
     Files.copy(file, Path.of(file.toString().replace(".mark", "-other.mark")));
 
-    assertThat(new HighWaterMark(markDirectory, dataDirectory).isPresent()).isFalse();
+    assertThat(openMark().isPresent()).isFalse();
     assertThat(markDirectory).isEmptyDirectory();
   }
 
+  private HighWaterMark openMark() throws IOException {
+    return new HighWaterMark(new LocalDisk(dataDirectory, markDirectory));
+  }
+
   private Path createMark(long metadataSequence) throws IOException {
-    new HighWaterMark(markDirectory, dataDirectory)
-        .create(0, metadataSequence, LogPosition.getDefaultInstance());
+    openMark().create(0, metadataSequence, Position.getDefaultInstance());
     try (Stream<Path> files = Files.list(markDirectory)) {
       return files.collect(MoreCollectors.onlyElement());
     }

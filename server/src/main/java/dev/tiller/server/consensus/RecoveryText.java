@@ -1,0 +1,50 @@
+package dev.tiller.server.consensus;
+
+import dev.tiller.raft.DiskStatus;
+import dev.tiller.raft.RaftStatus.RecoveryStatus;
+
+/** Tells the operator what a recovering server waits for, and what would end the wait. */
+final class RecoveryText {
+  private RecoveryText() {}
+
+  /** {@code isOverdue} adds advice, which can lose data if it is followed without need. */
+  static String describeRecovery(RecoveryStatus status, String damage, boolean isOverdue) {
+    String cause =
+        switch (status.diskStatus()) {
+          case DAMAGED -> damage;
+          case FOUNDING -> "its bootstrap token is for a cluster that already exists";
+          case INTACT, UNVERIFIED -> "the machine restarted";
+        };
+    return switch (status.stage()) {
+      case FOUNDERS ->
+          "the cluster is founded once every server has started; servers %s have not answered"
+              .formatted(status.silentIds());
+      case SURVIVORS ->
+          "after `tiller cluster recover`, servers %s must start, each recovered with the same list"
+              .formatted(status.silentIds());
+      case MEMBERSHIP -> cause + ", and no cluster has contacted this server as its member";
+      case ANSWERS ->
+          "%s, so this server needs %d more of the undamaged servers %s to answer%s"
+              .formatted(
+                  cause,
+                  status.missingCount(),
+                  status.silentIds(),
+                  isOverdue ? formatAdvice(status) : "");
+      case OPERATOR ->
+          cause
+              + ", and this server has no peer; restore a backup, or run"
+              + " `tiller cluster recover --survivors` to continue with what its disk holds";
+      case LOG ->
+          "%s, so this server waits for a leader to send it the log%s"
+              .formatted(cause, isOverdue ? formatAdvice(status) : "");
+    };
+  }
+
+  private static String formatAdvice(RecoveryStatus status) {
+    return status.diskStatus() == DiskStatus.UNVERIFIED
+        ? "; start the missing servers or, if this disk was not restored from a copy, stop this"
+            + " server and run `tiller cluster recover --trust-disk`"
+        : "; start the missing servers or, only if they are lost for good, run"
+            + " `tiller cluster recover --survivors`";
+  }
+}

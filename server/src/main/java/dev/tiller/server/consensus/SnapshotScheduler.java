@@ -1,0 +1,150 @@
+package dev.tiller.server.consensus;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.tiller.core.model.Member;
+import dev.tiller.raft.RaftCore;
+import dev.tiller.raft.model.SnapshotInfo;
+import dev.tiller.server.config.Timeouts;
+import dev.tiller.server.consensus.LogEnvironment.LogThread;
+import dev.tiller.server.consensus.storage.FileContent;
+import dev.tiller.server.consensus.storage.SnapshotStore.Snapshot;
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes snapshots and shortens the log, as a {@link CompactionPolicy} prescribes. */
+final class SnapshotScheduler {
+  private static final Logger logger = LoggerFactory.getLogger(SnapshotScheduler.class);
+
+  /** Small entries take long to replay before they fill {@code minLogBytes}. */
+  private static final int MAX_REPLAY_ENTRY_COUNT = 20_000;
+
+  private static final int MAX_CAUGHT_UP_BACKLOG = 500;
+
+  private final SessionContext context;
+  private final RaftCore core;
+  private final SnapshotSender sender;
+  private final CompactionPolicy policy;
+  private final int serverId;
+  private final long startNanos;
+  private boolean isRequested;
+  private boolean isRunning;
+  private long earliestStartNanos;
+  private long lastSnapshotNanos;
+
+  // The earlier snapshot up to which the log is deleted next.
+  private long compactionIndex;
+  private long compactionNanos;
+
+  SnapshotScheduler(
+      SessionContext context, RaftCore core, SnapshotSender sender, RaftLogOptions options) {
+    this.context = context;
+    this.core = core;
+    this.sender = sender;
+    policy = options.compaction();
+    serverId = options.self().getId();
+    startNanos = context.readNanos();
+    earliestStartNanos = startNanos;
+    // Restarts must not postpone the next snapshot.
+    long ageMillis = context.environment.readWallMillis() - context.storage.getSnapshotWallMillis();
+    lastSnapshotNanos =
+        startNanos
+            - MILLISECONDS.toNanos(Math.clamp(ageMillis, 0, policy.minInterval().toMillis()));
+    compactionIndex = context.storage.getSnapshots().getLatest().getIndex();
+    compactionNanos = lastSnapshotNanos;
+  }
+
+  void requestSnapshot() {
+    isRequested = true;
+  }
+
+  /** The core and the listener must have applied the same entries. */
+  void startSnapshotIfDue(long backlogEntryCount, long nowNanos) {
+    Snapshot latest = context.storage.getSnapshots().getLatest();
+    long index = context.feed.getDeliveredIndex();
+    if (isRunning || nowNanos - earliestStartNanos < 0 || index <= latest.getIndex()) {
+      return;
+    }
+    long logBytes = context.storage.getLog().countBytesAfter(latest.getIndex());
+    long intervalNanos = policy.minInterval().toNanos();
+    // A snapshot in the middle of the replay would be old when it is written.
+    boolean isReplaying =
+        nowNanos - startNanos < intervalNanos && backlogEntryCount > MAX_CAUGHT_UP_BACKLOG;
+    boolean isDue =
+        (logBytes >= Math.max(policy.minLogBytes(), latest.bodyBytes() / 2)
+                || index - latest.getIndex() >= MAX_REPLAY_ENTRY_COUNT)
+            && nowNanos - lastSnapshotNanos >= intervalNanos
+            && !isReplaying
+            && isOwnSlot();
+    // A peer that is fetching the latest snapshot needs that file, and the log after it.
+    if (logBytes >= policy.maxLogBytes()
+        || ((isDue || isRequested || sender.isAwaited(index)) && !sender.isSending(nowNanos))) {
+      startSnapshot(core.describeSnapshot(index));
+    }
+  }
+
+  /** Deletes the log up to an earlier snapshot, if that is at least the minimum interval old. */
+  void onSnapshotStored(SnapshotInfo snapshot) {
+    lastSnapshotNanos = context.readNanos();
+    long index = compactionIndex;
+    if (lastSnapshotNanos - compactionNanos >= policy.minInterval().toNanos()
+        || context.storage.getLog().countBytesAfter(index) >= policy.maxLogBytes()) {
+      compactionIndex = snapshot.getPosition().getIndex();
+      compactionNanos = lastSnapshotNanos;
+      core.compactLog(index);
+      context.runOnDisk(LogThread.SEGMENTS, () -> context.storage.getLog().truncatePrefix(index));
+    }
+    sender.answerWaitingRequests();
+  }
+
+  /** The wall clock only spreads the work; if clocks differ, snapshots may coincide. */
+  private boolean isOwnSlot() {
+    List<Member> voters = context.feed.getMembers().stream().filter(Member::getVoter).toList();
+    long rank = voters.stream().filter(voter -> voter.getId() < serverId).count();
+    int slotCount = Math.max(1, voters.size());
+    long slot = context.environment.readWallMillis() / policy.staggerSlot().toMillis();
+    return Math.floorMod(slot, slotCount) == rank % slotCount;
+  }
+
+  private void startSnapshot(SnapshotInfo info) {
+    boolean wasRequested = isRequested;
+    isRequested = false;
+    isRunning = true;
+    var _ =
+        context
+            .feed
+            .captureSnapshot()
+            .whenComplete((content, error) -> {
+              if (error == null) {
+                context.runOnDisk(
+                    LogThread.SNAPSHOTS, () -> writeSnapshot(info, content, wasRequested));
+              } else {
+                context.runOnConsensus(() -> abandonSnapshot(error, wasRequested));
+              }
+            });
+  }
+
+  private void writeSnapshot(SnapshotInfo info, FileContent content, boolean wasRequested) {
+    try {
+      context.storage.getSnapshots().writeSnapshot(info, content);
+    } catch (IOException e) {
+      context.runOnConsensus(() -> abandonSnapshot(e, wasRequested));
+      return;
+    }
+    context.runOnConsensus(() -> {
+      isRunning = false;
+      var _ = core.onSnapshotStored(info);
+      onSnapshotStored(info);
+    });
+  }
+
+  private void abandonSnapshot(Throwable cause, boolean wasRequested) {
+    logger.info("abandoned a snapshot: {}", cause.getMessage());
+    isRunning = false;
+    isRequested |= wasRequested;
+    earliestStartNanos = context.readNanos() + Timeouts.RETRY_NANOS;
+    sender.refuseWaitingRequests("cannot take a snapshot: " + cause.getMessage());
+  }
+}

@@ -1,0 +1,180 @@
+package dev.tiller.server.consensus.storage;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A directory of the local file system, with its mark in a mapped file on a tmpfs. */
+public final class LocalDisk implements Disk {
+  public static final Path DEFAULT_MARK_DIRECTORY = Path.of("/dev/shm");
+
+  private static final String DISCARDED_DIRECTORY = "discarded";
+
+  private final Path directory;
+  private final MarkFile markFile;
+  private final Path tokenFile;
+  private boolean hasPreservedFiles;
+
+  /** {@code directory} must exist. {@code markDirectory} may be shared by servers. */
+  public LocalDisk(Path directory, Path markDirectory) throws IOException {
+    this.directory = directory;
+    tokenFile = getTokenFile(directory);
+    markFile = new MarkFile(markDirectory, directory);
+  }
+
+  /** Returns the file whose random content lets the server of {@code directory} found a cluster. */
+  public static Path getTokenFile(Path directory) {
+    return directory.resolveSibling("bootstrap-token");
+  }
+
+  static void syncDirectory(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory)) {
+      channel.force(true);
+    }
+  }
+
+  @Override
+  public void syncDirectory() throws IOException {
+    syncDirectory(directory);
+  }
+
+  @Override
+  public List<String> listFiles() throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files
+          .map(file -> directory.relativize(file).toString())
+          .filter(
+              name -> !name.equals(DirectoryLock.FILE_NAME) && !name.equals(DISCARDED_DIRECTORY))
+          .sorted()
+          .toList();
+    }
+  }
+
+  @Override
+  public File openFile(String name) throws IOException {
+    return new LocalFile(FileChannel.open(directory.resolve(name), READ, WRITE));
+  }
+
+  @Override
+  public File createFile(String name) throws IOException {
+    return new LocalFile(
+        FileChannel.open(
+            directory.resolve(name),
+            Set.of(CREATE, TRUNCATE_EXISTING, READ, WRITE),
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"))));
+  }
+
+  @Override
+  public void renameFile(String name, String newName) throws IOException {
+    Files.move(directory.resolve(name), directory.resolve(newName), ATOMIC_MOVE);
+  }
+
+  @Override
+  public void deleteFile(String name) throws IOException {
+    Files.delete(directory.resolve(name));
+  }
+
+  /** The first call deletes the files that an earlier process has preserved. */
+  @Override
+  public synchronized void preserveFile(String name) throws IOException {
+    Path discardedDirectory = Files.createDirectories(directory.resolve(DISCARDED_DIRECTORY));
+    if (!hasPreservedFiles) {
+      MoreFiles.deleteDirectoryContents(discardedDirectory);
+      hasPreservedFiles = true;
+    }
+    Files.copy(directory.resolve(name), discardedDirectory.resolve(name), REPLACE_EXISTING);
+  }
+
+  @Override
+  public long getModifiedWallMillis(String name) throws IOException {
+    return Files.getLastModifiedTime(directory.resolve(name)).toMillis();
+  }
+
+  @Override
+  public @Nullable ByteBuffer openMark() throws IOException {
+    return markFile.open();
+  }
+
+  @Override
+  public ByteBuffer createMark(byte[] content) throws IOException {
+    return markFile.create(content);
+  }
+
+  @Override
+  public void deleteMark() throws IOException {
+    markFile.delete();
+  }
+
+  @Override
+  public long readTokenHash() throws IOException {
+    return Files.exists(tokenFile)
+        ? Hashing.sha256().hashBytes(Files.readAllBytes(tokenFile)).asLong()
+        : 0;
+  }
+
+  @Override
+  public void deleteToken() throws IOException {
+    if (Files.deleteIfExists(tokenFile)) {
+      syncDirectory(tokenFile.resolveSibling("."));
+    }
+  }
+
+  private record LocalFile(FileChannel channel) implements File {
+    @Override
+    public long getSize() throws IOException {
+      return channel.size();
+    }
+
+    @Override
+    public ByteBuffer readBytes(long offset, int length) throws IOException {
+      ByteBuffer buffer = ByteBuffer.allocate(length);
+      while (buffer.hasRemaining()) {
+        if (channel.read(buffer, offset + buffer.position()) < 0) {
+          throw new EOFException("the file ends before offset " + (offset + length));
+        }
+      }
+      return buffer.flip();
+    }
+
+    @Override
+    public void writeBytes(long offset, ByteBuffer bytes) throws IOException {
+      long nextOffset = offset;
+      while (bytes.hasRemaining()) {
+        nextOffset += channel.write(bytes, nextOffset);
+      }
+    }
+
+    @Override
+    public void truncate(long size) throws IOException {
+      channel.truncate(size);
+    }
+
+    /** Uses fdatasync, which also stores a change of the file's size. */
+    @Override
+    public void sync() throws IOException {
+      channel.force(false);
+    }
+
+    @Override
+    public void close() throws IOException {
+      channel.close();
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package dev.tiller.server.consensus.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.google.common.hash.Hashing;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The mapped file of a {@link HighWaterMark}, in a directory where any user may create files. */
+final class MarkFile {
+  private static final int ROOT_USER_ID = 0;
+
+  private final Path markDirectory;
+  private final Path dataDirectory;
+  private final String namePrefix;
+
+  MarkFile(Path markDirectory, Path dataDirectory) throws IOException {
+    this.markDirectory = Files.createDirectories(markDirectory);
+    this.dataDirectory = dataDirectory;
+    String pathHash =
+        Hashing.sha256().hashString(dataDirectory.toRealPath().toString(), UTF_8).toString();
+    namePrefix = "tiller-" + pathHash.substring(0, 32);
+  }
+
+  @Nullable ByteBuffer open() throws IOException {
+    List<Path> files = listTrustedFiles();
+    if (files.size() == 1) {
+      return mapFile(files.getFirst());
+    }
+    // Servers of different users have run on the directory, and any of their marks may be stale.
+    delete();
+    return null;
+  }
+
+  ByteBuffer create(byte[] content) throws IOException {
+    List<Path> files = listTrustedFiles();
+    Path file = files.isEmpty() ? markDirectory.resolve(namePrefix + ".mark") : files.getFirst();
+    Path temporaryFile = Files.createTempFile(markDirectory, "tiller-", ".tmp");
+    try {
+      Files.write(temporaryFile, content);
+      try {
+        Files.move(temporaryFile, file, ATOMIC_MOVE);
+      } catch (FileSystemException _) {
+        // Another user holds the name, and cannot predict a random one.
+        file = markDirectory.resolve("%s-%s.mark".formatted(namePrefix, UUID.randomUUID()));
+        Files.move(temporaryFile, file, ATOMIC_MOVE);
+      }
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+    }
+    return mapFile(file);
+  }
+
+  void delete() throws IOException {
+    for (Path file : listTrustedFiles()) {
+      Files.deleteIfExists(file);
+    }
+  }
+
+  private List<Path> listTrustedFiles() throws IOException {
+    List<Path> trustedFiles = new ArrayList<>();
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(markDirectory, namePrefix + "*.mark")) {
+      for (Path candidate : files) {
+        if (isTrusted(candidate)) {
+          trustedFiles.add(candidate);
+        }
+      }
+    }
+    return trustedFiles;
+  }
+
+  private boolean isTrusted(Path file) throws IOException {
+    Map<String, Object> attributes;
+    try {
+      attributes = Files.readAttributes(file, "unix:isRegularFile,uid", NOFOLLOW_LINKS);
+    } catch (NoSuchFileException _) {
+      return false;
+    }
+    Object ownerId = attributes.get("uid");
+    return Boolean.TRUE.equals(attributes.get("isRegularFile"))
+        && Files.isWritable(file)
+        && (Integer.valueOf(ROOT_USER_ID).equals(ownerId)
+            || Files.getAttribute(dataDirectory, "unix:uid").equals(ownerId));
+  }
+
+  private static ByteBuffer mapFile(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, READ, WRITE)) {
+      return channel.map(FileChannel.MapMode.READ_WRITE, 0, channel.size());
+    }
+  }
+}

@@ -1,0 +1,96 @@
+package dev.tiller.server;
+
+import com.google.common.io.MoreFiles;
+import dev.tiller.protocol.tls.Identity;
+import dev.tiller.protocol.transport.LinkFilter;
+import dev.tiller.protocol.wire.PeerMessage;
+import dev.tiller.server.consensus.storage.DiskHook;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
+
+/** The partitions, lost messages and reboots of a {@link TestCluster}. */
+final class TestFaults {
+  /** Gets the receiver's id and a message of the replica, and returns whether to drop it. */
+  volatile BiPredicate<Integer, PeerMessage> dropsMessage = (_, _) -> false;
+
+  private final Path markRoot;
+  private final Set<List<Integer>> cutLinks = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> stalledIds = ConcurrentHashMap.newKeySet();
+  private final CompletableFuture<Void> stallEnd = new CompletableFuture<>();
+
+  TestFaults(Path markRoot) {
+    this.markRoot = markRoot;
+  }
+
+  Path getMarkDirectory(int serverId) {
+    return markRoot.resolve(Integer.toString(serverId));
+  }
+
+  /** Removes the high-water mark of a stopped server, as a reboot of its machine does. */
+  void loseMark(int serverId) throws IOException {
+    MoreFiles.deleteDirectoryContents(getMarkDirectory(serverId));
+  }
+
+  void cutLinks(List<Integer> firstIds, List<Integer> secondIds) {
+    firstIds.forEach(serverId -> cutLinksAt(serverId, secondIds));
+    secondIds.forEach(serverId -> cutLinksAt(serverId, firstIds));
+  }
+
+  /** Drops both directions at the server {@code localId}, like a firewall on its machine. */
+  void cutLinksAt(int localId, List<Integer> remoteIds) {
+    remoteIds.forEach(remoteId -> cutLinks.add(List.of(localId, remoteId)));
+  }
+
+  void healNetwork() {
+    cutLinks.clear();
+  }
+
+  /** Blocks the appends of the servers, but not their other writes. */
+  void stallLogWrites(List<Integer> serverIds) {
+    stalledIds.addAll(serverIds);
+  }
+
+  /** Fails the blocked appends, so that no disk gets their entries. */
+  void discardStalledLogWrites() {
+    stalledIds.clear();
+    stallEnd.complete(null);
+  }
+
+  ServerHooks createHooks(int serverId) {
+    return new ServerHooks() {
+      @Override
+      public Path getMarkDirectory() {
+        return TestFaults.this.getMarkDirectory(serverId);
+      }
+
+      @Override
+      public LinkFilter getLinkFilter() {
+        return (sender, receiver) ->
+            sender instanceof Identity.Server(int senderId)
+                && receiver instanceof Identity.Server(int receiverId)
+                && cutLinks.contains(
+                    List.of(serverId, senderId == serverId ? receiverId : senderId));
+      }
+
+      @Override
+      public DiskHook getDiskHook() {
+        return target -> {
+          if (target == DiskHook.Target.LOG && stalledIds.contains(serverId)) {
+            stallEnd.join();
+            throw new IOException("Input/output error");
+          }
+        };
+      }
+
+      @Override
+      public PeerMessage filterPeerMessage(int receiverId, PeerMessage message) {
+        return dropsMessage.test(receiverId, message) ? null : message;
+      }
+    };
+  }
+}
