@@ -19,7 +19,8 @@ class ReconciliationTest extends DirectedTest {
   @Test
   void heldRolloutDoesNotPreemptItsOwnStableVersion() {
     JobSpec.Builder spec = setCpu(Jobs.createService("service", 2), 1_500);
-    spec.getUpdateBuilder().setCanary(1);
+    // The third slot fits nowhere, so it takes one of the two unavailable slots that are allowed.
+    spec.getUpdateBuilder().setCanary(1).setMaxParallel(2);
     runJob(spec);
 
     runJob(setCommand(spec, "v2").setPriority(10).setCount(3));

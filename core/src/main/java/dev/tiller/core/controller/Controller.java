@@ -29,30 +29,41 @@ public final class Controller {
   private static final long IDEMPOTENCY_GENERATION_NANOS = 300_000_000_000L;
 
   private static final int MAX_IDEMPOTENCY_GENERATION_SIZE = 200_000;
-  private static final long WATCHER_REFRESH_NANOS = 60_000_000_000L;
 
   private final Tip tip;
   private final JobQueue queue;
+  private final Steps steps;
   private final JobScheduler scheduler;
+  private final Placer placer;
   private final JobCommands jobCommands;
   private final WorkerCommands workerCommands;
   private final LeaseMonitor leaseMonitor;
   private final long termMarkId;
   private long oldestAcceptedSequence;
   private long generationStartNanos;
-  private long watcherRefreshNanos;
 
   public Controller(
       Tip tip, PlannerPool pool, RandomGenerator random, ControllerCounters counters) {
+    this(tip, pool, random, counters, StepListener.NONE);
+  }
+
+  public Controller(
+      Tip tip,
+      PlannerPool pool,
+      RandomGenerator random,
+      ControllerCounters counters,
+      StepListener listener) {
     this.tip = tip;
+    this.steps = new Steps(tip, listener);
     this.queue = new JobQueue(tip);
-    this.scheduler = new JobScheduler(tip, queue, pool, random, counters);
+    this.scheduler = new JobScheduler(tip, queue, steps, pool, random, counters);
+    this.placer = scheduler.getPlacer();
     this.jobCommands = new JobCommands(tip, queue);
-    this.workerCommands = new WorkerCommands(tip, new TaskReports(tip, queue, scheduler, counters));
+    this.workerCommands =
+        new WorkerCommands(tip, new TaskReports(tip, queue, scheduler.getTrackedJobs(), counters));
     this.leaseMonitor = new LeaseMonitor(tip, queue, counters);
     this.termMarkId = random.nextLong() | 1;
     this.generationStartNanos = tip.getNowNanos();
-    this.watcherRefreshNanos = tip.getNowNanos();
     scheduler.recoverQueue();
   }
 
@@ -63,6 +74,29 @@ public final class Controller {
    *     the command
    */
   public CommandResult decideCommand(Command command, int originId, long acceptedSequence) {
+    steps.beginStep(command.hasWorkerBatch() ? "server " + originId : describeCommand(command));
+    CommandResult result = decideOnce(command, acceptedSequence);
+    steps.endStep(command.hasWorkerBatch() ? StepKind.WORKER_BATCH : StepKind.COMMAND);
+    return result;
+  }
+
+  /** Returns the command's kind and the name that it concerns, if any. */
+  private static String describeCommand(Command command) {
+    String name =
+        switch (command.getKindCase()) {
+          case PUT_JOB -> command.getPutJob().getSpec().getName();
+          case SCALE_JOB -> command.getScaleJob().getName();
+          case STOP_JOB -> command.getStopJob().getName();
+          case REVERT_JOB -> command.getRevertJob().getName();
+          case DISPATCH_JOB -> command.getDispatchJob().getName();
+          case REPAIR_JOB -> command.getRepairJob().getName();
+          case REMOVE_WORKER -> command.getRemoveWorker().getName();
+          default -> "";
+        };
+    return name.isEmpty() ? command.getKindCase().name() : command.getKindCase() + " " + name;
+  }
+
+  private CommandResult decideOnce(Command command, long acceptedSequence) {
     boolean delayed = acceptedSequence < oldestAcceptedSequence;
     if (delayed
         && command.getWorkerBatch().getRenewalsCount()
@@ -119,6 +153,7 @@ public final class Controller {
       case STOP_JOB -> jobCommands.stopJob(command.getStopJob());
       case REVERT_JOB -> jobCommands.revertJob(command.getRevertJob());
       case PROMOTE_JOB -> jobCommands.promoteJob(command.getPromoteJob());
+      case REBALANCE_JOB -> jobCommands.rebalanceJob(command.getRebalanceJob());
       case DISPATCH_JOB -> jobCommands.dispatchJob(command.getDispatchJob());
       case DRAIN_WORKER -> workerCommands.drainWorker(command.getDrainWorker());
       case REMOVE_WORKER -> leaseMonitor.removeWorker(command.getRemoveWorker());
@@ -145,23 +180,19 @@ public final class Controller {
     if (job == null || !JobRepair.repairJob(tip, job)) {
       return Results.UNCHANGED;
     }
-    scheduler.retryJob(name);
+    placer.retryJob(name);
     return Results.APPLIED;
   }
 
   /** A decision that throws is rolled back and reported; it fails no other. */
   private CommandResult runGuarded(String subject, Supplier<CommandResult> decision) {
-    Tip.Savepoint savepoint = tip.createSavepoint();
-    try {
-      CommandResult result = decision.get();
-      tip.checkDecisionSize(savepoint);
-      return result;
-    } catch (RuntimeException exception) {
-      tip.rollBack(savepoint);
-      String detail = EntryApplier.describeFailure(exception);
-      tip.recordIncident(Incident.Kind.TRANSACTION_REJECTED, subject, detail);
-      return Results.createError(Code.INTERNAL_ERROR, "%s", detail);
+    CommandResult[] result = {Results.UNCHANGED};
+    String failure = steps.tryDecision(() -> result[0] = decision.get());
+    if (failure == null) {
+      return result[0];
     }
+    tip.recordIncident(Incident.Kind.TRANSACTION_REJECTED, subject, failure);
+    return Results.createError(Code.INTERNAL_ERROR, "%s", failure);
   }
 
   /** A command that was accepted before {@code sequence} counts as delayed, and has no effect. */
@@ -174,44 +205,45 @@ public final class Controller {
   }
 
   public void addPlan(Plan plan) {
-    scheduler.addPlan(plan);
+    placer.addPlan(plan);
   }
 
   /** Plans the jobs that {@code serverId} was asked to plan, without waiting for their timeout. */
   public void abandonEvaluations(int serverId) {
-    scheduler.abandonEvaluations(serverId);
+    placer.abandonEvaluations(serverId);
   }
 
-  /** Does a bounded amount of scheduling, and returns whether more is ready. */
+  /**
+   * Takes one round of bounded steps. Returns whether another round may find work before the open
+   * entry is sealed; bulk work may also wait for the next entry.
+   */
   public boolean scheduleJobs() {
-    CommandResult expiry =
-        runGuarded(
-            "leases", () -> leaseMonitor.expireLeases() ? Results.APPLIED : Results.UNCHANGED);
-    boolean restoreHold = tip.getState().getClusterInfo().getHoldMs() > 0;
-    boolean moreJobs = !restoreHold && scheduler.scheduleJobs();
-    return moreJobs || expiry.getCode() == Code.APPLIED;
+    boolean moreLeases =
+        leaseMonitor.isScanning() && steps.runStep(StepKind.LEASES, this::expireLeases);
+    return scheduler.scheduleJobs() || moreLeases;
+  }
+
+  private boolean expireLeases() {
+    leaseMonitor.expireLeases();
+    return true;
   }
 
   /** Handles elapsed time. Call it every few milliseconds. */
   public void handleTimers(Supplier<List<Attestation>> attestations) {
-    runGuarded(
-        "timers",
+    steps.runStep(
+        StepKind.TIMERS,
         () -> {
-          scheduler.handleTimers();
-          return Results.APPLIED;
+          placer.handleTimers();
+          if (leaseMonitor.isScanDue()) {
+            leaseMonitor.scanWorkers(attestations.get());
+          }
+          return true;
         });
-    if (leaseMonitor.isScanDue()) {
-      leaseMonitor.scanWorkers(attestations.get());
-    }
     long keyCount = tip.getState().getCurrentGeneration().records().size();
     if (keyCount >= MAX_IDEMPOTENCY_GENERATION_SIZE
         || tip.getNowNanos() - generationStartNanos >= IDEMPOTENCY_GENERATION_NANOS) {
       generationStartNanos = tip.getNowNanos();
       tip.commitTransaction(Transaction.newBuilder().setRotateIdempotencyRecords(true).build());
-    }
-    if (tip.getNowNanos() - watcherRefreshNanos >= WATCHER_REFRESH_NANOS) {
-      watcherRefreshNanos = tip.getNowNanos();
-      queue.notifyAllWatchers();
     }
   }
 
@@ -250,7 +282,7 @@ public final class Controller {
     leaseMonitor.forgetCheckedWorkers();
     for (Transaction transaction : entry.getTransactionsList()) {
       for (JobWrite write : transaction.getJobWritesList()) {
-        scheduler.retryJob(write.getName());
+        placer.retryJob(write.getName());
       }
     }
   }
@@ -261,14 +293,15 @@ public final class Controller {
 
   /** Returns how many jobs are dirty or with a planner. */
   public int getQueuedJobCount() {
-    return scheduler.getQueuedJobCount();
+    return queue.size() + placer.getPlanningJobCount();
   }
 
+  /** Returns how many jobs with small changes wait for the thread. */
   public int getDirtyJobCount() {
-    return queue.size();
+    return queue.size(Lane.CHANGES);
   }
 
   public int getBlockedJobCount() {
-    return scheduler.getBlockedJobCount();
+    return placer.getBlockedJobCount();
   }
 }

@@ -8,13 +8,15 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Deletes the oldest finished jobs. A job goes whole, so no slot forgets that it completed. */
 final class FinishedJobs {
   static final long RETENTION_MILLIS = 24 * 3_600_000L;
   static final int MAX_JOB_COUNT = 30_000;
 
-  private static final int MAX_DELETIONS_PER_CALL = 200;
+  /** A job that another still needs is kept, and checked again after this time. */
+  private static final long RECHECK_MILLIS = 60_000;
 
   private record Finished(long finishedAtMillis, String name) {}
 
@@ -31,41 +33,54 @@ final class FinishedJobs {
   }
 
   void addJob(JobState job) {
-    addJob(job.name(), job.job().getFinishedAtMs());
-  }
-
-  private void addJob(String name, long finishedAtMillis) {
-    removeJob(name);
-    Finished finished = new Finished(finishedAtMillis, name);
-    byName.put(name, finished);
-    byAge.add(finished);
+    replaceEntry(job.name(), new Finished(job.job().getFinishedAtMs(), job.name()));
   }
 
   void removeJob(String name) {
-    Finished finished = byName.remove(name);
-    if (finished != null) {
-      byAge.remove(finished);
-    }
+    replaceEntry(name, null);
   }
 
-  void collectJobs() {
-    for (int count = 0; count < MAX_DELETIONS_PER_CALL && !byAge.isEmpty(); count++) {
-      Finished oldest = byAge.first();
-      if (byAge.size() <= MAX_JOB_COUNT
-          && tip.getWallMillis() - oldest.finishedAtMillis() < RETENTION_MILLIS) {
-        return;
-      }
-      removeJob(oldest.name());
-      JobState job = tip.getState().findJob(oldest.name());
-      if (job == null || job.job().getFinishedAtMs() == 0) {
-        continue;
-      }
-      if (queue.isWatched(job.name()) || isAwaited(job.name()) || isLastChild(job.name())) {
-        addJob(job.name(), tip.getWallMillis());
-      } else {
-        tip.commitTransaction(JobWrite.newBuilder().setName(job.name()).setDeleteJob(true));
-      }
+  private void replaceEntry(String name, @Nullable Finished entry) {
+    Finished previous = setEntry(name, entry);
+    tip.addUndoAction(() -> setEntry(name, previous));
+  }
+
+  private @Nullable Finished setEntry(String name, @Nullable Finished entry) {
+    Finished previous = entry == null ? byName.remove(name) : byName.put(name, entry);
+    if (previous != null) {
+      byAge.remove(previous);
     }
+    if (entry != null) {
+      byAge.add(entry);
+    }
+    return previous;
+  }
+
+  /** Deletes or keeps the oldest job if it is due, and returns whether it was. */
+  boolean collectJob() {
+    if (byAge.isEmpty()
+        || (byAge.size() <= MAX_JOB_COUNT
+            && tip.getWallMillis() - byAge.first().finishedAtMillis() < RETENTION_MILLIS)) {
+      return false;
+    }
+    String name = byAge.first().name();
+    // Not undone, so that a deletion that throws is not tried for ever.
+    setEntry(name, null);
+    JobState job = tip.getState().findVisibleJob(name);
+    if (job == null || job.job().getFinishedAtMs() == 0) {
+      return true;
+    }
+    JobWrite.Builder write = JobWrite.newBuilder().setName(name);
+    if (isAwaited(name) || isLastChild(name)) {
+      // Its next pass adds it again.
+      queue.markDirtyAfter(name, RECHECK_MILLIS);
+    } else if (job.slots().size() <= JobEdit.MAX_SLOT_COUNT) {
+      tip.commitTransaction(write.setDeleteJob(true));
+    } else {
+      tip.commitTransaction(write.setJob(job.job().toBuilder().setPurged(true)));
+      queue.markDirty(name, Lane.LARGE_JOBS);
+    }
+    return true;
   }
 
   private boolean isAwaited(String name) {

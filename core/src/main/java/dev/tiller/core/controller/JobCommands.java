@@ -14,6 +14,7 @@ import dev.tiller.core.model.PackedSpec;
 import dev.tiller.core.model.Parameters;
 import dev.tiller.core.model.PromoteJob;
 import dev.tiller.core.model.PutJob;
+import dev.tiller.core.model.RebalanceJob;
 import dev.tiller.core.model.RevertJob;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.ScaleJob;
@@ -145,6 +146,25 @@ final class JobCommands {
         });
   }
 
+  CommandResult rebalanceJob(RebalanceJob command) {
+    return changeJob(
+        command.getName(),
+        ANY_VERSION,
+        job -> {
+          if (!JobStrategy.forType(job.getSpec().getType()).movesTasks()) {
+            return Results.createError(
+                Code.INVALID, "job=%s is not a service, so its tasks do not move", job.name());
+          }
+          if (job.job().getStopped()) {
+            return createStoppedConflict(job);
+          }
+          return commitChange(
+              JobWrite.newBuilder()
+                  .setName(job.name())
+                  .setJob(job.job().toBuilder().setRebalanceSequence(tip.getSequence())));
+        });
+  }
+
   CommandResult dispatchJob(DispatchJob command) {
     return changeJob(
         command.getName(), ANY_VERSION, job -> launchChild(job, command.getParametersList()));
@@ -199,7 +219,6 @@ final class JobCommands {
       JobRepair.dropUnreachableTasks(tip, old);
     }
     tip.commitTransaction(write);
-    queue.getPacer().recordUserChange(write.getName());
     queue.markDirty(write.getName());
     queue.notifyWatchers(write.getName());
     return Results.createJobResult(Code.APPLIED, write.getJob().getVersion());

@@ -1,8 +1,6 @@
 package dev.tiller.core.controller;
 
-import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
-import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Resources;
@@ -20,70 +18,74 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Collects one write to a job, and checks each placement in it against the tip. */
+/** Collects one bounded write to a job's slots, and checks each placement in it against the tip. */
 final class JobEdit {
-  /** Large jobs change in chunks of slots, so that small changes pass between them. */
-  private static final int MIN_CHUNK_SIZE = 500;
+  /** Large jobs change this many slots at a time, so that small changes pass between them. */
+  static final int MAX_SLOT_COUNT = 128;
 
-  /** Each chunk costs a scan of the job's slots, so the largest jobs take larger chunks. */
-  private static final int MAX_CHUNK_COUNT = 50;
-
+  private static final int MAX_CHECK_WORK = Work.MILLISECOND / 3;
   private static final int MAX_LIVE_TASKS_PER_SLOT = 8;
 
   private final Tip tip;
+  private final JobGoal goal;
   private final JobState job;
-  private final Preemptions preemptions;
+  private final Placer placer;
+  private final long startWork;
   private final JobWrite.Builder write;
+  private final IntSet editedIndexes = new IntOpenHashSet(4);
   // Workers with this edit's placements added.
   private final Int2ObjectMap<WorkerState> editedWorkers = new Int2ObjectOpenHashMap<>(4);
-  private Job record;
   private long lastTaskId;
 
-  JobEdit(Tip tip, JobState job, Preemptions preemptions) {
+  JobEdit(Tip tip, JobGoal goal, Placer placer) {
     this.tip = tip;
-    this.job = job;
-    this.preemptions = preemptions;
+    this.goal = goal;
+    this.job = goal.job();
+    this.placer = placer;
+    this.startWork = tip.getWork();
     this.write = JobWrite.newBuilder().setName(job.name());
-    this.record = job.job();
     this.lastTaskId = tip.getState().getLastTaskId();
   }
 
-  static int getChunkSize(JobState job) {
-    return Math.max(MIN_CHUNK_SIZE, job.slots().size() / MAX_CHUNK_COUNT);
-  }
-
-  int getSlotWriteCount() {
-    return write.getPutSlotsCount() + write.getDeletedSlotIndexesCount();
-  }
-
   boolean isFull() {
-    return getSlotWriteCount() >= getChunkSize(job);
+    return editedIndexes.size() >= MAX_SLOT_COUNT || tip.getWork() - startWork >= MAX_CHECK_WORK;
   }
 
-  Job getRecord() {
-    return record;
+  boolean hasEdits() {
+    return !editedIndexes.isEmpty();
   }
 
-  void setRecord(Job.Builder newRecord) {
-    record = newRecord.build();
-    write.setJob(record);
-  }
-
-  void setBlockedReason(String reason) {
-    if (!record.getBlockedReason().equals(reason)) {
-      setRecord(record.toBuilder().setBlockedReason(reason));
-    }
+  /** A slot is edited at most once in a write. */
+  boolean hasEdited(int index) {
+    return editedIndexes.contains(index);
   }
 
   void deleteSlot(Slot slot) {
+    editedIndexes.add(slot.getIndex());
     write.addDeletedSlotIndexes(slot.getIndex());
   }
 
   void stopTask(Slot slot, StopReason reason) {
-    write.addPutSlots(TaskEnds.orderStop(slot, reason));
+    putSlot(TaskEnds.orderStop(job, slot, reason, tip.getWallMillis()));
+  }
+
+  /** Lets the worker learn of each stop whose {@code shutdown_delay} is over. */
+  void endShutdownDelays(Slot slot) {
+    List<Task> tasks = new ArrayList<>(Slots.getLiveTasks(slot));
+    tasks.replaceAll(task ->
+        TaskEnds.getRemainingDelayMillis(task, tip.getWallMillis()) > 0
+            ? task
+            : task.toBuilder().clearShutdownDelayMs().clearWithdrawnAtMs().build());
+    putSlot(Slots.replaceLiveTasks(slot, tasks).build());
+  }
+
+  private void putSlot(Slot slot) {
+    editedIndexes.add(slot.getIndex());
+    write.addPutSlots(slot);
   }
 
   /**
@@ -99,11 +101,12 @@ final class JobEdit {
         || !isOnCurrentIncarnation(liveTasks, worker)) {
       return false;
     }
-    Task predecessor =
+    Slot stopped =
         Slots.isStopping(current)
-            ? current
-            : current.toBuilder().setStopReason(StopReason.UPDATED).build();
-    return placeTask(slot, slot.toBuilder().addPredecessors(predecessor), version, worker.id());
+            ? slot
+            : TaskEnds.orderStop(job, slot, StopReason.UPDATED, tip.getWallMillis());
+    return placeTask(
+        slot, stopped.toBuilder().addPredecessors(stopped.getTask()), version, worker.id());
   }
 
   /** Adds a task to a slot that has no live task. Returns false if it does not fit the worker. */
@@ -113,11 +116,12 @@ final class JobEdit {
     return placeTask(null, builder, version, workerId);
   }
 
-  /** Adds the write to the tip, if it changes anything. */
-  void commitWrite() {
-    if (write.hasJob() || getSlotWriteCount() > 0) {
+  /** Adds the write to the tip, and returns whether it changes anything. */
+  boolean commitWrite() {
+    if (hasEdits()) {
       tip.commitTransaction(write);
     }
+    return hasEdits();
   }
 
   private boolean placeTask(
@@ -131,11 +135,17 @@ final class JobEdit {
             || resources.getMemoryMib() > held.memoryMib()
             || resources.getPortNamesCount() > replaced.getTask().getPortsCount();
     WorkerState worker = findWorker(workerId, needsCapacity);
+    boolean readsSlots =
+        resources.getPortNamesCount() > 0 || Fit.requiresDistinctHosts(spec.getPlacement());
+    tip.addWork(
+        Work.PLACEMENT_CHECK
+            + Work.estimateMatch(spec.getPlacement())
+            + (worker != null && readsSlots ? worker.getSlotCount() : 0));
     if (worker == null
         || !Fit.isPlaceable(worker)
         || !Fit.matchesPlacement(worker.info(), spec.getPlacement())
         || (needsCapacity && !Fit.hasCapacity(worker, resources, replaced))
-        || (needsCapacity && preemptions.isHeldAgainst(workerId, spec.getPriority()))
+        || (needsCapacity && placer.isReserved(worker, job))
         || (Fit.requiresDistinctHosts(spec.getPlacement())
             && hasOtherSlot(worker, job.name(), slot.getIndex()))) {
       return false;
@@ -150,6 +160,7 @@ final class JobEdit {
             .setCpuMillis(resources.getCpuMillis())
             .setMemoryMib(resources.getMemoryMib())
             .setLeaseMs(spec.getTask().getLeaseMs())
+            .setExtra(isExtra(slot.getIndex()))
             .setRequestedAtMs(getRequestTimeMillis(slot, version));
     if (!assignPorts(task, worker, replaced, resources.getPortNamesCount())) {
       return false;
@@ -159,21 +170,29 @@ final class JobEdit {
       slot.clearLastEnd().clearFailureCount().clearWorkerFailureCount();
     }
     Slot placed = slot.setTask(task).build();
-    write.addPutSlots(placed);
+    putSlot(placed);
     if (needsCapacity) {
       editedWorkers.put(workerId, worker.replaceSlot(job.name(), replaced, placed, 0));
     }
     return true;
   }
 
+  private boolean isExtra(int index) {
+    return goal.strategy().movesTasks() && index >= goal.getSpec().getCount();
+  }
+
   /** Leaves out the waits that the job itself asks for. */
   private long getRequestTimeMillis(Slot.Builder slot, JobVersion version) {
     JobSpec spec = version.getSpec();
     boolean waitedByPolicy =
-        spec.getType() == JobType.SYSTEM
+        goal.strategy().hasSlotPerWorker()
+            || isExtra(slot.getIndex())
             || spec.getDependsOnCount() > 0
             || slot.getFailureCount() > 0
             || (slot.hasTask() && spec.getUpdate().getMaxParallel() > 0);
+    if (slot.getTask().getShutdownDelayMs() > 0) {
+      return slot.getTask().getWithdrawnAtMs() + slot.getTask().getShutdownDelayMs();
+    }
     return waitedByPolicy
         ? tip.getWallMillis()
         : Math.max(version.getCreatedAtMs(), slot.getLastEnd().getEndedAtMs());

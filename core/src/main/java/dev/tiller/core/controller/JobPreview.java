@@ -62,14 +62,19 @@ public record JobPreview(
     tip.setTime(0, wallMillis);
     JobQueue queue = new JobQueue(tip);
     JobScheduler scheduler =
-        new JobScheduler(tip, queue, NO_PLANNERS, new Random(0), new ControllerCounters(_ -> {}));
-    scheduler.enableVictimSearch();
+        new JobScheduler(
+            tip,
+            queue,
+            new Steps(tip, StepListener.NONE),
+            NO_PLANNERS,
+            new Random(0),
+            new ControllerCounters(_ -> {}));
     PutJob.Builder command = PutJob.newBuilder().setSpec(spec);
     CommandResult result = new JobCommands(tip, queue).putJob(command.build());
     int preemptedCount = 0;
     if (result.getCode() == CommandResult.Code.APPLIED) {
       JobSpec.Builder allAtOnce = command.getSpecBuilder();
-      allAtOnce.getUpdateBuilder().setMaxParallel(0).setCanary(0);
+      allAtOnce.getUpdateBuilder().setMaxParallel(0).setCanary(0).setMaxSurge(0);
       tip.restartAt(state);
       new JobCommands(tip, queue).putJob(command.build());
       preemptedCount = runScheduler(tip, scheduler, spec.getName());
@@ -84,7 +89,7 @@ public record JobPreview(
       List<JobWrite> writes = new ArrayList<>();
       boolean moreWork = true;
       while (moreWork) {
-        moreWork = scheduler.scheduleJobs();
+        moreWork = scheduler.scheduleJobs() || tip.hasTransactions();
         tip.sealEntry()
             .getTransactionsList()
             .forEach(transaction -> writes.addAll(transaction.getJobWritesList()));
@@ -101,7 +106,7 @@ public record JobPreview(
       if (endedCount == 0) {
         break;
       }
-      scheduler.retryJob(jobName);
+      scheduler.getPlacer().retryJob(jobName);
     }
     return preemptedCount;
   }
@@ -125,7 +130,7 @@ public record JobPreview(
     Map<String, Integer> taskCountsByWorker = new TreeMap<>();
     for (Slot slot : newJob.slots().toList()) {
       WorkerState worker = after.findWorker(slot.getTask().getWorkerId());
-      if (!isActive(slot) || worker == null) {
+      if (!isActive(slot) || worker == null || isSurplus(newJob, slot)) {
         continue;
       }
       Slot oldSlot = oldJob.slots().get(slot.getIndex());
@@ -149,6 +154,13 @@ public record JobPreview(
         preempted,
         newJob.job().getBlockedReason(),
         taskCountsByWorker);
+  }
+
+  /** A scale-down keeps such a task until the remaining ones have started. */
+  private static boolean isSurplus(JobState job, Slot slot) {
+    return job.isVisible()
+        && JobStrategy.forType(job.getSpec().getType()).movesTasks()
+        && slot.getIndex() >= job.getSpec().getCount();
   }
 
   private static boolean isActive(Slot slot) {

@@ -1,152 +1,159 @@
 package dev.tiller.core.controller;
 
-import dev.tiller.core.model.Plan;
-import dev.tiller.core.model.Rollout;
-import dev.tiller.core.state.EntryApplier;
 import dev.tiller.core.state.JobState;
-import dev.tiller.core.state.JobSummary;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Takes each dirty job through reconciliation, and hands its empty slots to the placer. */
+/**
+ * Shares the leader's thread among jobs. Each round gives small changes a fixed amount of {@link
+ * Work}, and all bulk work another, in which its sources take turns. A job's priority plays no
+ * part.
+ */
 final class JobScheduler implements Placer.Client {
-  private static final int JOBS_PER_STEP = 128;
-  private static final int RECOVERED_JOBS_PER_STEP = 64;
+  private static final int SMALL_WORK_PER_ROUND = Work.MILLISECOND;
+  private static final int BULK_WORK_PER_ROUND = Work.MILLISECOND / 2;
+
+  /** The work after which a source of bulk work yields to the next. */
+  private static final int BULK_WORK_PER_TURN = Work.MILLISECOND / 3;
+
+  /**
+   * Bulk work adds no more to an entry once it has added this much. Few entries are in flight, so
+   * bulk work slows down with the log, and a small change never queues behind much of it.
+   */
+  private static final int BULK_BYTES_PER_ENTRY = 4 << 10;
 
   private final Tip tip;
   private final JobQueue queue;
+  private final Steps steps;
   private final Placer placer;
-  private final FinishedJobs finishedJobs;
+  private final TrackedJobs trackedJobs = new TrackedJobs();
   private final WorkerWatcher workerWatcher;
+  private final RecoveryScan recoveryScan;
   private final Reconciler reconciler;
-  // Jobs that a new leader has not looked at yet, and that seem to need nothing.
-  private final ArrayDeque<String> recoveredNames = new ArrayDeque<>();
+  // Each takes one step, and returns false if it has none to take.
+  private final List<BooleanSupplier> bulkSources = new ArrayList<>();
+  private int sourceIndex;
+  private long turnWork;
+  private long bulkSequence;
+  private int bulkBytes;
+  private boolean startsHeld;
 
   JobScheduler(
       Tip tip,
       JobQueue queue,
+      Steps steps,
       PlannerPool pool,
       RandomGenerator random,
       ControllerCounters counters) {
     this.tip = tip;
     this.queue = queue;
+    this.steps = steps;
     this.placer = new Placer(tip, this, pool, random, counters);
-    this.finishedJobs = new FinishedJobs(tip, queue);
-    this.workerWatcher = new WorkerWatcher(tip, queue);
-    this.reconciler =
-        new Reconciler(tip, queue, placer.getPreemptions(), finishedJobs, workerWatcher);
-  }
-
-  /** Queues every job. The derived summary decides only which go first. */
-  void recoverQueue() {
-    for (JobState job : tip.getState().getJobs()) {
-      if (isSummaryConverged(job)) {
-        recoveredNames.add(job.name());
-      } else {
-        queue.markDirty(job.name());
+    this.workerWatcher = new WorkerWatcher(tip, queue, trackedJobs);
+    this.recoveryScan = new RecoveryScan(tip, queue);
+    var finishedJobs = new FinishedJobs(tip, queue);
+    this.reconciler = new Reconciler(tip, queue, placer, trackedJobs, finishedJobs);
+    for (Lane lane : Lane.values()) {
+      if (lane != Lane.CHANGES) {
+        bulkSources.add(() -> reconcileJob(queue.pollJob(lane)));
       }
     }
+    bulkSources.add(() -> steps.runStep(StepKind.PLACEMENT, () -> placer.runUnit(true)));
+    bulkSources.add(() -> queue.size(Lane.RECOVERY) == 0 && reconcileJob(recoveryScan.pollJob()));
+    bulkSources.add(() ->
+        recoveryScan.isDone() && steps.runStep(StepKind.COLLECTION, finishedJobs::collectJob));
   }
 
-  /** Lets a scheduler that does not {@link #recoverQueue} find victims among the other jobs. */
-  void enableVictimSearch() {
-    placer.getPreemptions().recordPriority(0);
+  /** Has every job reconciled once more. */
+  void recoverQueue() {
+    recoveryScan.restartScan();
   }
 
-  private static boolean isSummaryConverged(JobState job) {
-    JobSummary summary = job.storedSummary();
-    return job.isVisible()
-        && (job.job().getFinishedAtMs() != 0
-            || (summary != null
-                && !job.job().getStopped()
-                && job.job().getRollout().getStatus() == Rollout.Status.SUCCEEDED
-                && summary.runningCount() == job.getSpec().getCount()
-                && job.slots().size() == summary.runningCount()));
+  Placer getPlacer() {
+    return placer;
   }
 
-  int getQueuedJobCount() {
-    return queue.size() + placer.getPlanningJobCount();
+  TrackedJobs getTrackedJobs() {
+    return trackedJobs;
   }
 
-  int getBlockedJobCount() {
-    return placer.getBlockedJobCount();
-  }
-
-  boolean isAnyWorkerDraining() {
-    return workerWatcher.isAnyWorkerDraining();
-  }
-
-  void addPlan(Plan plan) {
-    placer.addPlan(plan);
-  }
-
-  /** Lets the job be planned again, after decisions about it were discarded. */
-  void retryJob(String jobName) {
-    placer.retryJob(jobName);
-  }
-
-  void abandonEvaluations(int serverId) {
-    placer.abandonEvaluations(serverId);
-  }
-
-  void handleTimers() {
-    queue.fireTimers();
-    placer.handleTimers();
-    if (recoveredNames.isEmpty() && queue.size() == 0) {
-      finishedJobs.collectJobs();
-    }
-  }
-
-  /** Does a bounded amount of work, and returns whether more is ready. */
+  /**
+   * Takes one round of steps.
+   *
+   * @return whether another may find work before the open entry is sealed
+   */
   boolean scheduleJobs() {
-    workerWatcher.pollChanges();
-    int budget = JOBS_PER_STEP;
-    boolean morePlacing = true;
-    for (; budget > 0 && morePlacing && !tip.isEntryFull(); budget--) {
-      morePlacing = placer.runUnit(false) || placer.runUnit(true);
+    boolean held = tip.getState().getClusterInfo().getHoldMs() > 0;
+    if (startsHeld && !held) {
+      recoverQueue();
     }
-    // A job that is marked dirty again waits for the next step, behind new commands.
-    budget = Math.min(budget, queue.size());
-    for (; budget > 0 && queue.size() > 0 && !tip.isEntryFull(); budget--) {
-      evaluateJob(Objects.requireNonNull(queue.pollJob()));
-    }
-    budget = queue.size() == 0 ? RECOVERED_JOBS_PER_STEP : 0;
-    for (;
-        budget > 0 && queue.size() == 0 && !recoveredNames.isEmpty() && !tip.isEntryFull();
-        budget--) {
-      evaluateJob(recoveredNames.remove());
-    }
+    startsHeld = held;
+    // These steps only queue jobs.
+    boolean moreWork = steps.runStep(StepKind.WORKER_CHANGES, workerWatcher::handleChanges);
+    moreWork |= steps.runStep(StepKind.RECOVERY, recoveryScan::queueUnsettledJobs);
+    moreWork |= steps.runStep(StepKind.TIMERS, queue::wakeJobs);
+    moreWork |= runSmallWork();
+    moreWork |= runBulkWork();
     placer.flush();
-    return morePlacing || queue.size() > 0 || !recoveredNames.isEmpty();
+    return moreWork;
   }
 
-  private void evaluateJob(String jobName) {
-    runGuarded(
-        jobName,
-        () -> {
-          WorkerRequest request = fillSlots(jobName, List.of());
-          if (request == null) {
-            placer.cancelRequest(jobName);
-          } else {
-            placer.requestWorkers(request);
-          }
-        });
+  /** Returns whether there was any. */
+  private boolean runSmallWork() {
+    long startWork = tip.getWork();
+    boolean worked = true;
+    while (worked && tip.getWork() - startWork < SMALL_WORK_PER_ROUND && !tip.isEntryFull()) {
+      worked =
+          steps.runStep(StepKind.PLACEMENT, () -> placer.runUnit(false))
+              || reconcileJob(queue.pollJob(Lane.CHANGES));
+    }
+    return worked;
+  }
+
+  /** Returns whether there was any, which may also have led to small work. */
+  private boolean runBulkWork() {
+    if (bulkSequence != tip.getSequence()) {
+      bulkSequence = tip.getSequence();
+      bulkBytes = 0;
+    }
+    long startWork = tip.getWork();
+    int idleCount = 0;
+    while (idleCount < bulkSources.size()
+        && tip.getWork() - startWork < BULK_WORK_PER_ROUND
+        && bulkBytes < BULK_BYTES_PER_ENTRY
+        && !tip.isEntryFull()) {
+      long workBefore = tip.getWork();
+      int bytesBefore = tip.getEntryBytes();
+      boolean worked = bulkSources.get(sourceIndex).getAsBoolean();
+      bulkBytes += tip.getEntryBytes() - bytesBefore;
+      turnWork += tip.getWork() - workBefore;
+      idleCount = worked ? 0 : idleCount + 1;
+      if (!worked || turnWork >= BULK_WORK_PER_TURN) {
+        sourceIndex = (sourceIndex + 1) % bulkSources.size();
+        turnWork = 0;
+      }
+    }
+    return tip.getWork() > startWork;
+  }
+
+  /** Returns false if {@code jobName} is null. */
+  private boolean reconcileJob(@Nullable String jobName) {
+    if (jobName == null) {
+      return false;
+    }
+    steps.beginStep(jobName);
+    queue.unwatchJobs(jobName);
+    runGuarded(jobName, () -> reconciler.reconcileJob(jobName));
+    steps.endStep(StepKind.RECONCILIATION);
+    return true;
   }
 
   @Override
   public @Nullable WorkerRequest fillSlots(String jobName, List<Integer> workerIds) {
-    Demand demand = reconciler.reconcileJob(jobName, workerIds);
-    return demand == null
-        ? null
-        : new WorkerRequest(
-            jobName,
-            demand.spec(),
-            demand.evaluation().getTaskCount(),
-            demand.evaluation().getAvoidedWorkerIdsList(),
-            demand.mayUseWorker());
+    return reconciler.fillSlots(jobName, workerIds);
   }
 
   @Override
@@ -157,18 +164,17 @@ final class JobScheduler implements Placer.Client {
   /** A job whose records make the scheduler throw is repaired or set aside; others go on. */
   @Override
   public void runGuarded(String jobName, Runnable action) {
-    Tip.Savepoint savepoint = tip.createSavepoint();
-    try {
-      action.run();
-      tip.checkDecisionSize(savepoint);
-    } catch (RuntimeException exception) {
-      tip.rollBack(savepoint);
-      JobState job = tip.getState().findJob(jobName);
-      if (job != null && JobRepair.repairJob(tip, job)) {
-        queue.markDirty(jobName);
-      } else if (job != null) {
-        JobRepair.quarantineJob(tip, job, EntryApplier.describeFailure(exception));
-      }
+    steps.setSubject(jobName);
+    String failure = steps.tryDecision(action);
+    if (failure == null) {
+      return;
+    }
+    reconciler.forgetJob(jobName);
+    JobState job = tip.getState().findJob(jobName);
+    if (job != null && JobRepair.repairJob(tip, job)) {
+      queue.markDirty(jobName);
+    } else if (job != null) {
+      JobRepair.quarantineJob(tip, job, failure);
     }
   }
 }

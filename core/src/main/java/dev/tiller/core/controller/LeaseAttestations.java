@@ -53,16 +53,26 @@ final class LeaseAttestations {
         leaseMillis);
   }
 
+  /** Like {@link #isExpired}, without the margin: nothing depends on the tasks being dead. */
+  boolean isSilent(long sequence, long elapsedMillis) {
+    neededElapsedMillis.add(roundUpMillis(elapsedMillis));
+    long sinceSequence = Math.max(sequence, cluster.getEpochSequence());
+    return Leases.isElapsedAttested(cluster, attestations, sinceSequence, elapsedMillis);
+  }
+
   /** Returns each server's newest attestation that covers {@code leaseMillis}. */
   List<Attestation> getProof(int leaseMillis) {
     return proofsByLease.computeIfAbsent(leaseMillis, _ -> selectProof(leaseMillis));
   }
 
+  private static long roundUpMillis(long millis) {
+    long seconds = Math.ceilDiv(millis, 1000);
+    long stepSeconds = Math.max(1, Long.highestOneBit(seconds) >> (SIGNIFICANT_BIT_COUNT - 1));
+    return Math.ceilDiv(seconds, stepSeconds) * stepSeconds * 1000;
+  }
+
   private List<Attestation> selectProof(int leaseMillis) {
-    int seconds = Math.ceilDiv(leaseMillis, 1000);
-    int stepSeconds = Math.max(1, Integer.highestOneBit(seconds) >> (SIGNIFICANT_BIT_COUNT - 1));
-    neededElapsedMillis.add(
-        Leases.getExpiryMillis(Math.ceilDiv(seconds, stepSeconds) * stepSeconds * 1000));
+    neededElapsedMillis.add(Leases.getExpiryMillis((int) roundUpMillis(leaseMillis)));
     List<Attestation> proof = new ArrayList<>();
     for (Attestation attestation : attestations) {
       if (attestation.getElapsedMs() >= Leases.getExpiryMillis(leaseMillis)

@@ -64,6 +64,10 @@ final class LeaseMonitor {
     return requestedElapsedMillis;
   }
 
+  boolean isScanning() {
+    return unscannedCount > 0;
+  }
+
   boolean isScanDue() {
     return unscannedCount == 0
         && (lastScanNanos == 0 || tip.getNowNanos() - lastScanNanos >= SCAN_INTERVAL_NANOS);
@@ -174,14 +178,30 @@ final class LeaseMonitor {
     } else if (transaction.getPutWorkersCount() + transaction.getJobWritesCount() == 0) {
       return false;
     }
-    // A task with a short lease must not be placed on the silent worker again.
+    // Neither a task with a short lease nor an extra slot may be placed on the silent worker.
     if (transaction.getPutWorkersCount() == 0
         && worker.status() == Worker.Status.READY
-        && attestations.isExpired(renewalSequence, Leases.MIN_LEASE_MILLIS)) {
+        && attestations.isSilent(renewalSequence, Leases.MIN_LEASE_MILLIS)) {
       transaction.addPutWorkers(worker.worker().toBuilder().setStatus(Worker.Status.DISCONNECTED));
     }
     tip.commitTransaction(transaction.addAllAttestations(proof).build());
     return full;
+  }
+
+  /** Marks the slot's task once its job's {@code surge_after} has passed without a renewal. */
+  private void recordSilence(JobState job, Slot slot, Transaction.Builder transaction) {
+    long surgeAfterMillis = job.isVisible() ? job.getSpec().getSurgeAfterMs() : 0;
+    if (surgeAfterMillis == 0) {
+      return;
+    }
+    long renewalSequence = tip.getState().getRenewalSequence(slot.getTask());
+    if (slot.getTask().getSilentRenewalSequence() != renewalSequence
+        && attestations.isSilent(renewalSequence, surgeAfterMillis)) {
+      Slot.Builder marked = slot.toBuilder();
+      marked.getTaskBuilder().setSilentRenewalSequence(renewalSequence);
+      transaction.addJobWrites(JobWrite.newBuilder().setName(job.name()).addPutSlots(marked));
+      queue.markDirty(job.name(), Lane.WORKERS);
+    }
   }
 
   private void expireTasks(
@@ -202,8 +222,12 @@ final class LeaseMonitor {
         proof.addAll(attestations.getProof(task.getLeaseMs()));
       }
     }
-    JobState job = ends.isEmpty() ? null : tip.getState().findJob(assigned.jobName());
+    JobState job = tip.getState().findJob(assigned.jobName());
     if (job == null) {
+      return;
+    }
+    if (ends.isEmpty()) {
+      recordSilence(job, assigned.slot(), transaction);
       return;
     }
     JobWrite.Builder write = JobWrite.newBuilder().setName(job.name());
@@ -213,6 +237,6 @@ final class LeaseMonitor {
       counters.lostTasks.increment();
     }
     transaction.addJobWrites(write.addPutSlots(slot));
-    queue.markDirty(job.name());
+    queue.markDirty(job.name(), Lane.WORKERS);
   }
 }

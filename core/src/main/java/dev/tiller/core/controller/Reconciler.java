@@ -1,331 +1,401 @@
 package dev.tiller.core.controller;
 
-import dev.tiller.core.controller.SlotClassification.Vacancy;
-import dev.tiller.core.model.Evaluation;
-import dev.tiller.core.model.JobSpec;
+import static dev.tiller.core.controller.SlotFlag.STABLE_VACANCY;
+import static dev.tiller.core.controller.SlotFlag.TARGET_VACANCY;
+
+import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpecs;
-import dev.tiller.core.model.JobType;
-import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.JobWrite;
+import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
-import dev.tiller.core.model.Slots;
-import dev.tiller.core.model.StopReason;
-import dev.tiller.core.model.TaskEnd;
-import dev.tiller.core.scheduler.Fit;
 import dev.tiller.core.state.JobState;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Moves one job's slots towards its spec. Choosing workers for empty slots is left to planners. */
+/**
+ * Moves one job towards its spec in bounded passes. A pass classifies the slots that changed, and
+ * writes those that need it. Choosing workers for empty slots is left to the {@link Placer}.
+ */
 final class Reconciler {
+  private static final int CLASSIFICATION_WORK_PER_PASS = Work.MILLISECOND / 3;
+
+  /** A job at rest keeps its table if building that again would cost more than this. */
+  private static final int MAX_REBUILD_WORK = 128;
+
+  /** A job with more slots than this left to change is bulk work. */
+  private static final int MAX_SMALL_CHANGE_COUNT = 512;
+
+  private static final long UPDATE_FLAGS =
+      SlotFlag.createMask(SlotFlag.OUTDATED, SlotFlag.OUTDATED_UNAVAILABLE);
+
+  /** A job with one of these waits for another slot, or for a worker's return. */
+  private static final long WAITING_FLAGS =
+      SlotFlag.createMask(
+          SlotFlag.OUTDATED,
+          SlotFlag.DRAINING,
+          SlotFlag.MISPLACED,
+          SlotFlag.UNBALANCED,
+          SlotFlag.SURPLUS_AVAILABLE,
+          SlotFlag.UNREACHABLE);
+
+  private static final List<SlotFlag> CHANGE_FLAGS =
+      List.of(
+          SlotFlag.SIGNAL_DUE,
+          SlotFlag.SURPLUS,
+          SlotFlag.SURPLUS_AVAILABLE,
+          SlotFlag.EVICTED,
+          SlotFlag.OBSOLETE,
+          SlotFlag.OUTDATED_UNAVAILABLE,
+          SlotFlag.OUTDATED,
+          SlotFlag.DRAINING,
+          SlotFlag.MISPLACED,
+          SlotFlag.UNBALANCED,
+          SlotFlag.REPLACEABLE,
+          SlotFlag.BACKING_OFF,
+          TARGET_VACANCY,
+          STABLE_VACANCY);
+
   private final Tip tip;
   private final JobQueue queue;
-  private final Preemptions preemptions;
+  private final Placer placer;
+  private final TrackedJobs trackedJobs;
   private final FinishedJobs finishedJobs;
-  private final WorkerWatcher workerWatcher;
   private final Rollouts rollouts;
 
   Reconciler(
-      Tip tip,
-      JobQueue queue,
-      Preemptions preemptions,
-      FinishedJobs finishedJobs,
-      WorkerWatcher workerWatcher) {
+      Tip tip, JobQueue queue, Placer placer, TrackedJobs trackedJobs, FinishedJobs finishedJobs) {
     this.tip = tip;
     this.queue = queue;
-    this.preemptions = preemptions;
+    this.placer = placer;
+    this.trackedJobs = trackedJobs;
     this.finishedJobs = finishedJobs;
-    this.workerWatcher = workerWatcher;
     this.rollouts = new Rollouts(tip, queue);
   }
 
-  /**
-   * Reconciles the job, and places tasks on those of {@code plannedWorkerIds} that pass every check
-   * against the tip.
-   */
-  @Nullable Demand reconcileJob(String name, List<Integer> plannedWorkerIds) {
+  /** Takes one pass over the job, and queues it again if that was not enough. */
+  void reconcileJob(String name) {
     JobState job = tip.getState().findJob(name);
-    if (job != null && !job.job().getQuarantineReason().isEmpty()) {
-      return null;
-    }
-    if (job != null && !job.job().getPurged() && !job.isVisible()) {
+    if (job == null || !job.job().getQuarantineReason().isEmpty()) {
+      forgetJob(name);
+    } else if (!job.job().getPurged() && !job.isVisible()) {
       JobRepair.repairJob(tip, job);
       queue.markDirty(name);
-      return null;
-    }
-    boolean running = job != null && !job.job().getPurged() && !job.job().getStopped();
-    workerWatcher.setSystemJob(
-        name, job != null && running && job.getSpec().getType() == JobType.SYSTEM);
-    if (job == null || !running) {
-      rollouts.forgetJob(name);
-      queue.cancelTimer(name);
-      if (job != null) {
-        reconcileStoppedJob(job);
-      }
-      return null;
-    }
-    if (JobSpecs.isTemplate(job.getSpec())) {
-      stopAllTasks(job);
-      if (job.getSpec().hasSchedule()) {
-        Templates.launchDueChild(tip, queue, getJob(name));
-      }
-      return null;
-    }
-    if (job.job().getFinishedAtMs() != 0) {
+    } else if (!job.job().getPurged() && job.job().getFinishedAtMs() != 0) {
+      forgetJob(name);
       finishedJobs.addJob(job);
-      return null;
+    } else {
+      JobGoal goal = JobGoal.of(job);
+      reconcileSlots(goal, trackJob(goal));
     }
-    if (job.getSpec().getDependsOnCount() > 0 && !job.job().getDependenciesMet()) {
-      checkDependencies(job);
-      return null;
-    }
-    preemptions.recordPriority(job.getSpec().getPriority());
-    SlotClassification classification =
-        new SlotClassification(tip, job, workerWatcher.isAnyWorkerDraining());
-    if (rollouts.advanceRollout(job, classification)) {
-      return reconcileJob(name, plannedWorkerIds);
-    }
-    return reconcileSlots(job, classification, plannedWorkerIds);
   }
 
-  private JobState getJob(String name) {
-    return Objects.requireNonNull(tip.getState().findJob(name), name);
+  /** Drops all that is remembered of the job, other than its place in the queue. */
+  void forgetJob(String name) {
+    untrackJob(name);
+    queue.cancelTimers(name);
+    placer.setSystemJob(name, null);
+    placer.cancelRequest(name);
   }
 
-  private void reconcileStoppedJob(JobState job) {
-    if (stopAllTasks(job)) {
+  /** Implements {@link Placer.Client#fillSlots}. */
+  @Nullable WorkerRequest fillSlots(String name, List<Integer> workerIds) {
+    JobState job = tip.getState().findJob(name);
+    JobGoal goal = job == null ? null : JobGoal.of(job);
+    if (goal == null
+        || !goal.active()
+        || !goal.job().job().getQuarantineReason().isEmpty()
+        || isStartHeld()) {
+      return null;
+    }
+    TrackedJob tracked = trackJob(goal);
+    SlotTable table = tracked.table;
+    boolean current = refreshTable(goal, tracked) != null;
+    SlotClassifier classifier = createClassifier(goal, tracked);
+    var edit = new JobEdit(tip, goal, placer);
+    var decisions = new SlotDecisions(tip, queue, goal, tracked, edit);
+    if (goal.strategy().hasSlotPerWorker()) {
+      decisions.fillWorkerSlots(classifier, workerIds);
+    } else {
+      // Only a current table tells which extra slots are needed.
+      int indexLimit = current ? Integer.MAX_VALUE : goal.getSpec().getCount();
+      decisions.fillVacancies(classifier, workerIds, indexLimit);
+    }
+    tip.addWork(classifier.getWork());
+    JobGoal edited = commitEdit(goal, edit);
+    if (refreshTable(edited, tracked) == null) {
+      continueLater(name);
+    } else {
+      clearBlockedReason(edited, table);
+      queue.setLarge(name, isLarge(table));
+      untrackIfAtRest(edited, tracked);
+    }
+    return createRequest(edited, table);
+  }
+
+  private void reconcileSlots(JobGoal goal, TrackedJob tracked) {
+    String name = goal.job().name();
+    AvailabilityBudget budget = refreshTable(goal, tracked);
+    if (budget == null) {
+      continueLater(name);
       return;
     }
-    if (job.job().getPurged()) {
-      tip.commitTransaction(JobWrite.newBuilder().setName(job.name()).setDeleteJob(true));
-      finishedJobs.removeJob(job.name());
-      queue.notifyWatchers(job.name());
-    } else if (job.job().getFinishedAtMs() == 0) {
-      finishJob(job, false, "");
+    boolean mayStart = goal.active() && !isStartHeld();
+    if (mayStart && rollouts.advanceRollout(goal, tracked)) {
+      reconcileJob(name);
+      return;
+    }
+    // A slot that does not fit its worker changes no record, but may let the rollout succeed.
+    boolean needsPass =
+        mayStart
+            && goal.strategy().hasSlotPerWorker()
+            && tracked.table.getCount(SlotFlag.LOCAL_VACANCY) > 0;
+    var edit = new JobEdit(tip, goal, placer);
+    var decisions = new SlotDecisions(tip, queue, goal, tracked, edit);
+    decisions.stopUnwantedTasks(budget);
+    if (mayStart) {
+      decisions.moveTasks(budget);
+      Moves moves = findUpdateMoves(goal, tracked, budget);
+      if (moves != null) {
+        decisions.updateTasks(budget, moves);
+      }
+      decisions.startLocalTasks();
+    }
+    decisions.stopExtraTasks(budget);
+    needsPass |= edit.isFull();
+    JobGoal edited = commitEdit(goal, edit);
+    if (edit.hasEdits() && refreshTable(edited, tracked) == null) {
+      continueLater(name);
+      return;
+    }
+    queue.setLarge(name, isLarge(tracked.table));
+    if (needsPass) {
+      queue.markDirty(name);
+    }
+    finishPass(edited, tracked);
+  }
+
+  private void finishPass(JobGoal goal, TrackedJob tracked) {
+    String name = goal.job().name();
+    SlotTable table = tracked.table;
+    long delayMillis = table.getDelayMillis(tip.getNowNanos());
+    if (delayMillis != Long.MAX_VALUE && table.getCount(SlotFlag.BACKING_OFF) > 0) {
+      queue.markRestartAfter(name, delayMillis);
+    } else if (delayMillis != Long.MAX_VALUE) {
+      queue.markDirtyAfter(name, delayMillis);
+    }
+    if (tracked.hasMoves
+        && !table.hasAny(UPDATE_FLAGS)
+        && goal.job().job().getRebalanceSequence() == 0) {
+      tracked.hasMoves = false;
+      placer.forgetMoves(name);
+    }
+    untrackIfAtRest(goal, tracked);
+    if (!goal.active()) {
+      placer.cancelRequest(name);
+      reconcileInactiveJob(goal.job(), table);
+    } else if (isBatchEnded(goal, table)) {
+      finishJob(goal.job(), table.getCount(SlotFlag.ABANDONED) > 0, "");
     } else {
-      finishedJobs.addJob(job);
+      clearBlockedReason(goal, table);
+      endRebalance(name, tracked);
+      requestWorkers(goal, table);
     }
   }
 
-  /** Returns whether the job still has a live task. */
-  private boolean stopAllTasks(JobState job) {
-    JobEdit edit = new JobEdit(tip, job, preemptions);
-    boolean hasLiveTask = false;
-    for (Slot slot : job.slots().toList()) {
-      hasLiveTask |= slot.hasTask();
-      if (slot.hasTask() && !Slots.isStopping(slot.getTask()) && !edit.isFull()) {
-        edit.stopTask(slot, StopReason.JOB_STOPPED);
+  private void untrackIfAtRest(JobGoal goal, TrackedJob tracked) {
+    Job record = goal.job().job();
+    SlotTable table = tracked.table;
+    boolean waits =
+        goal.active()
+            && (table.hasAny(WAITING_FLAGS)
+                || table.getExtraCount() > 0
+                || record.getRebalanceSequence() != 0
+                || (record.hasRollout()
+                    && record.getRollout().getStatus() != Rollout.Status.SUCCEEDED));
+    if (!waits
+        && table.countVacancies() == 0
+        && table.getDelayMillis(tip.getNowNanos()) == Long.MAX_VALUE
+        && !(goal.active() && goal.strategy().hasSlotPerWorker())
+        && goal.job().slots().size() <= MAX_REBUILD_WORK / goal.estimateClassificationWork()) {
+      untrackJob(goal.job().name());
+    }
+  }
+
+  private void requestWorkers(JobGoal goal, SlotTable table) {
+    WorkerRequest request = isStartHeld() ? null : createRequest(goal, table);
+    if (request == null) {
+      placer.cancelRequest(goal.job().name());
+    } else if (table.getCount(SlotFlag.LOCAL_VACANCY) == 0) {
+      placer.requestWorkers(request);
+    }
+  }
+
+  private void reconcileInactiveJob(JobState job, SlotTable table) {
+    Job record = job.job();
+    boolean idle = !table.hasAny(SlotFlag.LIVE.mask | SlotFlag.SURPLUS.mask);
+    if (record.getPurged()) {
+      if (idle) {
+        tip.commitTransaction(JobWrite.newBuilder().setName(job.name()).setDeleteJob(true));
+        forgetJob(job.name());
+        finishedJobs.removeJob(job.name());
+        queue.notifyWatchers(job.name());
+      }
+    } else if (record.getStopped()) {
+      if (idle) {
+        finishJob(job, false, "");
+      }
+    } else if (JobSpecs.isTemplate(job.getSpec())) {
+      if (job.getSpec().hasSchedule()) {
+        Templates.launchDueChild(tip, queue, job);
+      }
+    } else if (idle) {
+      String failure = Dependencies.checkDependencies(tip, queue, job);
+      if (failure != null) {
+        finishJob(job, true, failure);
       }
     }
-    commitEdit(job, edit);
-    return hasLiveTask;
+  }
+
+  private static boolean isBatchEnded(JobGoal goal, SlotTable table) {
+    return goal.strategy().runsToCompletion()
+        && goal.getSpec().getCount() > 0
+        && table.getCount(SlotFlag.LIVE) == 0
+        && table.getCount(SlotFlag.COMPLETED) + table.getCount(SlotFlag.ABANDONED)
+            == goal.getSpec().getCount();
   }
 
   private void finishJob(JobState job, boolean failed, String reason) {
-    tip.commitTransaction(
-        JobWrite.newBuilder()
-            .setName(job.name())
-            .setJob(
-                job.job().toBuilder()
-                    .setFinishedAtMs(tip.getWallMillis())
-                    .setFailed(failed)
-                    .setBlockedReason(reason)));
+    writeRecord(
+        job.name(),
+        job.job().toBuilder()
+            .setFinishedAtMs(tip.getWallMillis())
+            .setFailed(failed)
+            .setBlockedReason(reason));
+    forgetJob(job.name());
     finishedJobs.addJob(getJob(job.name()));
     queue.notifyWatchers(job.name());
   }
 
-  private void checkDependencies(JobState job) {
-    if (stopAllTasks(job)) {
-      return;
+  /** Returns the budget, or null if the table needs another pass to become current. */
+  private @Nullable AvailabilityBudget refreshTable(JobGoal goal, TrackedJob tracked) {
+    SlotClassifier classifier = createClassifier(goal, tracked);
+    SlotTable table = tracked.table;
+    AvailabilityBudget budget =
+        AvailabilityBudget.compute(goal, table, classifier, CLASSIFICATION_WORK_PER_PASS);
+    tip.addWork(classifier.getWork());
+    return budget;
+  }
+
+  /** A rebalance waits for a running rollout, which restores the spread by itself. */
+  private SlotClassifier createClassifier(JobGoal goal, TrackedJob tracked) {
+    Job record = goal.job().job();
+    tracked.rebalanceMoves =
+        record.getRebalanceSequence() != 0
+                && goal.active()
+                && record.getRollout().getStatus() != Rollout.Status.RUNNING
+            ? findMoves(goal, tracked, -record.getRebalanceSequence())
+            : null;
+    return new SlotClassifier(
+        tip.getState(), goal, tracked.rebalanceMoves, tip.getNowNanos(), tip.getWallMillis());
+  }
+
+  /** Returns the tasks that an update must not replace in place, or null until they are known. */
+  private @Nullable Moves findUpdateMoves(
+      JobGoal goal, TrackedJob tracked, AvailabilityBudget budget) {
+    if (tracked.rebalanceMoves != null) {
+      return tracked.rebalanceMoves;
     }
-    String failureReason = Dependencies.checkDependencies(tip, queue, job);
-    if (failureReason != null) {
-      finishJob(job, true, failureReason);
+    return goal.getSpec().getPlacement().getSpread().isEmpty()
+            || !goal.strategy().movesTasks()
+            || !tracked.table.hasAny(UPDATE_FLAGS)
+            || budget.getRolloutAllowance() == 0
+        ? Moves.NONE
+        : findMoves(goal, tracked, goal.job().job().getRollout().getVersion());
+  }
+
+  private @Nullable Moves findMoves(JobGoal goal, TrackedJob tracked, long key) {
+    tracked.hasMoves = true;
+    return placer.findMoves(goal.job(), key);
+  }
+
+  private void endRebalance(String name, TrackedJob tracked) {
+    if (tracked.rebalanceMoves != null && tracked.table.getCount(SlotFlag.UNBALANCED) == 0) {
+      writeRecord(name, getJob(name).job().toBuilder().clearRebalanceSequence());
+      queue.markDirty(name);
     }
   }
 
-  private @Nullable Demand reconcileSlots(
-      JobState job, SlotClassification classification, List<Integer> plannedWorkerIds) {
-    JobSpec spec = job.getSpec();
-    if (spec.getType() == JobType.BATCH
-        && spec.getCount() > 0
-        && classification.liveCount == 0
-        && classification.completedCount + classification.abandonedCount
-            == classification.desiredCount) {
-      finishJob(job, classification.abandonedCount > 0, "");
+  private void clearBlockedReason(JobGoal goal, SlotTable table) {
+    if (table.countVacancies() == 0 && !goal.job().job().getBlockedReason().isEmpty()) {
+      writeRecord(goal.job().name(), goal.job().job().toBuilder().clearBlockedReason());
+    }
+  }
+
+  private static @Nullable WorkerRequest createRequest(JobGoal goal, SlotTable table) {
+    if (table.countVacancies() == 0) {
       return null;
     }
-    if (classification.backoffMillis != Long.MAX_VALUE) {
-      queue.markDirtyAfter(job.name(), classification.backoffMillis);
-    }
-    JobEdit edit = new JobEdit(tip, job, preemptions);
-    removeSurplusSlots(spec, classification, edit);
-    Set<Integer> drainedIndexes = new HashSet<>();
-    if (!classification.drainingSlots.isEmpty()) {
-      Drains.stopTasks(tip, queue, job, classification, edit)
-          .forEach(slot -> drainedIndexes.add(slot.getIndex()));
-    }
-    updateSlots(job, classification, edit, drainedIndexes);
-
-    List<Vacancy> unfilled = new ArrayList<>();
-    Iterator<Integer> planned = plannedWorkerIds.iterator();
-    int placedCount = 0;
-    int filledCount = 0;
-    for (Vacancy vacancy : classification.vacancies) {
-      int previousWorkerId = findPreviousWorker(spec, vacancy);
-      if (edit.isFull()) {
-        unfilled.add(vacancy);
-      } else if (previousWorkerId >= 0
-          && edit.startTask(vacancy.index(), vacancy.version(), previousWorkerId)) {
-        filledCount++;
-      } else if (startOnPlannedWorker(spec, vacancy, planned, edit)) {
-        filledCount++;
-        placedCount++;
-      } else {
-        unfilled.add(vacancy);
+    SlotFlag flag = table.getFirstVacancyFlag();
+    List<Integer> avoidedWorkerIds = new ArrayList<>();
+    int index = table.findNext(flag, 0);
+    for (int count = 0; index >= 0 && count < JobEdit.MAX_SLOT_COUNT; count++) {
+      Slot slot = goal.job().slots().get(index);
+      if (slot != null && goal.isAvoidingWorker(slot)) {
+        avoidedWorkerIds.add(slot.getLastEnd().getWorkerId());
       }
+      index = table.findNext(flag, index + 1);
     }
-    if (filledCount == classification.vacancyCount) {
-      edit.setBlockedReason("");
-    }
-    commitEdit(job, edit);
-    return unfilled.isEmpty() || edit.isFull()
-        ? null
-        : createDemand(getJob(job.name()), unfilled, placedCount);
+    return new WorkerRequest(
+        goal.job().name(),
+        (flag == STABLE_VACANCY ? goal.fallback() : goal.target()).getSpec(),
+        table.getCount(flag),
+        avoidedWorkerIds,
+        goal.strategy().hasSlotPerWorker() ? workerId -> table.hasFlag(workerId, flag) : _ -> true);
   }
 
-  private static void removeSurplusSlots(
-      JobSpec spec, SlotClassification classification, JobEdit edit) {
-    StopReason reason =
-        spec.getType() == JobType.SYSTEM ? StopReason.WORKER_INELIGIBLE : StopReason.SCALED_DOWN;
-    for (Slot slot : classification.surplusSlots) {
-      if (edit.isFull()) {
-        return;
-      }
-      if (slot.hasTask()) {
-        edit.stopTask(slot, reason);
-      } else {
-        edit.deleteSlot(slot);
-      }
+  private static boolean isLarge(SlotTable table) {
+    int changeCount = 0;
+    for (int index = 0; index < CHANGE_FLAGS.size(); index++) {
+      changeCount += table.getCount(CHANGE_FLAGS.get(index));
     }
+    return changeCount > MAX_SMALL_CHANGE_COUNT;
   }
 
-  private static void updateSlots(
-      JobState job, SlotClassification classification, JobEdit edit, Set<Integer> drainedIndexes) {
-    JobVersion target = job.getCurrentVersion();
-    for (Slot slot : classification.replaceableSlots) {
-      if (!edit.isFull()) {
-        edit.replaceTask(slot, target);
-      }
-    }
-    int budget = Rollouts.getUpdateBudget(job.job(), target.getSpec(), classification);
-    if (budget > 0 && budget < classification.outdatedSlots.size()) {
-      classification.outdatedSlots.sort(Comparator.comparing(slot -> slot.getTask().getHealthy()));
-    }
-    for (Slot slot : classification.outdatedSlots) {
-      if (edit.isFull()) {
-        return;
-      }
-      if (drainedIndexes.contains(slot.getIndex())) {
-        continue;
-      }
-      // A task of a purged job with the same name is no part of this job's rollout.
-      boolean belongsToJob = job.findRevision(slot.getTask().getRevision()) != null;
-      if (belongsToJob && budget-- <= 0) {
-        continue;
-      }
-      if (!keepsSpread(job, slot) || !edit.replaceTask(slot, target)) {
-        edit.stopTask(slot, StopReason.UPDATED);
-      }
-    }
+  /** At the start of an epoch, tasks of the earlier one may still run unknown to the cluster. */
+  private boolean isStartHeld() {
+    return tip.getState().getClusterInfo().getHoldMs() > 0;
   }
 
-  /** A new spread attribute takes effect only if the planner places the task again. */
-  private static boolean keepsSpread(JobState job, Slot slot) {
-    String spread = job.getSpec().getPlacement().getSpread();
-    JobVersion old = spread.isEmpty() ? null : job.findRevision(slot.getTask().getRevision());
-    return old == null || old.getSpec().getPlacement().getSpread().equals(spread);
+  private void continueLater(String name) {
+    queue.setLarge(name, true);
+    queue.markDirty(name);
   }
 
-  /** Returns the worker on which the slot stays if it fits there, or -1. */
-  private static int findPreviousWorker(JobSpec spec, Vacancy vacancy) {
-    if (spec.getType() == JobType.SYSTEM) {
-      return vacancy.index();
-    }
-    Slot slot = vacancy.slot();
-    if (slot == null || !slot.hasLastEnd() || isAvoidingWorker(spec, slot)) {
-      return -1;
-    }
-    TaskEnd end = slot.getLastEnd();
-    boolean stays =
-        end.getReason() == StopReason.LEASE_EXPIRED
-            || end.getReason() == StopReason.LOST
-            || TaskEnds.isFailure(end.getReason(), spec.getType());
-    return stays ? end.getWorkerId() : -1;
+  private TrackedJob trackJob(JobGoal goal) {
+    boolean system = goal.active() && goal.strategy().hasSlotPerWorker();
+    placer.setSystemJob(goal.job().name(), system ? goal.getSpec() : null);
+    return trackedJobs.trackJob(goal.job().name(), system);
   }
 
-  private static boolean isAvoidingWorker(JobSpec spec, Slot slot) {
-    return slot.getLastEnd().getReason() == StopReason.WORKER_STOPPED
-        || slot.getWorkerFailureCount() >= Math.max(1, spec.getRestart().getAttemptsPerWorker());
+  private void untrackJob(String name) {
+    TrackedJob tracked = trackedJobs.removeJob(name);
+    if (tracked != null && tracked.hasMoves) {
+      placer.forgetMoves(name);
+    }
+    queue.setLarge(name, false);
   }
 
-  private static boolean startOnPlannedWorker(
-      JobSpec spec, Vacancy vacancy, Iterator<Integer> planned, JobEdit edit) {
-    while (spec.getType() != JobType.SYSTEM && planned.hasNext()) {
-      if (edit.startTask(vacancy.index(), vacancy.version(), planned.next())) {
-        return true;
-      }
-    }
-    return false;
+  private JobGoal commitEdit(JobGoal goal, JobEdit edit) {
+    return edit.commitWrite() ? goal.withJob(getJob(goal.job().name())) : goal;
   }
 
-  private void commitEdit(JobState job, JobEdit edit) {
-    edit.commitWrite();
-    queue.getPacer().recordPass(job, edit.getSlotWriteCount());
-    if (edit.isFull()) {
-      queue.markDirty(job.name());
-    }
+  private void writeRecord(String name, Job.Builder record) {
+    tip.commitTransaction(JobWrite.newBuilder().setName(name).setJob(record));
   }
 
-  private static Demand createDemand(JobState job, List<Vacancy> vacancies, int placedCount) {
-    JobVersion version = vacancies.getFirst().version();
-    JobSpec spec = version.getSpec();
-    Evaluation.Builder evaluation =
-        Evaluation.newBuilder()
-            .setJobName(job.name())
-            .setResources(spec.getTask().getResources())
-            .setPlacement(spec.getPlacement());
-    IntSet slotIndexes = new IntOpenHashSet(vacancies.size());
-    for (Vacancy vacancy : vacancies) {
-      if (vacancy.version().getRevision() == version.getRevision()) {
-        slotIndexes.add(vacancy.index());
-        evaluation.setTaskCount(slotIndexes.size());
-      }
-      Slot slot = vacancy.slot();
-      if (slot != null && isAvoidingWorker(spec, slot)) {
-        evaluation.addAvoidedWorkerIds(slot.getLastEnd().getWorkerId());
-      }
-    }
-    if (!spec.getPlacement().getSpread().isEmpty()
-        || Fit.requiresDistinctHosts(spec.getPlacement())) {
-      for (Slot slot : job.slots().toList()) {
-        if (slot.hasTask()) {
-          evaluation.addOccupiedWorkerIds(slot.getTask().getWorkerId());
-        }
-      }
-    }
-    return new Demand(
-        spec,
-        evaluation,
-        placedCount,
-        spec.getType() == JobType.SYSTEM ? slotIndexes::contains : _ -> true);
+  private JobState getJob(String name) {
+    return Objects.requireNonNull(tip.getState().findJob(name), name);
   }
 }

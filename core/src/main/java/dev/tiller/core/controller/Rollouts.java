@@ -6,133 +6,138 @@ import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Rollout.Status;
+import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.model.UpdatePolicy;
 import dev.tiller.core.state.JobState;
-import java.util.HashMap;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Decides how fast a job moves to a new revision, and when that has succeeded or failed. */
+/** Decides when a job's move to a new revision is promoted, has succeeded or has failed. */
 final class Rollouts {
-  /** Kept on the leader's monotonic clock, so the deadline starts again with a new leader. */
-  private record Progress(long version, int updatedCount, long sinceNanos) {}
+  private static final long UNFINISHED_FLAGS =
+      SlotFlag.createMask(
+          SlotFlag.AWAITED, SlotFlag.EVICTED, SlotFlag.OBSOLETE, SlotFlag.LOCAL_VACANCY);
+  private static final long OUTDATED_FLAGS =
+      SlotFlag.createMask(SlotFlag.OUTDATED, SlotFlag.OUTDATED_UNAVAILABLE);
 
   private final Tip tip;
   private final JobQueue queue;
-  private final Map<String, Progress> progressByJob = new HashMap<>();
 
   Rollouts(Tip tip, JobQueue queue) {
     this.tip = tip;
     this.queue = queue;
   }
 
-  /** Returns how many more outdated tasks may be replaced now. */
-  static int getUpdateBudget(Job job, JobSpec spec, SlotClassification classification) {
-    if (!job.hasRollout()) {
-      return Integer.MAX_VALUE;
-    }
-    if (job.getRollout().getStatus() == Status.FAILED) {
-      return 0;
-    }
-    UpdatePolicy policy = spec.getUpdate();
-    int budget =
-        policy.getMaxParallel() == 0
-            ? Integer.MAX_VALUE
-            : policy.getMaxParallel() - classification.updatingCount;
-    return job.getRollout().getPromoted()
-        ? budget
-        : Math.min(
-            budget,
-            policy.getCanary() - classification.updatedCount - classification.updatingCount);
-  }
-
   /**
    * Moves the job's rollout to its next status, if one is due.
    *
-   * @return whether the job changed, so that {@code classification} is out of date
+   * @return whether the job changed, so that {@code goal} is out of date
    */
-  boolean advanceRollout(JobState job, SlotClassification classification) {
-    Rollout rollout = job.job().getRollout();
-    if (!job.job().hasRollout() || rollout.getStatus() == Status.SUCCEEDED) {
+  boolean advanceRollout(JobGoal goal, TrackedJob tracked) {
+    JobState job = goal.job();
+    if (!job.job().hasRollout()) {
       return false;
     }
-    UpdatePolicy policy = job.getSpec().getUpdate();
-    if (classification.updatedCount == classification.desiredCount) {
-      Job.Builder stable = job.job().toBuilder().setStableVersion(job.job().getVersion());
-      commitRollout(job, stable, rollout.toBuilder().setStatus(Status.SUCCEEDED).setPromoted(true));
-      // The classification stays valid: every desired slot runs the target revision.
-      return classification.surplusSlots.size() + classification.drainingSlots.size() > 0
-          || !job.job().getBlockedReason().isEmpty();
+    Rollout rollout = job.job().getRollout();
+    SlotTable table = tracked.table;
+    boolean hasSlots = table.getCount(SlotFlag.REGULAR) > 0;
+    if (rollout.getStatus() == Status.SUCCEEDED) {
+      // A rollout without slots proved nothing, so it resumes with the first.
+      return hasSlots
+          && !isStable(goal)
+          && commitRollout(job, tracked, rollout.toBuilder().setStatus(Status.RUNNING));
+    }
+    if (!table.hasAny(UNFINISHED_FLAGS)
+        && table.getCount(SlotFlag.EXTRA_UPDATED) >= table.getCount(SlotFlag.SILENT)
+        && (countUpdatedSlots(table) > 0 || !hasSlots)) {
+      Job.Builder record = job.job().toBuilder();
+      if (hasSlots) {
+        record.setStableVersion(record.getVersion());
+      }
+      record.getRolloutBuilder().setStatus(Status.SUCCEEDED).setPromoted(true);
+      return commitRecord(job, tracked, record);
     }
     if (rollout.getStatus() == Status.FAILED) {
       return false;
     }
-    TaskEnd failure = classification.repeatedFailure;
+    TaskEnd failure = findRepeatedFailure(job, table);
     if (failure != null) {
-      failRollout(
+      return failRollout(
           job,
+          tracked,
           "task %d ended as %s with exit code %d, and its slot keeps failing"
               .formatted(failure.getTaskId(), failure.getReason(), failure.getExitCode()));
-      return true;
     }
     if (rollout.getStatus() == Status.AWAITING_PROMOTION) {
       return false;
     }
-    boolean nothingToProtect =
-        classification.outdatedSlots.isEmpty() && job.job().getStableVersion() == 0;
+    UpdatePolicy policy = job.getSpec().getUpdate();
+    boolean nothingToProtect = !table.hasAny(OUTDATED_FLAGS) && job.job().getStableVersion() == 0;
     if (!rollout.getPromoted()
-        && (classification.updatedCount >= policy.getCanary() || nothingToProtect)) {
-      commitRollout(
+        && (table.getCount(SlotFlag.UPDATED) >= policy.getCanary() || nothingToProtect)) {
+      return commitRollout(
           job,
-          job.job().toBuilder(),
+          tracked,
           policy.getAutoPromote() || nothingToProtect
               ? rollout.toBuilder().setPromoted(true)
               : rollout.toBuilder().setStatus(Status.AWAITING_PROMOTION));
-      return true;
     }
-    return checkDeadline(job, classification, policy);
+    return checkDeadline(job, tracked, policy);
   }
 
-  void forgetJob(String jobName) {
-    progressByJob.remove(jobName);
+  private static boolean isStable(JobGoal goal) {
+    JobVersion stable = goal.job().findVersion(goal.job().job().getStableVersion());
+    return stable != null && stable.getRevision() == goal.target().getRevision();
   }
 
-  private boolean checkDeadline(
-      JobState job, SlotClassification classification, UpdatePolicy policy) {
+  private static int countUpdatedSlots(SlotTable table) {
+    return table.getCount(SlotFlag.UPDATED) + table.getCount(SlotFlag.EXTRA_UPDATED);
+  }
+
+  /** Slots that failed before the rollout began fail it only if no slot does better. */
+  private static @Nullable TaskEnd findRepeatedFailure(JobState job, SlotTable table) {
+    boolean allFail = table.getCount(SlotFlag.FAILING_EXEMPT) == table.getCount(SlotFlag.REGULAR);
+    SlotFlag flag =
+        allFail && !table.hasAny(SlotFlag.FAILING.mask)
+            ? SlotFlag.FAILING_EXEMPT
+            : SlotFlag.FAILING;
+    Slot slot = job.slots().get(table.findNext(flag, 0));
+    return slot == null ? null : slot.getLastEnd();
+  }
+
+  private boolean checkDeadline(JobState job, TrackedJob tracked, UpdatePolicy policy) {
     long version = job.job().getRollout().getVersion();
-    Progress progress = progressByJob.get(job.name());
-    if (progress == null
-        || progress.version() != version
-        || progress.updatedCount() < classification.updatedCount) {
-      progress = new Progress(version, classification.updatedCount, tip.getNowNanos());
-      progressByJob.put(job.name(), progress);
+    int updatedCount = countUpdatedSlots(tracked.table);
+    if (tracked.progressVersion != version || tracked.progressCount < updatedCount) {
+      tracked.progress.reset();
+      tracked.progressVersion = version;
+      tracked.progressCount = updatedCount;
     }
     long remainingMillis =
-        policy.getProgressDeadlineMs() - (tip.getNowNanos() - progress.sinceNanos()) / 1_000_000;
+        tracked.progress.getRemainingMillis(tip.getNowNanos(), policy.getProgressDeadlineMs());
     if (remainingMillis > 0) {
       queue.markDirtyAfter(job.name(), remainingMillis);
       return false;
     }
-    failRollout(
+    return failRollout(
         job,
+        tracked,
         "no task became healthy within progress_deadline=%dms; %d of %d are healthy"
             .formatted(
                 policy.getProgressDeadlineMs(),
-                classification.updatedCount,
-                classification.desiredCount));
-    return true;
+                tracked.table.getCount(SlotFlag.UPDATED),
+                tracked.table.getCount(SlotFlag.REGULAR)));
   }
 
-  private void failRollout(JobState job, String detail) {
+  private boolean failRollout(JobState job, TrackedJob tracked, String detail) {
     JobVersion stable = job.findVersion(job.job().getStableVersion());
     if (stable == null
         || !job.getSpec().getUpdate().getAutoRevert()
         || stable.getRevision() == job.getCurrentVersion().getRevision()) {
-      commitRollout(
+      return commitRollout(
           job,
-          job.job().toBuilder(),
+          tracked,
           job.job().getRollout().toBuilder().setStatus(Status.FAILED).setDetail(detail));
-      return;
     }
     JobWrite.Builder write =
         JobVersions.writeRevert(tip, job, getRevertedSpec(job, stable), stable.getVersion());
@@ -142,6 +147,7 @@ final class Rollouts {
         .setDetail(detail)
         .setFailedVersion(job.job().getRollout().getVersion());
     tip.commitTransaction(write);
+    return true;
   }
 
   /** Undoes the failed change, but not a scaling that followed it. */
@@ -153,10 +159,15 @@ final class Rollouts {
         : stable.getSpec();
   }
 
-  private void commitRollout(JobState job, Job.Builder record, Rollout.Builder rollout) {
-    forgetJob(job.name());
-    queue.cancelTimer(job.name());
-    tip.commitTransaction(
-        JobWrite.newBuilder().setName(job.name()).setJob(record.setRollout(rollout)));
+  private boolean commitRollout(JobState job, TrackedJob tracked, Rollout.Builder rollout) {
+    return commitRecord(job, tracked, job.job().toBuilder().setRollout(rollout));
+  }
+
+  /** The pass that follows sets again the timers that the job still needs. */
+  private boolean commitRecord(JobState job, TrackedJob tracked, Job.Builder record) {
+    tracked.progressVersion = 0;
+    queue.cancelTimers(job.name());
+    tip.commitTransaction(JobWrite.newBuilder().setName(job.name()).setJob(record));
+    return true;
   }
 }

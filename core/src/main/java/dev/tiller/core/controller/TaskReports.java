@@ -1,7 +1,7 @@
 package dev.tiller.core.controller;
 
+import com.google.common.collect.Comparators;
 import dev.tiller.core.model.JobWrite;
-import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
@@ -21,9 +21,6 @@ import java.util.Map;
 final class TaskReports {
   private static final int MAX_DETAIL_LENGTH = 512;
 
-  /** Above this many slots, a change of health waits briefly, so that one scan serves many. */
-  private static final int LARGE_JOB_SLOT_COUNT = 512;
-
   private static final class JobChanges {
     final JobState job;
     final JobWrite.Builder write;
@@ -37,14 +34,14 @@ final class TaskReports {
 
   private final Tip tip;
   private final JobQueue queue;
-  private final JobScheduler scheduler;
+  private final TrackedJobs trackedJobs;
   private final ControllerCounters counters;
 
-  TaskReports(Tip tip, JobQueue queue, JobScheduler scheduler, ControllerCounters counters) {
+  TaskReports(Tip tip, JobQueue queue, TrackedJobs trackedJobs, ControllerCounters counters) {
     this.counters = counters;
     this.tip = tip;
     this.queue = queue;
-    this.scheduler = scheduler;
+    this.trackedJobs = trackedJobs;
   }
 
   void recordReports(List<WorkerReports> batch) {
@@ -102,7 +99,11 @@ final class TaskReports {
               .setReportNumber(report.getReportNumber())
               .setStartedAtMs(
                   Slots.isStarted(task) ? task.getStartedAtMs() : Math.max(1, tip.getWallMillis()));
-      changes.slots.put(slot.getIndex(), slot.toBuilder().setTask(started).build());
+      Slot.Builder updated = slot.toBuilder().setTask(started);
+      if (!report.getHealthy()) {
+        TaskEnds.recordInterruption(changes.job, task, updated);
+      }
+      changes.slots.put(slot.getIndex(), updated.build());
     }
   }
 
@@ -123,8 +124,10 @@ final class TaskReports {
   private JobWrite.Builder finishWrite(JobChanges changes) {
     JobState job = changes.job;
     boolean slotEmptied = false;
+    Lane lane = Lane.RESTARTS;
     for (Slot slot : changes.slots.values()) {
       slotEmptied |= !slot.hasTask();
+      lane = Comparators.min(lane, getLane(slot));
       boolean needless =
           job.job().getPurged() || slot.getLastEnd().getReason() == StopReason.SCALED_DOWN;
       if (!slot.hasTask() && needless) {
@@ -133,15 +136,18 @@ final class TaskReports {
         changes.write.addPutSlots(slot);
       }
     }
-    boolean healthMatters =
-        scheduler.isAnyWorkerDraining()
-            || (job.job().hasRollout()
-                && job.job().getRollout().getStatus() != Rollout.Status.SUCCEEDED);
-    if (slotEmptied || (healthMatters && job.slots().size() <= LARGE_JOB_SLOT_COUNT)) {
-      queue.markDirty(job.name());
-    } else if (healthMatters) {
-      queue.markDirtyAfter(job.name(), job.slots().size() / LARGE_JOB_SLOT_COUNT);
+    if (slotEmptied || trackedJobs.findJob(job.name()) != null) {
+      queue.markDirty(job.name(), lane);
     }
     return changes.write;
+  }
+
+  /** Returns the lane for what follows from the slot's new state. */
+  private static Lane getLane(Slot slot) {
+    return switch (slot.getLastEnd().getReason()) {
+      case UPDATED, SCALED_DOWN, JOB_STOPPED -> Lane.CHANGES;
+      case DRAINED, WORKER_INELIGIBLE, WORKER_STOPPED, LEASE_EXPIRED -> Lane.WORKERS;
+      default -> slot.getFailureCount() > 0 ? Lane.RESTARTS : Lane.CHANGES;
+    };
   }
 }

@@ -27,14 +27,22 @@ public final class Leases {
    */
   public static boolean isExpiryAttested(
       ClusterInfo cluster, List<Attestation> attestations, long renewalSequence, int leaseMillis) {
-    long expiryMillis = getExpiryMillis(leaseMillis);
+    return isElapsedAttested(cluster, attestations, renewalSequence, getExpiryMillis(leaseMillis));
+  }
+
+  /** Returns whether a majority attests that {@code elapsedMillis} has passed, without a margin. */
+  public static boolean isElapsedAttested(
+      ClusterInfo cluster,
+      List<Attestation> attestations,
+      long renewalSequence,
+      long elapsedMillis) {
     return Members.isVoterMajority(
         cluster.getMembersList(),
         serverId -> {
           for (Attestation attestation : attestations) {
             if (attestation.getServerId() == serverId
                 && attestation.getSequence() >= renewalSequence
-                && attestation.getElapsedMs() >= expiryMillis) {
+                && attestation.getElapsedMs() >= elapsedMillis) {
               return true;
             }
           }

@@ -63,6 +63,10 @@ class EpochTest {
     ClusterState image = fixture.getState();
     fixture.putJob(createSpec("new", 1, 100));
     fixture.reportAssignedChanges();
+    // The fork below writes a few entries before its first term mark.
+    for (int entryCount = 0; entryCount < 20; entryCount++) {
+      fixture.advanceBy(1);
+    }
     HistoryPosition position = Histories.getPosition(fixture.getState());
     assertThat(Histories.containsPosition(image, position)).isFalse();
 

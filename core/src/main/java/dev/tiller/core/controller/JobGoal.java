@@ -1,0 +1,91 @@
+package dev.tiller.core.controller;
+
+import dev.tiller.core.model.Job;
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobSpecs;
+import dev.tiller.core.model.JobVersion;
+import dev.tiller.core.model.Rollout;
+import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.StopReason;
+import dev.tiller.core.model.TaskEnd;
+import dev.tiller.core.state.JobState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a job's slots are to run.
+ *
+ * @param active false if the job is to have no task
+ * @param target the current version
+ * @param fallback the version for a slot that the rollout has not reached
+ */
+record JobGoal(
+    JobState job, boolean active, JobStrategy strategy, JobVersion target, JobVersion fallback) {
+
+  static JobGoal of(JobState job) {
+    Job record = job.job();
+    JobVersion target = job.isVisible() ? job.getCurrentVersion() : JobVersion.getDefaultInstance();
+    JobSpec spec = target.getSpec();
+    boolean active =
+        job.isVisible()
+            && !record.getStopped()
+            && record.getFinishedAtMs() == 0
+            && !JobSpecs.isTemplate(spec)
+            && (spec.getDependsOnCount() == 0 || record.getDependenciesMet());
+    // Until a revision is promoted, and after it has failed, it gets no further slots.
+    Rollout rollout = record.getRollout();
+    boolean held = !rollout.getPromoted() || rollout.getStatus() == Rollout.Status.FAILED;
+    JobVersion stable = held ? job.findVersion(record.getStableVersion()) : null;
+    JobVersion fallback =
+        stable != null && stable.getSpec().getType() == spec.getType()
+            ? withPriority(stable, spec.getPriority())
+            : target;
+    return new JobGoal(job, active, JobStrategy.forType(spec.getType()), target, fallback);
+  }
+
+  /** A job has one priority, the current one. With another it could preempt its own tasks. */
+  private static JobVersion withPriority(JobVersion version, int priority) {
+    return version.toBuilder().setSpec(version.getSpec().toBuilder().setPriority(priority)).build();
+  }
+
+  /** {@code edited} must differ from this goal's job only in its slots. */
+  JobGoal withJob(JobState edited) {
+    return new JobGoal(edited, active, strategy, target, fallback);
+  }
+
+  /** Returns the {@link Work} of classifying one slot. */
+  int estimateClassificationWork() {
+    return Work.SLOT_CLASSIFICATION + Work.estimateMatch(getSpec().getPlacement());
+  }
+
+  JobSpec getSpec() {
+    return target.getSpec();
+  }
+
+  /** Returns whether new slots get another revision than the target's. */
+  boolean isHeld() {
+    return fallback.getRevision() != target.getRevision();
+  }
+
+  /** Returns the worker on which an empty slot stays if it fits there, or -1. */
+  int findOwnWorkerId(int index, @Nullable Slot slot) {
+    if (strategy.hasSlotPerWorker()) {
+      return index;
+    }
+    if (slot == null || !slot.hasLastEnd() || isAvoidingWorker(slot)) {
+      return -1;
+    }
+    TaskEnd end = slot.getLastEnd();
+    boolean stays =
+        end.getReason() == StopReason.LEASE_EXPIRED
+            || end.getReason() == StopReason.LOST
+            || TaskEnds.isFailure(end.getReason(), getSpec().getType());
+    return stays ? end.getWorkerId() : -1;
+  }
+
+  /** Returns whether an empty slot prefers any worker to that of its last task. */
+  boolean isAvoidingWorker(Slot slot) {
+    return slot.getLastEnd().getReason() == StopReason.WORKER_STOPPED
+        || slot.getWorkerFailureCount()
+            >= Math.max(1, getSpec().getRestart().getAttemptsPerWorker());
+  }
+}

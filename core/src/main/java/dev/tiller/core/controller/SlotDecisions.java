@@ -1,0 +1,251 @@
+package dev.tiller.core.controller;
+
+import dev.tiller.core.model.JobVersion;
+import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.StopReason;
+import dev.tiller.core.model.Task;
+import dev.tiller.core.scheduler.Fit;
+import dev.tiller.core.state.WorkerState;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Adds to one edit what a job's flagged slots need, until the edit is full. */
+final class SlotDecisions {
+  /** By this time a vacancy has a worker, or its job is blocked. */
+  private static final int PLANNING_MILLIS = 100;
+
+  private final Tip tip;
+  private final JobQueue queue;
+  private final JobGoal goal;
+  private final TrackedJob tracked;
+  private final SlotTable table;
+  private final JobEdit edit;
+
+  SlotDecisions(Tip tip, JobQueue queue, JobGoal goal, TrackedJob tracked, JobEdit edit) {
+    this.tip = tip;
+    this.queue = queue;
+    this.goal = goal;
+    this.tracked = tracked;
+    this.table = tracked.table;
+    this.edit = edit;
+  }
+
+  /** Makes the stops that need no replacement, or cannot wait for one. */
+  void stopUnwantedTasks(AvailabilityBudget budget) {
+    forEachSlot(SlotFlag.SIGNAL_DUE, edit::endShutdownDelays);
+    StopReason reason = goal.active() ? goal.strategy().getSurplusReason() : StopReason.JOB_STOPPED;
+    forEachSlot(
+        SlotFlag.SURPLUS,
+        slot -> {
+          if (slot.hasTask()) {
+            edit.stopTask(slot, reason);
+          } else {
+            edit.deleteSlot(slot);
+          }
+        });
+    forEachSlot(SlotFlag.EVICTED, slot -> evictTask(slot, budget));
+    if (table.getCount(SlotFlag.SURPLUS_EXTRA) == 0) {
+      // A scale-down frees its capacity before an update needs it.
+      stopAvailableSurplus(budget.countSlotsKeptByScaleDown(), true);
+    }
+  }
+
+  /**
+   * Ends the extra slots that cover for no slot. Call it after every other stop. While a slot finds
+   * no worker they last only for the progress deadline, because they may hold the only capacity.
+   */
+  void stopExtraTasks(AvailabilityBudget budget) {
+    if (table.getCount(SlotFlag.SURPLUS_EXTRA) > 0) {
+      stopAvailableSurplus(budget.countMissingSlots(), table.countVacancies() > 0);
+    }
+  }
+
+  /** Stops the highest, and keeps {@code keptCount}: if {@code limited}, until the deadline. */
+  private void stopAvailableSurplus(int keptCount, boolean limited) {
+    int surplusCount = table.getCount(SlotFlag.SURPLUS_AVAILABLE);
+    boolean keeps = surplusCount > 0 && keptCount > 0;
+    int stopCount = surplusCount - (isOverdue(tracked.retention, keeps && limited) ? 0 : keptCount);
+    for (int index = Integer.MAX_VALUE; stopCount > 0 && !edit.isFull(); stopCount--) {
+      index = table.findPrevious(SlotFlag.SURPLUS_AVAILABLE, index - 1);
+      if (!edit.hasEdited(index)) {
+        edit.stopTask(getSlot(index), StopReason.SCALED_DOWN);
+      }
+    }
+    if (keeps && table.countVacancies() > 0 && goal.job().job().getBlockedReason().isEmpty()) {
+      queue.markDirtyAfter(goal.job().name(), PLANNING_MILLIS);
+    }
+  }
+
+  /** Stops the available tasks that are to run on another worker, within the budget. */
+  void moveTasks(AvailabilityBudget budget) {
+    Consumer<Slot> moveTask = slot -> evictTask(slot, budget);
+    forEachSlot(SlotFlag.DRAINING, budget, budget::allowsMove, moveTask);
+    // Constraints outrank availability once the moves have made no progress for the deadline.
+    boolean misplaced = table.getCount(SlotFlag.MISPLACED) > 0;
+    if (budget.allowsMove()) {
+      tracked.misplacement.reset();
+    }
+    boolean overdue = isOverdue(tracked.misplacement, misplaced);
+    forEachSlot(SlotFlag.MISPLACED, budget, () -> overdue || budget.allowsMove(), moveTask);
+    forEachSlot(SlotFlag.UNBALANCED, budget, budget::allowsMove, moveTask);
+  }
+
+  /** Gives the target version to the slots that may have it. {@code moves} leave their workers. */
+  void updateTasks(AvailabilityBudget budget, Moves moves) {
+    Consumer<Slot> updateTask =
+        slot -> {
+          recordStop(slot, budget);
+          budget.recordUpdate();
+          if (moves.contains(slot.getTask().getId()) || !edit.replaceTask(slot, goal.target())) {
+            edit.stopTask(slot, StopReason.UPDATED);
+          }
+        };
+    forEachSlot(SlotFlag.OBSOLETE, updateTask);
+    forEachSlot(
+        SlotFlag.OUTDATED_UNAVAILABLE,
+        Integer.MAX_VALUE,
+        () -> budget.getRolloutAllowance() > 0,
+        updateTask);
+    forEachSlot(SlotFlag.OUTDATED, budget, budget::allowsUpdate, updateTask);
+  }
+
+  /** Starts the tasks that need no search for a worker. */
+  void startLocalTasks() {
+    forEachSlot(
+        SlotFlag.REPLACEABLE,
+        slot -> {
+          if (!edit.replaceTask(slot, goal.target())) {
+            table.clearFlag(slot.getIndex(), SlotFlag.REPLACEABLE);
+          }
+        });
+    for (int index = table.findNext(SlotFlag.LOCAL_VACANCY, 0);
+        index >= 0 && !edit.isFull();
+        index = table.findNext(SlotFlag.LOCAL_VACANCY, index + 1)) {
+      startOnOwnWorker(index);
+    }
+  }
+
+  /** Starts the job's task on each of {@code workerIds} whose slot is a vacancy. */
+  void fillWorkerSlots(SlotClassifier classifier, List<Integer> workerIds) {
+    for (int workerId : workerIds.isEmpty() ? listVacancies() : workerIds) {
+      table.refreshSlot(classifier, workerId);
+      if (table.hasFlag(workerId, SlotFlag.LOCAL_VACANCY) && !edit.hasEdited(workerId)) {
+        startOnOwnWorker(workerId);
+      }
+    }
+  }
+
+  private List<Integer> listVacancies() {
+    SlotFlag flag = table.getFirstVacancyFlag();
+    return IntStream.iterate(
+            table.findNext(flag, 0), index -> index >= 0, index -> table.findNext(flag, index + 1))
+        .boxed()
+        .toList();
+  }
+
+  /**
+   * Fills vacancies below {@code indexLimit}, each on its own worker or on one of {@code
+   * workerIds}.
+   */
+  void fillVacancies(SlotClassifier classifier, List<Integer> workerIds, int indexLimit) {
+    Iterator<Integer> offered = workerIds.iterator();
+    SlotFlag flag = table.getFirstVacancyFlag();
+    int index = table.findNext(flag, 0);
+    for (int count = 0;
+        index >= 0
+            && index < indexLimit
+            && offered.hasNext()
+            && count < workerIds.size() + JobEdit.MAX_SLOT_COUNT;
+        count++) {
+      if (table.isStale(index)) {
+        table.refreshSlot(classifier, index);
+      }
+      boolean needsWorker =
+          table.hasFlag(index, flag)
+              && !(table.hasFlag(index, SlotFlag.LOCAL_VACANCY) && startOnOwnWorker(index));
+      while (needsWorker && offered.hasNext()) {
+        needsWorker = !edit.startTask(index, getVacancyVersion(index), offered.next());
+      }
+      index = table.findNext(flag, index + 1);
+    }
+  }
+
+  private boolean startOnOwnWorker(int index) {
+    int workerId = goal.findOwnWorkerId(index, goal.job().slots().get(index));
+    if (edit.startTask(index, getVacancyVersion(index), workerId)) {
+      return true;
+    }
+    table.clearFlag(index, SlotFlag.LOCAL_VACANCY);
+    return false;
+  }
+
+  private JobVersion getVacancyVersion(int index) {
+    return table.hasFlag(index, SlotFlag.STABLE_VACANCY) ? goal.fallback() : goal.target();
+  }
+
+  private void evictTask(Slot slot, AvailabilityBudget budget) {
+    recordStop(slot, budget);
+    edit.stopTask(slot, getEvictionReason(slot.getTask()));
+  }
+
+  private StopReason getEvictionReason(Task task) {
+    WorkerState worker = Objects.requireNonNull(tip.getState().findWorker(task.getWorkerId()));
+    if (worker.isDraining()) {
+      return StopReason.DRAINED;
+    }
+    JobVersion version = Objects.requireNonNull(goal.job().findRevision(task.getRevision()));
+    return Fit.matchesPlacement(worker.info(), version.getSpec().getPlacement())
+        ? StopReason.REBALANCED
+        : StopReason.WORKER_INELIGIBLE;
+  }
+
+  private void recordStop(Slot slot, AvailabilityBudget budget) {
+    if (slot.getTask().getHealthy() && !table.hasFlag(slot.getIndex(), SlotFlag.UNREACHABLE)) {
+      budget.recordStop();
+    }
+  }
+
+  /** Returns whether {@code condition} has held for the job's progress deadline. */
+  private boolean isOverdue(TrackedJob.Deadline deadline, boolean condition) {
+    if (!condition) {
+      deadline.reset();
+      return false;
+    }
+    long remainingMillis =
+        deadline.getRemainingMillis(
+            tip.getNowNanos(), goal.getSpec().getUpdate().getProgressDeadlineMs());
+    if (remainingMillis > 0) {
+      queue.markDirtyAfter(goal.job().name(), remainingMillis);
+    }
+    return remainingMillis <= 0;
+  }
+
+  private void forEachSlot(SlotFlag flag, Consumer<Slot> action) {
+    forEachSlot(flag, Integer.MAX_VALUE, () -> true, action);
+  }
+
+  private void forEachSlot(
+      SlotFlag flag, AvailabilityBudget budget, BooleanSupplier condition, Consumer<Slot> action) {
+    forEachSlot(flag, budget.getIndexLimit(flag), condition, action);
+  }
+
+  /** Visits the unedited slots with {@code flag}, lowest first, while {@code condition} holds. */
+  private void forEachSlot(
+      SlotFlag flag, int indexLimit, BooleanSupplier condition, Consumer<Slot> action) {
+    for (int index = table.findNext(flag, 0);
+        index >= 0 && index < indexLimit && !edit.isFull() && condition.getAsBoolean();
+        index = table.findNext(flag, index + 1)) {
+      if (!edit.hasEdited(index)) {
+        action.accept(getSlot(index));
+      }
+    }
+  }
+
+  private Slot getSlot(int index) {
+    return Objects.requireNonNull(goal.job().slots().get(index));
+  }
+}

@@ -1,0 +1,33 @@
+package dev.tiller.core.controller;
+
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.JobState;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says why a job's healthy tasks do not stop yet, by the rules that the leader applies. Each call
+ * visits every slot of the job, which must be visible.
+ */
+public final class WaitReasons {
+  private WaitReasons() {}
+
+  /** Returns null unless the job's rollout waits for its availability budget. */
+  public static @Nullable String explainRollout(ClusterState state, JobState job, long wallMillis) {
+    return computeBudget(state, JobGoal.of(job), wallMillis).describeUpdateWait();
+  }
+
+  /** Returns null if a task of the job may leave its worker now, for a drain or a rebalance. */
+  public static @Nullable String explainMove(ClusterState state, JobState job, long wallMillis) {
+    JobGoal goal = JobGoal.of(job);
+    String rule = goal.strategy().describeDrainRule();
+    return rule != null ? rule : computeBudget(state, goal, wallMillis).describeMoveWait();
+  }
+
+  private static AvailabilityBudget computeBudget(
+      ClusterState state, JobGoal goal, long wallMillis) {
+    var classifier = new SlotClassifier(state, goal, null, 0, wallMillis);
+    return Objects.requireNonNull(
+        AvailabilityBudget.compute(goal, new SlotTable(), classifier, Long.MAX_VALUE));
+  }
+}
