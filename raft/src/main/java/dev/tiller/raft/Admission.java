@@ -86,23 +86,14 @@ final class Admission {
     }
   }
 
-  /** A server that has merely rebooted answers, or no cluster could restart after a power loss. */
   void answerQuery(RaftMessage message) {
-    DiskStatus status = recovery == null ? DiskStatus.INTACT : recovery.getDiskStatus();
-    boolean isFounding = status == DiskStatus.FOUNDING;
-    if (status == DiskStatus.DAMAGED
-        || (message.hasEpoch() ? isFounding : node.isAwaitingSurvivors())) {
+    RecoveryAnswer.Builder answer = describeLog(message.hasEpoch());
+    if (answer == null) {
       return;
     }
     RecoveryQuery query = message.getRecoveryQuery();
     elections.observeTerm(query.getRequiredTerm());
-    RecoveryAnswer.Builder answer =
-        RecoveryAnswer.newBuilder()
-            .setBootId(query.getBootId())
-            .setLastPosition(node.getLog().getLastPosition())
-            .addAllMemberships(node.isAwaitingSurvivors() ? List.of() : node.listMemberships())
-            .setHasLeader(elections.hasLeader())
-            .setIsFounding(isFounding);
+    answer.setBootId(query.getBootId()).setHasLeader(elections.hasLeader());
     Leader leader = elections.getLeader();
     if (leader != null) {
       Replication replication = leader.findReplication(message.getFrom());
@@ -124,6 +115,28 @@ final class Admission {
     } else if (recovery.getFloor() == null || !elections.hasLeader()) {
       recovery.sendQueries();
     }
+  }
+
+  /** Returns null if this server cannot vouch for what it has acknowledged. */
+  private RecoveryAnswer.@Nullable Builder describeLog(boolean isSameEpoch) {
+    Position lastPosition = node.getLog().getLastPosition();
+    RecoveryAnswer.Builder answer = RecoveryAnswer.newBuilder().setLastPosition(lastPosition);
+    if (node.isAwaitingSurvivors()) {
+      return isSameEpoch ? answer : null;
+    }
+    // A server that has merely rebooted answers, or no cluster could restart after a power loss.
+    if (recovery == null || recovery.getDiskStatus() == DiskStatus.UNVERIFIED) {
+      return answer.addAllMemberships(node.listMemberships());
+    }
+    Position floor = recovery.getFloor();
+    if (floor != null) {
+      return answer
+          .setLastPosition(Positions.selectNewer(lastPosition, floor))
+          .addAllMemberships(recovery.listMemberships());
+    }
+    return recovery.getDiskStatus() == DiskStatus.FOUNDING && !isSameEpoch
+        ? answer.setIsFounding(true)
+        : null;
   }
 
   private void startRecovery(DiskStatus status) {

@@ -10,6 +10,7 @@ import java.util.random.RandomGenerator;
 final class ElectionTimer {
   private static final int DELAY_MULTIPLE = 3;
   private static final int MAX_BACKOFF_EXPONENT = 5;
+  private static final double LN_2 = StrictMath.log(2);
 
   private enum Phase {
     /** No leader is known, and no election has been seen. */
@@ -63,16 +64,13 @@ final class ElectionTimer {
     return true;
   }
 
-  void suspectLeader() {
+  /** Ends the wait for the leader, and disregards its messages for {@code durationMillis}. */
+  void suspectLeader(long durationMillis) {
+    leaderRejectedUntilMillis =
+        Math.max(leaderRejectedUntilMillis, node.getMillis() + durationMillis);
     if (phase == Phase.FOLLOWING) {
       enterPhase(Phase.SUSPECTING);
     }
-  }
-
-  /** Suspects the leader, and disregards its messages for a while. */
-  void rejectLeader() {
-    leaderRejectedUntilMillis = node.getMillis() + timing.getMaxElectionTimeoutMillis();
-    suspectLeader();
   }
 
   /** Starts the wait for a leader anew, after a new term or this server's own leadership. */
@@ -115,7 +113,7 @@ final class ElectionTimer {
   }
 
   boolean isExpired() {
-    return getSilentMillis() >= computeTimeoutMillis() && node.getMillis() >= nextAttemptMillis;
+    return node.getMillis() >= nextAttemptMillis && getSilentMillis() >= computeTimeoutMillis();
   }
 
   /** Returns whether to start a pre-vote now. A voter with a lower {@code rank} starts earlier. */
@@ -128,26 +126,29 @@ final class ElectionTimer {
     return true;
   }
 
+  long computeAdaptiveTimeoutMillis() {
+    return Math.max(
+        timing.getMinElectionTimeoutMillis()
+            << Math.clamp(electionCount - 1, 0, MAX_BACKOFF_EXPONENT),
+        (long) (DELAY_MULTIPLE * computeWorstDelayMillis()));
+  }
+
   private long getSilentMillis() {
     return node.getMillis() - phaseStartMillis;
   }
 
   private long computeTimeoutMillis() {
-    long minMillis = timing.getMinElectionTimeoutMillis();
     return switch (phase) {
-      case STARTING -> minMillis;
+      case STARTING -> timing.getMinElectionTimeoutMillis();
       case SUSPECTING -> 0;
-      case FOLLOWING, ELECTING ->
-          Math.max(
-              minMillis << Math.clamp(electionCount - 1, 0, MAX_BACKOFF_EXPONENT),
-              (long) (DELAY_MULTIPLE * computeWorstDelayMillis()));
+      case FOLLOWING, ELECTING -> computeAdaptiveTimeoutMillis();
     };
   }
 
   private double computeWorstDelayMillis() {
     double halfLifeMillis = 2.0 * timing.getMaxElectionTimeoutMillis();
     return worstDelayMillis
-        * StrictMath.pow(0.5, (node.getMillis() - worstDelayAtMillis) / halfLifeMillis);
+        * StrictMath.exp(-LN_2 * (node.getMillis() - worstDelayAtMillis) / halfLifeMillis);
   }
 
   private void enterPhase(Phase newPhase) {

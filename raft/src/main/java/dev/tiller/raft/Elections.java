@@ -20,6 +20,8 @@ final class Elections {
   private @Nullable Campaign campaign;
   private @Nullable Leader leader;
   private @Nullable Follower follower;
+  private long leaderContactMillis;
+  private boolean isLeaderConnected;
   private boolean isDeprioritized;
 
   Elections(Node node, ElectionTimer timer, RandomGenerator random) {
@@ -46,7 +48,26 @@ final class Elections {
     if (leader != null) {
       return node.getSelf().getId();
     }
-    return follower == null || campaign != null || timer.isExpired() ? 0 : follower.getLeaderId();
+    boolean isHeard =
+        isLeaderConnected
+            && node.getMillis() - leaderContactMillis < timer.computeAdaptiveTimeoutMillis();
+    return follower != null && isHeard ? follower.getLeaderId() : 0;
+  }
+
+  void handleDisconnection(int serverId) {
+    if (follower != null && follower.getLeaderId() == serverId) {
+      isLeaderConnected = false;
+      // Its last messages may still arrive on another connection.
+      timer.suspectLeader(2 * node.getTiming().heartbeatMillis());
+    }
+  }
+
+  void replaceLeader() {
+    if (leader != null) {
+      leader.startTransfer(0, Completion.NONE);
+    } else if (follower != null) {
+      timer.suspectLeader(node.getTiming().getMaxElectionTimeoutMillis());
+    }
   }
 
   void setDeprioritized(boolean isDeprioritized) {
@@ -80,6 +101,8 @@ final class Elections {
 
   /** Records a message from {@code sender}, which leads the current term. */
   Follower followLeader(Peer sender) {
+    leaderContactMillis = node.getMillis();
+    isLeaderConnected = true;
     if (timer.recordLeaderContact()) {
       campaign = null;
     }

@@ -4,7 +4,9 @@ import dev.tiller.raft.model.Entry;
 import dev.tiller.raft.model.Membership;
 import dev.tiller.raft.model.Position;
 import dev.tiller.raft.model.SnapshotInfo;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -25,7 +27,8 @@ final class EntryLog {
   /** The snapshot's membership, then those of the later entries. */
   private final List<Membership> memberships = new ArrayList<>();
 
-  private final List<PendingWrite> pendingWrites = new ArrayList<>();
+  private final Deque<PendingWrite> pendingWrites = new ArrayDeque<>();
+  private long unsyncedBytes;
   private long snapshotIndex;
   private long commitIndex;
   private long durableIndex;
@@ -67,11 +70,7 @@ final class EntryLog {
 
   /** Returns the size of the entries that the disk has been given but has not confirmed. */
   long getUnsyncedBytes() {
-    long sizeBytes = 0;
-    for (PendingWrite write : pendingWrites) {
-      sizeBytes += write.sizeBytes();
-    }
-    return sizeBytes;
+    return unsyncedBytes;
   }
 
   EntryCache getCache() {
@@ -165,12 +164,15 @@ final class EntryLog {
       writtenIndex = getLastIndex();
       long sequence = outbox.addWrite(next -> new Action.AppendEntries(next, entries));
       pendingWrites.add(new PendingWrite(sequence, writtenIndex, countBytes(entries)));
+      unsyncedBytes += pendingWrites.getLast().sizeBytes();
     }
   }
 
   void completeWrites(long sequence) {
     while (!pendingWrites.isEmpty() && pendingWrites.getFirst().sequence() <= sequence) {
-      durableIndex = Math.max(durableIndex, pendingWrites.removeFirst().lastIndex());
+      PendingWrite write = pendingWrites.removeFirst();
+      unsyncedBytes -= write.sizeBytes();
+      durableIndex = Math.max(durableIndex, write.lastIndex());
     }
     cache.evictEntries(durableIndex, cacheBytes);
   }
@@ -222,7 +224,11 @@ final class EntryLog {
   private void limitDurability(long index) {
     durableIndex = Math.min(durableIndex, index);
     writtenIndex = Math.min(writtenIndex, index);
-    pendingWrites.replaceAll(write ->
-        new PendingWrite(write.sequence(), Math.min(write.lastIndex(), index), write.sizeBytes()));
+    for (int count = pendingWrites.size(); count > 0; count--) {
+      PendingWrite write = pendingWrites.removeFirst();
+      pendingWrites.add(
+          new PendingWrite(
+              write.sequence(), Math.min(write.lastIndex(), index), write.sizeBytes()));
+    }
   }
 }

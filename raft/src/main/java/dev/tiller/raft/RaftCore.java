@@ -31,7 +31,7 @@ public final class RaftCore {
   private final MessageRouter router;
   private final EntryReader applyReader;
   private long lastNanos;
-  private long lastTimerMillis = -1;
+
   private long appliedIndex;
   private boolean isHalted;
 
@@ -102,10 +102,7 @@ public final class RaftCore {
 
   /** Reports that the connection to {@code serverId} closed. If it leads, an election starts. */
   public void onPeerDisconnected(int serverId) {
-    Follower follower = elections.getFollower();
-    if (follower != null && follower.getLeaderId() == serverId) {
-      timer.suspectLeader();
-    }
+    elections.handleDisconnection(serverId);
   }
 
   /**
@@ -170,11 +167,8 @@ public final class RaftCore {
    * succeeds only if a majority does so. That leader itself transfers leadership.
    */
   public void replaceLeader(long term) {
-    Leader leader = elections.getLeader();
-    if (term == node.getTerm() && leader != null) {
-      leader.startTransfer(0, Completion.NONE);
-    } else if (term == node.getTerm() && elections.getFollower() != null) {
-      timer.rejectLeader();
+    if (term == node.getTerm()) {
+      elections.replaceLeader();
     }
   }
 
@@ -195,8 +189,7 @@ public final class RaftCore {
       return haltCore(haltReason);
     }
     admission.advanceRecovery();
-    if (admission.isRecovered() && node.getMillis() > lastTimerMillis) {
-      lastTimerMillis = node.getMillis();
+    if (admission.isRecovered()) {
       elections.runTimers();
     }
     Leader leader = elections.getLeader();

@@ -55,6 +55,11 @@ final class Recovery {
     return floor;
   }
 
+  /** Returns the memberships that this server's own log, had it lost nothing, might name. */
+  List<Membership> listMemberships() {
+    return answers.listMemberships(answers.listUndamaged());
+  }
+
   long getTermBound() {
     return termBound;
   }

@@ -63,12 +63,14 @@ final class RecoveryAnswers {
 
   /** Returns nothing if {@code subset} has another member of every quorum that can matter. */
   Optional<Shortfall> findShortfall(List<Answer> subset) {
-    List<List<Peer>> voterSets = listVoterSets(subset);
-    if (voterSets.isEmpty()) {
+    List<Membership> memberships = listMemberships(subset);
+    if (memberships.isEmpty()) {
       return Optional.of(new Shortfall(List.of(), 1));
     }
     List<Peer> senders = subset.stream().map(Answer::sender).toList();
-    for (List<Peer> voters : voterSets) {
+    for (Membership membership : memberships) {
+      // The old voters of a joint membership are the voters of the committed one.
+      List<Peer> voters = membership.getVotersList();
       // A sole voter has no one to ask, which is acceptable only if its files show no damage.
       boolean isExempt = !isDamaged && voters.size() == 1 && node.isSelf(voters.getFirst());
       int requiredCount = isExempt ? 0 : voters.size() - voters.size() / 2;
@@ -82,10 +84,10 @@ final class RecoveryAnswers {
   }
 
   /**
-   * Returns the voters of the newest committed membership that {@code subset} or this server names,
-   * and those of every later membership.
+   * Returns the newest committed membership that {@code subset} or this server names, and then
+   * every later membership.
    */
-  List<List<Peer>> listVoterSets(List<Answer> subset) {
+  List<Membership> listMemberships(List<Answer> subset) {
     List<List<Membership>> histories =
         Stream.concat(
                 Stream.of(
@@ -101,12 +103,10 @@ final class RecoveryAnswers {
             .map(List::getFirst)
             .max(Comparator.comparing(Membership::getPosition, Positions.ORDER))
             .orElseThrow();
-    List<List<Peer>> voterSets = new ArrayList<>(List.of(committed.getVotersList()));
-    for (List<Membership> history : histories) {
-      if (Positions.isOlder(committed.getPosition(), history.getLast().getPosition())) {
-        voterSets.add(history.getLast().getVotersList());
-      }
-    }
-    return voterSets;
+    Stream<Membership> later =
+        histories.stream()
+            .flatMap(List::stream)
+            .filter(other -> Positions.isOlder(committed.getPosition(), other.getPosition()));
+    return Stream.concat(Stream.of(committed), later).distinct().toList();
   }
 }

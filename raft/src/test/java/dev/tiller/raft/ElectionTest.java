@@ -1,0 +1,133 @@
+package dev.tiller.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.raft.Operation.Outcome;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ElectionTest {
+  @ParameterizedTest(name = "{0} servers, {1} ms each way")
+  @CsvSource({"3, 1, 15", "5, 1, 15", "5, 5, 50", "5, 20, 180"})
+  void closedConnectionsElectASuccessorInOneTerm(
+      int serverCount, long delayMillis, long maxMillis) {
+    TestCluster cluster = TestCluster.startCluster(serverCount);
+    cluster.network = (_, _, _) -> delayMillis;
+    cluster.runFor(1_000);
+    long term = cluster.getServer(1).leadingTerm;
+    cluster.getServer(1).kill();
+
+    assertThat(cluster.runUntil("a leader", () -> cluster.findLeader() != null))
+        .isLessThan(maxMillis);
+    assertThat(cluster.findLeader().leadingTerm).isEqualTo(term + 1);
+  }
+
+  @Test
+  void silentLeaderIsReplacedAfterTheElectionTimeout() {
+    TestCluster cluster = TestCluster.startCluster(5);
+    cluster.runFor(20_000);
+    cluster.getServer(1).crash();
+
+    assertThat(cluster.runUntil("a leader", () -> cluster.findLeader() != null))
+        .isBetween(250L, 350L);
+  }
+
+  @Test
+  void uniformlySlowNetworkCausesNoElection() {
+    TestCluster cluster = TestCluster.startCluster(5);
+    long term = cluster.getServer(1).leadingTerm;
+    cluster.network = (_, _, _) -> cluster.random.nextInt(20, 60);
+    cluster.runFor(60_000);
+
+    assertThat(cluster.getServer(1).leadingTerm).isEqualTo(term);
+  }
+
+  @Test
+  void slowDisksStillElectALeader() {
+    var cluster = new TestCluster(5, 1);
+    cluster.servers.forEach(server -> server.start().diskMillis = 900);
+
+    cluster.commitValue("first");
+  }
+
+  @Test
+  void oneServerCannotDeposeALeaderThatTheOthersHear() {
+    TestCluster cluster = TestCluster.startCluster(3);
+    TestServer leader = cluster.getServer(1);
+    long term = leader.leadingTerm;
+    cluster.blockLink(leader, cluster.getServer(2));
+    cluster.runFor(5_000);
+    cluster.healNetwork();
+    cluster.getServer(3).runInput(core -> core.onPeerDisconnected(1));
+    cluster.runFor(1_000);
+    cluster.getServer(3).runInput(core -> core.replaceLeader(term));
+    cluster.runFor(5_000);
+
+    assertThat(leader.leadingTerm).isEqualTo(term);
+  }
+
+  @Test
+  void majorityReplacesALeaderThatStillSendsHeartbeats() {
+    TestCluster cluster = TestCluster.startCluster(5);
+    long term = cluster.getServer(1).leadingTerm;
+    cluster.getServer(2).runInput(core -> core.setDeprioritized(true));
+    cluster
+        .listServers(2, 3, 4)
+        .forEach(server -> server.runInput(core -> core.replaceLeader(term)));
+
+    cluster.runFor(60);
+    assertThat(cluster.findLeader()).isSameAs(cluster.getServer(3));
+  }
+
+  @Test
+  void leaderThatReceivesNothingStepsDownAndEveryOtherServerGoesOn() {
+    TestCluster cluster = TestCluster.startCluster(5);
+    TestServer deaf = cluster.getServer(1);
+    cluster.servers.forEach(server -> cluster.blockLink(server, deaf));
+    cluster.runFor(5_000);
+    assertThat(deaf.leadingTerm).isZero();
+
+    cluster.commitValue("after");
+    cluster.runFor(10);
+    assertThat(cluster.listServers(2, 3, 4, 5))
+        .allMatch(server -> cluster.listValues(server).contains("after"));
+  }
+
+  @Test
+  void serverWithAnOlderLogIsNotElected() {
+    TestCluster cluster = TestCluster.startCluster(3);
+    cluster.isolateServers(cluster.listServers(2));
+    cluster.commitValue("acknowledged");
+    cluster.getServer(1).kill();
+    cluster.healNetwork();
+    cluster.network = (from, _, message) -> from.getId() == 3 && message.hasVoteRequest() ? 500 : 1;
+
+    assertThat(cluster.awaitLeader()).isSameAs(cluster.getServer(3));
+  }
+
+  @Test
+  void transferKeepsProposalsInOrderWhenItFails() {
+    TestCluster cluster = TestCluster.startCluster(3);
+    TestServer leader = cluster.getServer(1);
+    cluster.getServer(3).crash();
+    long operationId = cluster.submitOperation(leader, new Operation.TransferLeadership(3));
+    cluster.proposeValue(leader, "during");
+    assertThat(cluster.awaitResult(operationId).outcome()).isEqualTo(Outcome.REFUSED);
+    cluster.commitValue("after");
+
+    assertThat(cluster.listValues(leader)).containsExactly("during", "after");
+  }
+
+  @Test
+  void leaderWithAStalledDiskCommitsAndHandsOver() {
+    TestCluster cluster = TestCluster.startCluster(3);
+    TestServer stalled = cluster.getServer(1);
+    stalled.diskMillis = 60_000;
+    cluster.commitValue("on the followers");
+    stalled.runInput(core -> core.replaceLeader(stalled.leadingTerm));
+    cluster.runFor(20);
+
+    assertThat(cluster.findLeader()).isNotNull().isNotSameAs(stalled);
+  }
+}
