@@ -105,7 +105,7 @@ class ReplicationTest {
             messages.stream()
                 .flatMap(message -> message.getAppendRequest().getEntriesList().stream()))
         .hasSize(10)
-        .allMatch(entry -> entry.getData() == payload);
+        .allSatisfy(entry -> assertThat(entry.getData()).isSameAs(payload));
 
     cluster.network = (_, _, _) -> 1;
     cluster.runUntil(
