@@ -1,154 +1,184 @@
 package dev.tiller.core.controller;
 
-import dev.tiller.core.model.JobSpec;
-import dev.tiller.core.model.JobType;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.TreeMultiset;
 import dev.tiller.core.model.Placement;
-import dev.tiller.core.model.Resources;
 import dev.tiller.core.scheduler.Fit;
 import dev.tiller.core.state.WorkerState;
-import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.SequencedMap;
-import java.util.SequencedSet;
-import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** The jobs whose tasks fit nowhere, grouped so that equal requests are checked once. */
+/**
+ * The jobs whose tasks fit nowhere, indexed by what they lack: a class of workers, and a size. A
+ * worker lists the narrow classes that it belongs to. The broad ones are too large for that, and
+ * are indexed by their smallest job instead. No constraint is evaluated here.
+ */
 final class BlockedJobs {
-  /**
-   * What a job asks of a worker.
-   *
-   * @param exclusiveJobName the job's name if it allows one task per worker, or else empty
-   */
-  record Request(int priority, Resources resources, Placement placement, String exclusiveJobName) {
+  private static final int MAX_NARROW_WORKER_COUNT = 128;
+  private static final int UPDATE_WORK = 30;
 
-    static Request of(String jobName, JobSpec spec) {
-      boolean exclusive =
-          spec.getType() == JobType.SYSTEM || Fit.requiresDistinctHosts(spec.getPlacement());
-      return new Request(
-          spec.getPriority(),
-          spec.getTask().getResources(),
-          spec.getPlacement(),
-          exclusive ? jobName : "");
-    }
-
-    boolean fitsWorker(WorkerState worker) {
-      return Fit.hasCapacity(worker, resources, null)
-          && Fit.isPlaceable(worker)
-          && Fit.matchesPlacement(worker.info(), placement)
-          && (exclusiveJobName.isEmpty() || !JobEdit.hasOtherSlot(worker, exclusiveJobName, -1));
-    }
-  }
+  record Position(WorkerClass workerClass, FitTree.Node<WaitingJob> node) {}
 
   private final Tip tip;
-  private final SequencedMap<String, Request> requestsByJob = new LinkedHashMap<>();
-  private final TreeMap<Integer, Map<Request, SequencedSet<String>>> groupsByPriority =
-      new TreeMap<>(Comparator.reverseOrder());
+  private final WorkerClassifier classifier;
+  private final Map<Placement, WorkerClass> classesByPlacement = new HashMap<>();
+  private final Long2ObjectMap<WorkerClass> classesById = new Long2ObjectOpenHashMap<>();
+  private final SetMultimap<Integer, WorkerClass> narrowClassesByWorker =
+      LinkedHashMultimap.create();
+  private final FitTree<WorkerClass> broadClasses = new FitTree<>();
+  private final TreeMultiset<Long> ranks = TreeMultiset.create();
+  private long lastClassId;
 
-  BlockedJobs(Tip tip) {
+  BlockedJobs(Tip tip, WorkerClassifier classifier) {
     this.tip = tip;
+    this.classifier = classifier;
   }
 
-  int size() {
-    return requestsByJob.size();
+  boolean isEmpty() {
+    return classesById.isEmpty();
   }
 
-  /** Returns whether the job is blocked, and with the request that {@code spec} makes. */
-  boolean isBlocked(String jobName, JobSpec spec) {
-    Request request = requestsByJob.get(jobName);
-    return request != null && request.equals(Request.of(jobName, spec));
+  boolean hasJobBefore(long rank) {
+    return !isEmpty() && ranks.elementSet().first() < rank;
   }
 
-  void addJob(String jobName, JobSpec spec) {
-    removeJob(jobName);
-    Request request = Request.of(jobName, spec);
-    requestsByJob.put(jobName, request);
-    groupsByPriority
-        .computeIfAbsent(request.priority(), _ -> new LinkedHashMap<>())
-        .computeIfAbsent(request, _ -> new LinkedHashSet<>())
-        .add(jobName);
+  /** Adds the job if it is absent, and {@code matchingWorkers} to its class, which it returns. */
+  WorkerClass addJob(WaitingJob job, BitSet matchingWorkers) {
+    if (job.position == null) {
+      Placement placement = job.request.spec().getPlacement().toBuilder().clearSpread().build();
+      WorkerClass workerClass = classesByPlacement.computeIfAbsent(placement, this::createClass);
+      job.position =
+          new Position(workerClass, workerClass.jobs.addValue(job, job.demand, job.rank));
+      ranks.add(job.rank);
+      updateBroadClass(workerClass);
+    }
+    WorkerClass workerClass = job.position.workerClass();
+    if (workerClass.workerBits == null
+        && matchingWorkers.cardinality() <= MAX_NARROW_WORKER_COUNT) {
+      matchingWorkers.stream().forEach(workerId -> addWorker(workerClass, workerId));
+    } else {
+      makeBroad(workerClass).or(matchingWorkers);
+    }
+    return workerClass;
   }
 
-  void removeJob(String jobName) {
-    Request request = requestsByJob.remove(jobName);
-    if (request == null) {
+  private WorkerClass createClass(Placement placement) {
+    WorkerClass workerClass = new WorkerClass(++lastClassId, placement);
+    classesById.put(workerClass.id, workerClass);
+    classifier.addClass(workerClass.id, placement);
+    return workerClass;
+  }
+
+  void removeJob(WaitingJob job) {
+    if (job.position == null) {
       return;
     }
-    groupsByPriority.computeIfPresent(
-        request.priority(),
-        (_, groups) -> {
-          groups.computeIfPresent(
-              request, (_, names) -> names.remove(jobName) && names.isEmpty() ? null : names);
-          return groups.isEmpty() ? null : groups;
-        });
+    WorkerClass workerClass = job.position.workerClass();
+    workerClass.jobs.removeNode(job.position.node());
+    job.position = null;
+    ranks.remove(job.rank);
+    updateBroadClass(workerClass);
+    if (workerClass.jobs.findRoot() == null) {
+      unlistWorkers(workerClass);
+      classesByPlacement.remove(workerClass.placement);
+      classesById.remove(workerClass.id);
+      classifier.removeClass(workerClass.id);
+    }
   }
 
-  /** Removes and returns the job that has gone longest without a check. */
-  @Nullable String pollOldestJob() {
-    if (requestsByJob.isEmpty()) {
-      return null;
+  /** Ignores a class that no longer exists. */
+  void addWorker(long classId, int workerId) {
+    WorkerClass workerClass = classesById.get(classId);
+    if (workerClass != null) {
+      addWorker(workerClass, workerId);
     }
-    String jobName = requestsByJob.firstEntry().getKey();
-    removeJob(jobName);
-    return jobName;
+  }
+
+  private void addWorker(WorkerClass workerClass, int workerId) {
+    tip.addWork(1);
+    if (workerClass.workerBits != null
+        || workerClass.listedWorkerIds.size() > MAX_NARROW_WORKER_COUNT) {
+      makeBroad(workerClass).set(workerId);
+    } else if (workerClass.listedWorkerIds.add(workerId)) {
+      narrowClassesByWorker.put(workerId, workerClass);
+    }
+  }
+
+  void removeWorker(WorkerClass workerClass, int workerId) {
+    if (workerClass.workerBits != null) {
+      workerClass.workerBits.clear(workerId);
+    } else if (workerClass.listedWorkerIds.remove(workerId)) {
+      narrowClassesByWorker.remove(workerId, workerClass);
+    }
+  }
+
+  private BitSet makeBroad(WorkerClass workerClass) {
+    BitSet bits = workerClass.workerBits;
+    if (bits == null) {
+      bits = new BitSet();
+      workerClass.listedWorkerIds.forEach(bits::set);
+      unlistWorkers(workerClass);
+      workerClass.workerBits = bits;
+      updateBroadClass(workerClass);
+    }
+    return bits;
+  }
+
+  private void unlistWorkers(WorkerClass workerClass) {
+    tip.addWork(workerClass.listedWorkerIds.size());
+    workerClass.listedWorkerIds.forEach(id -> narrowClassesByWorker.remove(id, workerClass));
+    workerClass.listedWorkerIds.clear();
+  }
+
+  private void updateBroadClass(WorkerClass workerClass) {
+    tip.addWork(UPDATE_WORK);
+    if (workerClass.node != null) {
+      broadClasses.removeNode(workerClass.node);
+    }
+    FitTree.Node<WaitingJob> root = workerClass.jobs.findRoot();
+    workerClass.node =
+        root == null || workerClass.workerBits == null
+            ? null
+            : broadClasses.addValue(workerClass, root.getLeastDemand(), root.getLeastRank());
   }
 
   /**
-   * Removes and passes to {@code placeJob}, highest priority first, each job that fits one of
-   * {@code workerIds}. That places the job at once, so that no other takes the capacity.
-   *
-   * @return false if the open entry filled up first
+   * Returns the first job that can use the worker's free capacity, among those whose rank is
+   * between {@code afterRank} and {@code beforeRank}, exclusive.
    */
-  boolean wakeJobs(IntList workerIds, BiConsumer<String, Request> placeJob) {
-    List<Map.Entry<Request, SequencedSet<String>>> candidates = new ArrayList<>();
-    List<WorkerState> workers = findWorkers(workerIds);
-    for (Map<Request, SequencedSet<String>> groups : groupsByPriority.values()) {
-      for (Map.Entry<Request, SequencedSet<String>> group : groups.entrySet()) {
-        if (fitsAny(group.getKey(), workers)) {
-          candidates.add(Map.entry(group.getKey(), group.getValue()));
-        }
-      }
-    }
-    for (Map.Entry<Request, SequencedSet<String>> group : candidates) {
-      SequencedSet<String> names = group.getValue();
-      while (!names.isEmpty() && fitsAny(group.getKey(), findWorkers(workerIds))) {
-        if (tip.isEntryFull()) {
-          return false;
-        }
-        String jobName = names.getFirst();
-        removeJob(jobName);
-        placeJob.accept(jobName, group.getKey());
-        if (group.getKey().equals(requestsByJob.get(jobName))) {
-          break;
-        }
-      }
-    }
-    return true;
-  }
+  @Nullable WaitingJob findFirstFit(WorkerState worker, long afterRank, long beforeRank) {
+    var query = new FitTree.Query(Fit.getFreeResources(worker), beforeRank);
+    var search =
+        new Object() {
+          @Nullable WaitingJob first;
 
-  private List<WorkerState> findWorkers(IntList workerIds) {
-    List<WorkerState> workers = new ArrayList<>(workerIds.size());
-    for (int index = 0; index < workerIds.size(); index++) {
-      WorkerState worker = tip.getState().findWorker(workerIds.getInt(index));
-      if (worker != null) {
-        workers.add(worker);
-      }
-    }
-    return workers;
-  }
+          void visitClass(WorkerClass workerClass) {
+            workerClass.jobs.visitFits(query, this::visitJob);
+          }
 
-  private static boolean fitsAny(Request request, List<WorkerState> workers) {
-    for (WorkerState worker : workers) {
-      if (request.fitsWorker(worker)) {
-        return true;
-      }
+          void visitJob(WaitingJob job) {
+            if (job.rank > afterRank && job.acceptsWorker(tip.getState(), worker)) {
+              first = job;
+              query.rankBound = job.rank;
+            }
+          }
+        };
+    broadClasses.visitFits(
+        query,
+        workerClass -> {
+          if (workerClass.containsWorker(worker.id())) {
+            search.visitClass(workerClass);
+          }
+        });
+    if (narrowClassesByWorker.containsKey(worker.id())) {
+      narrowClassesByWorker.get(worker.id()).forEach(search::visitClass);
     }
-    return false;
+    tip.addWork(1 + query.visitCount);
+    return search.first;
   }
 }

@@ -56,7 +56,7 @@ public final class Controller {
     this.tip = tip;
     this.steps = new Steps(tip, listener);
     this.queue = new JobQueue(tip);
-    this.scheduler = new JobScheduler(tip, queue, steps, pool, random, counters);
+    this.scheduler = new JobScheduler(tip, queue, steps, pool, counters);
     this.placer = scheduler.getPlacer();
     this.jobCommands = new JobCommands(tip, queue);
     this.workerCommands =

@@ -10,8 +10,8 @@ public final class ControllerCounters {
 
   public final LongAdder evaluationTimeouts = new LongAdder();
 
-  /** Last attempts, which the controller planned itself. */
-  public final LongAdder plansOnTip = new LongAdder();
+  /** Evaluations that were sent again after a conflict or a timeout. */
+  public final LongAdder repeatedEvaluations = new LongAdder();
 
   public final LongAdder lostTasks = new LongAdder();
   public final LongAdder expiredWorkers = new LongAdder();

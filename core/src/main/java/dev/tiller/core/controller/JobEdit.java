@@ -147,7 +147,7 @@ final class JobEdit {
         || (needsCapacity && !Fit.hasCapacity(worker, resources, replaced))
         || (needsCapacity && placer.isReserved(worker, job))
         || (Fit.requiresDistinctHosts(spec.getPlacement())
-            && hasOtherSlot(worker, job.name(), slot.getIndex()))) {
+            && Fit.hasOtherSlot(worker, job.name(), slot.getIndex()))) {
       return false;
     }
     Task.Builder task =
@@ -215,16 +215,6 @@ final class JobEdit {
       }
     }
     return true;
-  }
-
-  /** Returns whether a slot of the job other than {@code slotIndex} is live on the worker. */
-  static boolean hasOtherSlot(WorkerState worker, String jobName, int slotIndex) {
-    for (AssignedSlot assigned : worker.slots()) {
-      if (assigned.jobName().equals(jobName) && assigned.slot().getIndex() != slotIndex) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** A successor keeps its predecessor's ports. Others vary, so that a port is reused late. */

@@ -2,7 +2,6 @@ package dev.tiller.core.controller;
 
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.EndedTask;
-import dev.tiller.core.model.Evaluation;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.PutJob;
@@ -43,32 +42,20 @@ public record JobPreview(
 
   private static final int MAX_ROUND_COUNT = 20;
 
-  private static final PlannerPool NO_PLANNERS =
-      new PlannerPool() {
-        @Override
-        public List<Integer> getCaughtUpServerIds() {
-          return List.of();
-        }
-
-        @Override
-        public void sendEvaluations(int serverId, List<Evaluation> evaluations) {
-          throw new IllegalStateException("serverId=%d is not a planner".formatted(serverId));
-        }
-      };
-
   /** Takes time in proportion to the cluster's workers and the job's tasks. */
   public static JobPreview previewJob(ClusterState state, JobSpec spec, long wallMillis) {
     Tip tip = new Tip(state, 0, 0);
     tip.setTime(0, wallMillis);
     JobQueue queue = new JobQueue(tip);
+    InlinePlanners planners = new InlinePlanners(tip, new Random(0));
     JobScheduler scheduler =
         new JobScheduler(
             tip,
             queue,
             new Steps(tip, StepListener.NONE),
-            NO_PLANNERS,
-            new Random(0),
+            planners,
             new ControllerCounters(_ -> {}));
+    planners.setPlanReceiver(scheduler.getPlacer()::addPlan);
     PutJob.Builder command = PutJob.newBuilder().setSpec(spec);
     CommandResult result = new JobCommands(tip, queue).putJob(command.build());
     int preemptedCount = 0;

@@ -4,7 +4,6 @@ import dev.tiller.core.state.JobState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,16 +41,11 @@ final class JobScheduler implements Placer.Client {
   private boolean startsHeld;
 
   JobScheduler(
-      Tip tip,
-      JobQueue queue,
-      Steps steps,
-      PlannerPool pool,
-      RandomGenerator random,
-      ControllerCounters counters) {
+      Tip tip, JobQueue queue, Steps steps, PlannerPool pool, ControllerCounters counters) {
     this.tip = tip;
     this.queue = queue;
     this.steps = steps;
-    this.placer = new Placer(tip, this, pool, random, counters);
+    this.placer = new Placer(tip, this, pool, counters);
     this.workerWatcher = new WorkerWatcher(tip, queue, trackedJobs);
     this.recoveryScan = new RecoveryScan(tip, queue);
     var finishedJobs = new FinishedJobs(tip, queue);
@@ -97,8 +91,7 @@ final class JobScheduler implements Placer.Client {
     moreWork |= steps.runStep(StepKind.TIMERS, queue::wakeJobs);
     moreWork |= runSmallWork();
     moreWork |= runBulkWork();
-    placer.flush();
-    return moreWork;
+    return placer.flush() || moreWork;
   }
 
   /** Returns whether there was any. */

@@ -3,27 +3,21 @@ package dev.tiller.core.controller;
 import dev.tiller.core.model.Evaluation;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
-import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Plan;
-import dev.tiller.core.model.Slot;
 import dev.tiller.core.scheduler.Fit;
-import dev.tiller.core.scheduler.Planner;
-import dev.tiller.core.state.IntTrie;
+import dev.tiller.core.scheduler.Ranks;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
-import dev.tiller.core.state.WorkerUsage;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
-import java.util.random.RandomGenerator;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Finds workers for the slots that reconciliation leaves without one. */
+/**
+ * Finds workers for the slots that reconciliation leaves without one. Planners do every search;
+ * this thread checks their plans, and offers freed capacity to the jobs that fit nowhere.
+ */
 final class Placer {
   /** The reconciler, as the placer sees it. */
   interface Client {
@@ -39,41 +33,76 @@ final class Placer {
     void runGuarded(String jobName, Runnable action);
   }
 
-  private static final long SWEEP_INTERVAL_NANOS = 100_000_000;
+  private static final int PLACEMENTS_PER_UNIT = 64;
+  private static final int MAX_CONFLICT_COUNT = 1024;
+
+  /** A plan whose first {@code appliedCount} placements have been offered to its job. */
+  private record QueuedPlan(WaitingJob job, Plan plan, int appliedCount) {}
+
+  /** Kinds of work that take turns. Each does one unit, and returns false if it has none. */
+  private static final class Rotation {
+    private final List<BooleanSupplier> kinds;
+    private int turn;
+
+    Rotation(BooleanSupplier... kinds) {
+      this.kinds = List.of(kinds);
+    }
+
+    boolean runUnit() {
+      for (int attempt = 0; attempt < kinds.size(); attempt++) {
+        turn = (turn + 1) % kinds.size();
+        if (kinds.get(turn).getAsBoolean()) {
+          return true;
+        }
+      }
+      return false;
+    }
+  }
 
   private final Tip tip;
   private final Client client;
   private final ControllerCounters counters;
   private final EvaluationDispatcher dispatcher;
-  private final Planner planner;
-  private final Preemptions preemptions;
-  private final BlockedJobs blockedJobs;
-  private final ArrayDeque<Plan> plans = new ArrayDeque<>();
-  private final Set<String> timedOutNames = new HashSet<>();
-  private final IntList improvedWorkerIds = new IntArrayList();
-  private IntTrie<WorkerState> seenWorkers = IntTrie.empty();
-  private long lastSweepNanos;
-  // In hundredths of a job.
-  private int sweepCredit;
+  private final SearchTimers timers;
+  private final WorkerClassifier classifier;
+  private final WaitingJobs waitingJobs;
+  private final Holds holds;
+  private final WakeUps wakeUps;
+  private final Shortages shortages;
+  private final MoveSearches moveSearches;
+  private final ArrayDeque<QueuedPlan> smallPlans = new ArrayDeque<>();
+  private final ArrayDeque<QueuedPlan> largePlans = new ArrayDeque<>();
+  private final ArrayDeque<QueuedPlan> backgroundPlans = new ArrayDeque<>();
+  private final Rotation smallWork;
+  private final Rotation bulkWork;
 
-  Placer(
-      Tip tip,
-      Client client,
-      PlannerPool pool,
-      RandomGenerator random,
-      ControllerCounters counters) {
+  Placer(Tip tip, Client client, PlannerPool pool, ControllerCounters counters) {
     this.tip = tip;
     this.client = client;
     this.counters = counters;
-    this.dispatcher = new EvaluationDispatcher(tip, pool);
-    this.planner = new Planner(random);
-    this.preemptions = new Preemptions(tip);
-    this.blockedJobs = new BlockedJobs(tip);
-    preemptions.recordPriority(0);
-  }
-
-  Preemptions getPreemptions() {
-    return preemptions;
+    dispatcher = new EvaluationDispatcher(tip, pool, counters);
+    timers = new SearchTimers(tip);
+    classifier = new WorkerClassifier(tip, pool);
+    BlockedJobs blockedJobs = new BlockedJobs(tip, classifier);
+    holds = new Holds(tip, this::requestSearch);
+    waitingJobs = new WaitingJobs(tip, dispatcher, timers, blockedJobs, holds);
+    wakeUps = new WakeUps(tip, blockedJobs, classifier, holds);
+    Preemptions preemptions = new Preemptions(tip, holds, client::markDirty);
+    shortages = new Shortages(tip, blockedJobs, wakeUps, holds, preemptions, timers);
+    moveSearches = new MoveSearches(tip, dispatcher, client::markDirty);
+    smallWork =
+        new Rotation(
+            wakeUps::applyNextMatch,
+            () -> offerNextWorker(false),
+            () -> applyNextPlan(smallPlans),
+            () -> startNextSearch(false),
+            this::checkNextHold);
+    bulkWork =
+        new Rotation(
+            () -> offerNextWorker(true),
+            () -> applyNextPlan(largePlans),
+            () -> applyNextPlan(backgroundPlans),
+            () -> startNextSearch(true));
   }
 
   int getPlanningJobCount() {
@@ -81,34 +110,42 @@ final class Placer {
   }
 
   int getBlockedJobCount() {
-    return blockedJobs.size();
+    return waitingJobs.getBlockedCount();
   }
 
   /** Replaces the job's previous request. */
   void requestWorkers(WorkerRequest request) {
-    String jobName = request.jobName();
-    boolean timedOut = !timedOutNames.isEmpty() && timedOutNames.remove(jobName);
-    if (!dispatcher.isOutstanding(jobName) && !blockedJobs.isBlocked(jobName, request.spec())) {
-      blockedJobs.removeJob(jobName);
-      if (timedOut
-          || request.spec().getType() == JobType.SYSTEM
-          || !dispatcher.dispatchEvaluation(createEvaluation(request))) {
-        planOnTip(request);
-      }
-    }
+    updateRequest(request.jobName(), request);
   }
 
   void cancelRequest(String jobName) {
-    timedOutNames.remove(jobName);
-    blockedJobs.removeJob(jobName);
+    updateRequest(jobName, null);
   }
 
   /** Records that the job is a running system job, or with a null {@code spec} that it is not. */
-  void setSystemJob(String jobName, @Nullable JobSpec spec) {}
+  void setSystemJob(String jobName, @Nullable JobSpec spec) {
+    if (waitingJobs.setSystemJob(jobName, spec)) {
+      cancelRequest(jobName);
+    }
+  }
+
+  private @Nullable WaitingJob updateRequest(String jobName, @Nullable WorkerRequest request) {
+    WaitingJob job = waitingJobs.updateRequest(jobName, request);
+    if (job != null && job.needsAnotherSearch && job.evaluationId == 0) {
+      startSearch(job, job.isRecovered);
+    }
+    return job;
+  }
 
   /** Returns whether the free capacity of {@code worker} is kept for a job that goes first. */
   boolean isReserved(WorkerState worker, JobState job) {
-    return preemptions.isHeldAgainst(worker.id(), job.getSpec().getPriority());
+    JobSpec spec = job.getSpec();
+    long rank =
+        Ranks.createRank(
+            spec.getPriority(),
+            spec.getType() == JobType.SYSTEM,
+            waitingJobs.findWaitingSinceMicros(job));
+    return Fit.isHeldAgainst(worker, job.name(), rank) || wakeUps.isOwed(worker, rank);
   }
 
   /**
@@ -116,196 +153,205 @@ final class Placer {
    * dirty once the answer is known. An answer is kept while {@code key} stays the same.
    */
   @Nullable Moves findMoves(JobState job, long key) {
-    return Moves.NONE;
+    return moveSearches.findMoves(job, key);
   }
 
-  void forgetMoves(String jobName) {}
+  void forgetMoves(String jobName) {
+    moveSearches.forgetMoves(jobName);
+  }
 
   void addPlan(Plan plan) {
-    plans.add(plan);
+    dispatcher.acceptPlan(plan);
   }
 
   /** Lets the job be planned again, after decisions about it were discarded. */
   void retryJob(String jobName) {
-    blockedJobs.removeJob(jobName);
+    requestSearch(jobName);
     client.markDirty(jobName);
   }
 
+  private void requestSearch(String jobName) {
+    WaitingJob job = waitingJobs.findJob(jobName);
+    if (job != null) {
+      timers.requestSearch(job);
+    }
+  }
+
   void abandonEvaluations(int serverId) {
-    dispatcher.abandonEvaluations(serverId, client::markDirty);
+    dispatcher.abandonEvaluations(serverId);
   }
 
   void handleTimers() {
-    String deferredName = preemptions.pollDeferredJob();
-    if (deferredName != null) {
-      retryJob(deferredName);
-    }
-    if (plans.isEmpty()) {
-      dispatcher.expireEvaluations(jobName -> {
-        counters.evaluationTimeouts.increment();
-        timedOutNames.add(jobName);
-        client.markDirty(jobName);
-      });
-    }
-    if (lastSweepNanos == 0 || tip.getNowNanos() - lastSweepNanos >= SWEEP_INTERVAL_NANOS) {
-      lastSweepNanos = tip.getNowNanos();
-      sweepCredit = Math.min(sweepCredit + blockedJobs.size(), 100);
-      if (sweepCredit == 100) {
-        sweepCredit = 0;
-        String jobName = blockedJobs.pollOldestJob();
-        if (jobName != null) {
-          client.markDirty(jobName);
-        }
-      }
-    }
+    dispatcher.expireEvaluations();
   }
 
   /** Does one unit of small work or of bulk work. Returns false if there was none. */
   boolean runUnit(boolean bulk) {
-    if (bulk) {
+    wakeUps.pollChanges();
+    return (bulk ? bulkWork : smallWork).runUnit();
+  }
+
+  /** Sends this step's work to the planners. Returns whether an answer is already there. */
+  boolean flush() {
+    int outstandingCount = dispatcher.size();
+    dispatcher.flush();
+    return classifier.flush() || dispatcher.size() < outstandingCount;
+  }
+
+  private boolean startNextSearch(boolean isPeriodic) {
+    WaitingJob job = timers.pollDueJob(isPeriodic);
+    if (job != null) {
+      startSearch(job, isPeriodic);
+    }
+    return job != null;
+  }
+
+  private void startSearch(WaitingJob job, boolean background) {
+    timers.cancelTimer(job);
+    job.needsAnotherSearch = false;
+    job.isRecovered = false;
+    Evaluation.Builder evaluation =
+        job.createEvaluation(tip)
+            .setBackground(background)
+            .setAwaitedTaskCount(holds.getAwaitedTaskCount(job.name))
+            .setReservationCount(holds.countAllowedReservations(job));
+    boolean hasConflicts = !job.conflictingWorkerIds.isEmpty();
+    counters.repeatedEvaluations.add(hasConflicts ? 1 : 0);
+    job.evaluationId =
+        dispatcher.dispatchEvaluation(
+            evaluation,
+            /* prefersLocal= */ hasConflicts && !job.isBulk(),
+            plan -> {
+              boolean isLarge = job.isBulk() && plan.getWorkerIdsCount() > PLACEMENTS_PER_UNIT;
+              boolean isIdle = background && plan.getWorkerIdsCount() == 0;
+              (isLarge ? largePlans : isIdle ? backgroundPlans : smallPlans)
+                  .add(new QueuedPlan(job, plan, 0));
+            });
+  }
+
+  private boolean applyNextPlan(ArrayDeque<QueuedPlan> plans) {
+    QueuedPlan queued = plans.poll();
+    if (queued == null) {
       return false;
     }
-    if (!wakeBlockedJobs()) {
+    WaitingJob job = queued.job();
+    Plan plan = queued.plan();
+    int endIndex = Math.min(plan.getWorkerIdsCount(), queued.appliedCount() + PLACEMENTS_PER_UNIT);
+    if (job.evaluationId != plan.getEvaluationId()) {
       return true;
     }
-    Plan plan = plans.poll();
-    if (plan != null) {
-      acceptPlan(plan);
+    boolean isLast = endIndex == plan.getWorkerIdsCount();
+    client.runGuarded(
+        job.name,
+        () -> {
+          List<Integer> workerIds =
+              plan.getWorkerIdsList().subList(queued.appliedCount(), endIndex);
+          int placedCount = offerWorkers(job, workerIds);
+          if (job.evaluationId != plan.getEvaluationId()) {
+            return;
+          }
+          if (placedCount < workerIds.size() && !job.isSystemJob) {
+            counters.placementConflicts.add(workerIds.size() - placedCount);
+            recordConflicts(job, workerIds, placedCount);
+          }
+          if (isLast) {
+            finishPlan(job, plan);
+          }
+        });
+    if (!isLast) {
+      plans.add(new QueuedPlan(job, plan, endIndex));
+    } else if (job.evaluationId == plan.getEvaluationId()) {
+      // The decision was rolled back.
+      job.evaluationId = 0;
+      shortages.retrySoon(job);
     }
-    return plan != null;
-  }
-
-  /** Sends the evaluations of this step. */
-  void flush() {
-    dispatcher.flush();
-  }
-
-  private boolean wakeBlockedJobs() {
-    pollImprovedWorkers();
-    List<String> releasedNames = new ArrayList<>();
-    improvedWorkerIds.addAll(preemptions.releaseHolds(releasedNames::add));
-    if (blockedJobs.size() > 0
-        && !improvedWorkerIds.isEmpty()
-        && !blockedJobs.wakeJobs(improvedWorkerIds, (jobName, _) -> planAgain(jobName))) {
-      return false;
-    }
-    improvedWorkerIds.clear();
-    releasedNames.forEach(this::retryJob);
     return true;
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  private void pollImprovedWorkers() {
-    IntTrie<WorkerState> workers = tip.getState().getWorkers();
-    IntTrie<WorkerState> oldWorkers = seenWorkers;
-    seenWorkers = workers;
-    workers.forEachChangedKey(
-        oldWorkers,
-        workerId -> {
-          WorkerState worker = workers.get(workerId);
-          WorkerState old = oldWorkers.get(workerId);
-          if (worker != null
-              && (old == null || worker.worker() != old.worker() || hasFreed(old, worker))) {
-            improvedWorkerIds.add(workerId);
-          }
-        });
-  }
-
-  private static boolean hasFreed(WorkerState old, WorkerState worker) {
-    WorkerUsage freed = old.usage().minus(worker.usage());
-    return freed.cpuMillis() > 0 || freed.memoryMib() > 0 || freed.portCount() > 0;
-  }
-
-  private void planAgain(String jobName) {
-    client.runGuarded(jobName, () -> planRemainder(client.fillSlots(jobName, List.of())));
-  }
-
-  private void acceptPlan(Plan plan) {
-    EvaluationDispatcher.Outstanding outstanding =
-        dispatcher.completeEvaluation(plan.getEvaluationId());
-    if (outstanding != null) {
-      String jobName = outstanding.jobName();
-      client.runGuarded(
-          jobName, () -> planRemainder(client.fillSlots(jobName, plan.getWorkerIdsList())));
+  /** Returns how many tasks were placed. */
+  private int offerWorkers(WaitingJob job, List<Integer> workerIds) {
+    long lastTaskId = tip.getState().getLastTaskId();
+    WorkerRequest remaining = client.fillSlots(job.name, workerIds);
+    int placedCount = (int) (tip.getState().getLastTaskId() - lastTaskId);
+    if (remaining != null && placedCount > 0) {
+      job.recordPlacements(tip.getSequence(), workerIds);
     }
+    updateRequest(job.name, remaining);
+    return placedCount;
   }
 
-  private void planRemainder(@Nullable WorkerRequest request) {
-    if (request != null) {
-      planOnTip(request);
-    }
-  }
-
-  private Evaluation.Builder createEvaluation(WorkerRequest request) {
-    JobSpec spec = request.spec();
-    Evaluation.Builder evaluation =
-        Evaluation.newBuilder()
-            .setJobName(request.jobName())
-            .setResources(spec.getTask().getResources())
-            .setPlacement(spec.getPlacement())
-            .setTaskCount(Math.min(request.taskCount(), 500))
-            .addAllAvoidedWorkerIds(request.avoidedWorkerIds());
-    if (!spec.getPlacement().getSpread().isEmpty()
-        || Fit.requiresDistinctHosts(spec.getPlacement())) {
-      for (Slot slot : getJob(request.jobName()).slots().toList()) {
-        if (slot.hasTask()) {
-          evaluation.addOccupiedWorkerIds(slot.getTask().getWorkerId());
-        }
+  private void recordConflicts(WaitingJob job, List<Integer> workerIds, int placedCount) {
+    for (int workerId : workerIds) {
+      WorkerState worker = tip.getState().findWorker(workerId);
+      if (placedCount == 0
+          || worker == null
+          || job.countFits(worker) == 0
+          || !job.acceptsWorker(tip.getState(), worker)
+          || wakeUps.isOwed(worker, job.rank)) {
+        job.conflictingWorkerIds.add(workerId);
       }
     }
-    return evaluation;
   }
 
-  private JobState getJob(String jobName) {
-    return Objects.requireNonNull(tip.getState().findJob(jobName), jobName);
-  }
-
-  private void planOnTip(WorkerRequest request) {
-    if (request.spec().getType() == JobType.SYSTEM) {
-      blockJob(
-          request,
-          "%d eligible workers lack the CPU, memory or ports for the task"
-              .formatted(request.taskCount()));
-      return;
-    }
-    planner.synchronizeState(tip.getState());
-    counters.plansOnTip.increment();
-    Plan plan =
-        planner.createPlan(
-            createEvaluation(request)
-                .addAllAvoidedWorkerIds(preemptions.getHeldWorkerIds())
-                .build());
-    long lastTaskId = tip.getState().getLastTaskId();
-    WorkerRequest remaining =
-        plan.getWorkerIdsCount() == 0
-            ? request
-            : client.fillSlots(request.jobName(), plan.getWorkerIdsList());
-    if (remaining == null) {
-      return;
-    }
-    if (!plan.getBlockedReason().isEmpty()) {
-      blockJob(remaining, plan.getBlockedReason());
-    } else if (lastTaskId == tip.getState().getLastTaskId()) {
-      blockJob(remaining, "the free capacity is held for a job of higher priority");
+  private void finishPlan(WaitingJob job, Plan plan) {
+    job.forgetPlacements(plan.getSequence() - WaitingJob.MAX_PLANNER_LAG);
+    if (!plan.getError().isEmpty()) {
+      shortages.recordReason(job, "the search for workers failed: " + plan.getError(), true);
+      shortages.retrySoon(job);
+    } else if (plan.hasShortage()) {
+      shortages.blockJob(job, plan);
+    } else if (job.conflictingWorkerIds.size() > MAX_CONFLICT_COUNT) {
+      // The planners' snapshots need time to catch up.
+      job.conflictingWorkerIds.clear();
+      timers.setTimer(job, Shortages.MIN_RETRY_NANOS, /* isPeriodic= */ false);
     } else {
-      client.markDirty(request.jobName());
+      job.needsAnotherSearch = true;
+    }
+    job.evaluationId = 0;
+    waitingJobs.updateBlockedCount(job);
+    if (job.needsAnotherSearch) {
+      startSearch(job, false);
     }
   }
 
-  private void blockJob(WorkerRequest request, String reason) {
-    String jobName = request.jobName();
-    blockedJobs.addJob(jobName, request.spec());
-    // Capacity that is freed later must be compared with the state that blocked this job.
-    pollImprovedWorkers();
-    preemptions.preemptTasks(request);
-    String newReason =
-        preemptions.hasExitingVictims(jobName) ? "waiting for preempted tasks to exit" : reason;
-    JobState job = getJob(jobName);
-    if (!job.job().getBlockedReason().equals(newReason)) {
-      tip.commitTransaction(
-          JobWrite.newBuilder()
-              .setName(jobName)
-              .setJob(job.job().toBuilder().setBlockedReason(newReason)));
+  private boolean offerNextWorker(boolean bulk) {
+    if (!wakeUps.hasQueuedWorkers(bulk)) {
+      return false;
+    }
+    WakeUps.Offer offer = wakeUps.findOffer(bulk);
+    if (offer != null) {
+      WaitingJob job = offer.job();
+      long lastTaskId = tip.getState().getLastTaskId();
+      List<Integer> workerIds = Collections.nCopies(offer.taskCount(), offer.worker().id());
+      client.runGuarded(job.name, () -> offerWorkers(job, workerIds));
+      if (tip.getState().getLastTaskId() == lastTaskId) {
+        wakeUps.declineOffer(offer);
+      } else if (job.isUnsatisfiable && job.position != null && job.getTaskCount() > 0) {
+        job.isUnsatisfiable = false;
+        timers.requestSearch(job);
+      }
+    }
+    return true;
+  }
+
+  private boolean checkNextHold() {
+    WorkerState held = holds.pollUncheckedWorker();
+    if (held == null) {
+      return false;
+    }
+    String jobName = held.worker().getHold().getJobName();
+    if (waitingJobs.findJob(jobName) == null) {
+      // A new leader may not have reconciled the job yet.
+      client.runGuarded(jobName, () -> resumeJob(jobName));
+    }
+    holds.checkHold(held, waitingJobs.findJob(jobName));
+    return true;
+  }
+
+  private void resumeJob(String jobName) {
+    WorkerRequest request = client.fillSlots(jobName, List.of());
+    if (request != null) {
+      updateRequest(jobName, request);
     }
   }
 }

@@ -1,122 +1,121 @@
 package dev.tiller.core.controller;
 
-import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobWrite;
+import dev.tiller.core.model.Preemption;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
-import dev.tiller.core.scheduler.Preemption;
+import dev.tiller.core.scheduler.Fit;
+import dev.tiller.core.scheduler.PreemptibleCapacities;
+import dev.tiller.core.scheduler.Ranks;
 import dev.tiller.core.state.AssignedSlot;
+import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.Comparator;
-import java.util.TreeSet;
+import dev.tiller.core.state.WorkerUsage;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Stops tasks of lower priority for a blocked job, and holds their workers until all have exited,
- * so that smaller tasks do not take the capacity piece by piece.
- */
+/** Checks a plan's victims against the tip, stops them, and holds their workers. */
 final class Preemptions {
-  private record Hold(String jobName, int priority) {}
+  /** The capacity of one worker once its stopping tasks and the chosen victims have exited. */
+  private static final class Target {
+    final WorkerState worker;
+    final List<AssignedSlot> victims = new ArrayList<>();
+    WorkerUsage free;
+    int taskCount;
 
-  private record Deferred(int priority, String jobName) {}
-
-  /** A search for victims takes milliseconds, so only a burst of this many runs without delay. */
-  private static final int MAX_SEARCH_CREDIT = 20;
-
-  private final TreeSet<Deferred> deferredJobs =
-      new TreeSet<>(Comparator.comparingInt(Deferred::priority).thenComparing(Deferred::jobName));
-  private int searchCredit = MAX_SEARCH_CREDIT;
-  private final Tip tip;
-  private final Int2ObjectMap<Hold> holdsByWorker = new Int2ObjectLinkedOpenHashMap<>();
-
-  private int lowestPriority = Integer.MAX_VALUE;
-
-  Preemptions(Tip tip) {
-    this.tip = tip;
-  }
-
-  /** Keeps a lower bound, which spares the search for victims when no job could be one. */
-  void recordPriority(int priority) {
-    lowestPriority = Math.min(lowestPriority, priority);
-  }
-
-  boolean isHeldAgainst(int workerId, int priority) {
-    Hold hold = holdsByWorker.get(workerId);
-    return hold != null && hold.priority() > priority;
-  }
-
-  IntSet getHeldWorkerIds() {
-    return holdsByWorker.keySet();
-  }
-
-  boolean hasExitingVictims(String jobName) {
-    return holdsByWorker.values().stream().anyMatch(hold -> hold.jobName().equals(jobName));
-  }
-
-  /** Frees capacity for {@code demand}, unless the job's earlier victims are still exiting. */
-  void preemptTasks(WorkerRequest demand) {
-    String jobName = demand.jobName();
-    JobSpec spec = demand.spec();
-    if (spec.getPriority() <= lowestPriority || hasExitingVictims(jobName)) {
-      return;
-    }
-    Deferred deferred = new Deferred(spec.getPriority(), jobName);
-    if (searchCredit == 0) {
-      deferredJobs.add(deferred);
-      return;
-    }
-    searchCredit--;
-    deferredJobs.remove(deferred);
-    for (Preemption.Choice choice :
-        Preemption.selectVictims(
-            tip.getState(),
-            spec,
-            demand.taskCount(),
-            demand.mayUseWorker().and(workerId -> !holdsByWorker.containsKey(workerId)))) {
-      for (AssignedSlot victim : choice.victims()) {
-        if (!Slots.isStopping(victim.slot().getTask())) {
-          tip.commitTransaction(
-              JobWrite.newBuilder()
-                  .setName(victim.jobName())
-                  .addPutSlots(TaskEnds.orderStop(victim.slot(), StopReason.PREEMPTED)));
+    Target(WorkerState worker) {
+      this.worker = worker;
+      free = worker.capacity();
+      for (AssignedSlot assigned : worker.slots()) {
+        if (!Slots.isStopping(assigned.slot().getTask())) {
+          free = free.minus(WorkerUsage.ofSlot(assigned.slot()));
         }
       }
-      if (hasStoppingTask(choice.workerId())) {
-        holdsByWorker.put(choice.workerId(), new Hold(jobName, spec.getPriority()));
-      }
     }
   }
 
-  /** Call it once a tick. It allows one more search, and returns the job that should have it. */
-  @Nullable String pollDeferredJob() {
-    searchCredit = Math.min(searchCredit + 1, MAX_SEARCH_CREDIT);
-    Deferred deferred = deferredJobs.pollLast();
-    return deferred == null ? null : deferred.jobName();
+  private final Tip tip;
+  private final Holds holds;
+  private final Consumer<String> onVictimStopped;
+
+  /** {@code onVictimStopped} gets the victim's job. */
+  Preemptions(Tip tip, Holds holds, Consumer<String> onVictimStopped) {
+    this.tip = tip;
+    this.holds = holds;
+    this.onVictimStopped = onVictimStopped;
   }
 
-  /** Ends the holds whose victims have exited, and returns their workers. */
-  IntList releaseHolds(Consumer<String> onJobReleased) {
-    IntList releasedIds = new IntArrayList();
-    for (Int2ObjectMap.Entry<Hold> entry : holdsByWorker.int2ObjectEntrySet()) {
-      if (!hasStoppingTask(entry.getIntKey())) {
-        releasedIds.add(entry.getIntKey());
-        onJobReleased.accept(entry.getValue().jobName());
+  /** Frees capacity for at most {@code maxTaskCount} tasks, and returns for how many it did. */
+  int preemptTasks(WaitingJob job, List<Preemption> preemptions, int maxTaskCount) {
+    Map<Integer, Target> targets = new LinkedHashMap<>();
+    int taskCount = 0;
+    for (int index = 0; index < preemptions.size() && taskCount < maxTaskCount; index++) {
+      Preemption preemption = preemptions.get(index);
+      Target target =
+          targets.computeIfAbsent(preemption.getWorkerId(), workerId -> findTarget(job, workerId));
+      if (target != null && addTask(job, target, preemption.getVictimTaskIdsList())) {
+        taskCount++;
       }
     }
-    releasedIds.forEach(holdsByWorker::remove);
-    return releasedIds;
+    for (Target target : targets.values()) {
+      target.victims.forEach(this::stopVictim);
+      if (target.taskCount > 0) {
+        holds.holdWorker(target.worker.id(), job, target.taskCount);
+      }
+    }
+    return taskCount;
   }
 
-  private boolean hasStoppingTask(int workerId) {
+  private @Nullable Target findTarget(WaitingJob job, int workerId) {
     WorkerState worker = tip.getState().findWorker(workerId);
-    return worker != null
-        && worker.slots().stream()
-            .anyMatch(assigned -> Slots.isStopping(assigned.slot().getTask()));
+    if (worker == null
+        || !job.acceptsWorker(tip.getState(), worker)
+        || !job.request.mayUseWorker().test(workerId)
+        || !Fit.matchesPlacement(worker.info(), job.request.spec().getPlacement())
+        || (worker.worker().getHold().getAwaitedTaskCount() > 0
+            && worker.worker().getHold().getJobName().equals(job.name))) {
+      return null;
+    }
+    tip.addWork(worker.getSlotCount());
+    return new Target(worker);
+  }
+
+  /** Takes only the victims that are still needed, and none unless the task then fits. */
+  private boolean addTask(WaitingJob job, Target target, List<Long> victimTaskIds) {
+    List<AssignedSlot> victims = new ArrayList<>();
+    WorkerUsage free = target.free;
+    for (long taskId : victimTaskIds) {
+      AssignedSlot victim = target.worker.findSlotOfTask(taskId);
+      if (!Fit.coversDemand(free, job.demand)
+          && victim != null
+          && !Slots.isStopping(victim.slot().getTask())
+          && PreemptibleCapacities.getVictimPriority(tip.getState(), victim.jobName())
+              < Ranks.getPriority(job.rank)) {
+        victims.add(victim);
+        free = free.plus(WorkerUsage.ofSlot(victim.slot()));
+      }
+    }
+    if (!Fit.coversDemand(free, job.demand)) {
+      return false;
+    }
+    target.victims.addAll(victims);
+    target.free = free.minus(job.demand);
+    target.taskCount++;
+    return true;
+  }
+
+  private void stopVictim(AssignedSlot victim) {
+    JobState job = Objects.requireNonNull(tip.getState().findJob(victim.jobName()));
+    tip.commitTransaction(
+        JobWrite.newBuilder()
+            .setName(job.name())
+            .addPutSlots(
+                TaskEnds.orderStop(job, victim.slot(), StopReason.PREEMPTED, tip.getWallMillis())));
+    onVictimStopped.accept(job.name());
   }
 }

@@ -329,7 +329,9 @@ final class Reconciler {
 
   private void clearBlockedReason(JobGoal goal, SlotTable table) {
     if (table.countVacancies() == 0 && !goal.job().job().getBlockedReason().isEmpty()) {
-      writeRecord(goal.job().name(), goal.job().job().toBuilder().clearBlockedReason());
+      writeRecord(
+          goal.job().name(),
+          goal.job().job().toBuilder().clearBlockedReason().clearWaitingSinceUs());
     }
   }
 

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /** Adds to one edit what a job's flagged slots need, until the edit is full. */
 final class SlotDecisions {
@@ -131,20 +130,12 @@ final class SlotDecisions {
 
   /** Starts the job's task on each of {@code workerIds} whose slot is a vacancy. */
   void fillWorkerSlots(SlotClassifier classifier, List<Integer> workerIds) {
-    for (int workerId : workerIds.isEmpty() ? listVacancies() : workerIds) {
+    for (int workerId : workerIds) {
       table.refreshSlot(classifier, workerId);
       if (table.hasFlag(workerId, SlotFlag.LOCAL_VACANCY) && !edit.hasEdited(workerId)) {
         startOnOwnWorker(workerId);
       }
     }
-  }
-
-  private List<Integer> listVacancies() {
-    SlotFlag flag = table.getFirstVacancyFlag();
-    return IntStream.iterate(
-            table.findNext(flag, 0), index -> index >= 0, index -> table.findNext(flag, index + 1))
-        .boxed()
-        .toList();
   }
 
   /**

@@ -27,10 +27,6 @@ final class TaskEnds {
     return Slots.isFailure(reason) || (reason == StopReason.COMPLETED && type != JobType.BATCH);
   }
 
-  static Slot orderStop(Slot slot, StopReason reason) {
-    return slot.toBuilder().setTask(slot.getTask().toBuilder().setStopReason(reason)).build();
-  }
-
   /** The job must be reconciled afterwards, which ends the task's {@code shutdown_delay}. */
   static Slot orderStop(JobState job, Slot slot, StopReason reason, long wallMillis) {
     Task.Builder task = slot.getTask().toBuilder().setStopReason(reason);

@@ -2,7 +2,6 @@ package dev.tiller.core.controller;
 
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.Entry;
-import dev.tiller.core.model.Evaluation;
 import dev.tiller.core.model.IdempotencyKey;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobWrite;
@@ -18,7 +17,6 @@ import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.model.WorkerReports;
 import dev.tiller.core.model.WorkerSession;
-import dev.tiller.core.scheduler.Planner;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.EntryApplier;
 import java.util.List;
@@ -28,10 +26,9 @@ import java.util.random.RandomGenerator;
  * Runs a controller on a private copy of the state so that the JVM compiles the leader's code
  * before a failover or a deploy wave needs it. journal/cold-code.md has the figures.
  */
-public final class WarmUpRun implements PlannerPool {
+public final class WarmUpRun {
   private final Tip tip;
   private final Controller controller;
-  private final Planner planner;
   private final RandomGenerator random;
   private ClusterState applied;
 
@@ -40,8 +37,9 @@ public final class WarmUpRun implements PlannerPool {
     this.random = random;
     this.tip = new Tip(state, 0, state.getHead().getTerm());
     tip.setTime(1, wallMillis);
-    this.planner = new Planner(random);
-    this.controller = new Controller(tip, this, random, new ControllerCounters(_ -> {}));
+    InlinePlanners planners = new InlinePlanners(tip, random);
+    this.controller = new Controller(tip, planners, random, new ControllerCounters(_ -> {}));
+    planners.setPlanReceiver(controller::addPlan);
   }
 
   /** Submits, updates, scales, stops and resubmits each job. Returns the private state. */
@@ -50,17 +48,6 @@ public final class WarmUpRun implements PlannerPool {
     WarmUpRun run = new WarmUpRun(state, random, wallMillis);
     specs.forEach(run::changeJob);
     return run.applied;
-  }
-
-  @Override
-  public List<Integer> getCaughtUpServerIds() {
-    return List.of(1);
-  }
-
-  @Override
-  public void sendEvaluations(int serverId, List<Evaluation> evaluations) {
-    planner.synchronizeState(applied);
-    evaluations.forEach(evaluation -> controller.addPlan(planner.createPlan(evaluation)));
   }
 
   private void changeJob(JobSpec spec) {

@@ -1,6 +1,7 @@
 package dev.tiller.core.scheduler;
 
-import dev.tiller.core.model.Constraint;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.tiller.core.model.Placement;
 import dev.tiller.core.model.WorkerInfo;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -16,11 +17,22 @@ final class AttributeIndex {
   private static final int MAX_COLUMN_COUNT = 64;
   private static final int MAX_FILTER_COUNT = 512;
 
+  private static final int UNITS_PER_COLUMN_CELL = 10;
+
+  /** Stands for every attribute that no worker has. */
+  private static final String ABSENT_ATTRIBUTE = "";
+
+  private final WorkMeter meter;
+  private final Multiset<String> attributeNames = HashMultiset.create();
   private final Int2ObjectOpenHashMap<WorkerInfo> infosByWorkerId = new Int2ObjectOpenHashMap<>();
   private final IntArrayList workerIds = new IntArrayList();
   private final Map<String, AttributeColumn> columns = new HashMap<>();
-  private final LinkedHashMap<Constraint, ConstraintFilter> filters =
+  private final LinkedHashMap<AttributeRule, ConstraintFilter> filters =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+
+  AttributeIndex(WorkMeter meter) {
+    this.meter = meter;
+  }
 
   /** A null {@code info} removes the worker. */
   void updateWorker(int workerId, @Nullable WorkerInfo info) {
@@ -30,6 +42,16 @@ final class AttributeIndex {
       workerIds.rem(workerId);
     } else if (previous == null) {
       workerIds.add(workerId);
+    }
+    if (previous != null) {
+      AttributeRule.listAttributeNames(previous).forEach(attributeNames::remove);
+    }
+    if (info != null) {
+      for (String attribute : AttributeRule.listAttributeNames(info)) {
+        if (attributeNames.add(attribute, 1) == 0 && columns.containsKey(ABSENT_ATTRIBUTE)) {
+          filters.keySet().removeIf(rule -> rule.attribute().equals(attribute));
+        }
+      }
     }
     boolean hasManyUnusedValues = false;
     for (AttributeColumn column : columns.values()) {
@@ -56,10 +78,13 @@ final class AttributeIndex {
   }
 
   /** The result is valid until the next call of {@link #updateWorker}. */
-  AttributeColumn getColumn(String attribute) {
+  AttributeColumn getColumn(String name) {
+    String attribute = attributeNames.contains(name) ? name : ABSENT_ATTRIBUTE;
     AttributeColumn column = columns.get(attribute);
     if (column == null) {
       if (columns.size() == MAX_COLUMN_COUNT) {
+        // The first columns are built once, whatever the effort. Replacing them can recur.
+        meter.addUnits((long) UNITS_PER_COLUMN_CELL * workerIds.size());
         clearColumns();
       }
       column = new AttributeColumn(attribute);
@@ -73,19 +98,19 @@ final class AttributeIndex {
 
   /** The result is valid until the next call of {@link #updateWorker}. */
   ConstraintFilter[] getFilters(Placement placement) {
-    List<Constraint> constraints = Fit.listAttributeConstraints(placement);
-    var result = new ConstraintFilter[constraints.size()];
+    List<AttributeRule> rules = AttributeRule.listRules(placement);
+    var result = new ConstraintFilter[rules.size()];
     for (int i = 0; i < result.length; i++) {
-      result[i] = getFilter(constraints.get(i));
+      result[i] = getFilter(rules.get(i));
     }
     return result;
   }
 
-  private ConstraintFilter getFilter(Constraint constraint) {
-    ConstraintFilter filter = filters.get(constraint);
+  private ConstraintFilter getFilter(AttributeRule rule) {
+    ConstraintFilter filter = filters.get(rule);
     if (filter == null) {
-      filter = new ConstraintFilter(constraint, getColumn(constraint.getAttribute()));
-      filters.put(constraint, filter);
+      filter = new ConstraintFilter(rule, getColumn(rule.attribute()), meter);
+      filters.put(rule, filter);
       if (filters.size() > MAX_FILTER_COUNT) {
         filters.pollFirstEntry();
       }

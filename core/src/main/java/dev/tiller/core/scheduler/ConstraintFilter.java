@@ -1,17 +1,18 @@
 package dev.tiller.core.scheduler;
 
-import dev.tiller.core.model.Constraint;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Evaluates one constraint lazily, at most once for each distinct value of its attribute. */
+/** Evaluates one rule lazily, at most once for each distinct value of its attribute. */
 final class ConstraintFilter {
   private static final byte UNKNOWN = 0;
   private static final byte ACCEPTED = 1;
   private static final byte REJECTED = 2;
 
-  private final Constraint constraint;
+  private final AttributeRule rule;
+  private final @Nullable Regexp regexp;
+  private final WorkMeter meter;
   private final AttributeColumn column;
   private byte[] resultsByValueId = new byte[0];
   private long rejectionCount;
@@ -21,13 +22,15 @@ final class ConstraintFilter {
 
   private int enumeratedValueCount;
 
-  ConstraintFilter(Constraint constraint, AttributeColumn column) {
-    this.constraint = constraint;
+  ConstraintFilter(AttributeRule rule, AttributeColumn column, WorkMeter meter) {
+    this.rule = rule;
+    this.regexp = rule.findRegexp();
+    this.meter = meter;
     this.column = column;
   }
 
-  Constraint getConstraint() {
-    return constraint;
+  AttributeRule getRule() {
+    return rule;
   }
 
   boolean acceptsWorker(int workerId) {
@@ -45,10 +48,21 @@ final class ConstraintFilter {
               resultsByValueId, Math.max(column.getValueCount(), 2 * resultsByValueId.length));
     }
     if (resultsByValueId[valueId] == UNKNOWN) {
-      resultsByValueId[valueId] =
-          Fit.matchesValue(constraint, column.getValue(valueId)) ? ACCEPTED : REJECTED;
+      resultsByValueId[valueId] = evaluateRule(column.getValue(valueId)) ? ACCEPTED : REJECTED;
     }
     return resultsByValueId[valueId] == ACCEPTED;
+  }
+
+  private boolean evaluateRule(@Nullable String value) {
+    meter.addUnits(1 + rule.values().size());
+    if (regexp == null || value == null) {
+      return rule.acceptsValue(value);
+    }
+    if (!regexp.passesPrefilter(value)) {
+      return false;
+    }
+    meter.addRegexpMatch();
+    return regexp.matchesValue(value);
   }
 
   /**
@@ -83,18 +97,17 @@ final class ConstraintFilter {
     if (enumeratedValueCount == valueCount) {
       return true;
     }
-    Constraint.Operator operator = constraint.getOperator();
-    if (operator == Constraint.Operator.EQUAL || operator == Constraint.Operator.IN) {
-      constraint.getValuesList().stream()
+    if (rule.isEnumerated()) {
+      rule.values().stream()
           .mapToInt(column::findValueId)
           .filter(valueId -> valueId >= enumeratedValueCount)
           .distinct()
           .forEach(acceptedValueIds::add);
     } else if (rejectionCount >= valueCount - enumeratedValueCount) {
       // Sampling has by now wasted as many steps as the enumeration takes.
-      for (int valueId = enumeratedValueCount; valueId < valueCount; valueId++) {
-        if (acceptsValue(valueId)) {
-          acceptedValueIds.add(valueId);
+      for (; enumeratedValueCount < valueCount; enumeratedValueCount++) {
+        if (acceptsValue(enumeratedValueCount)) {
+          acceptedValueIds.add(enumeratedValueCount);
         }
       }
     } else {

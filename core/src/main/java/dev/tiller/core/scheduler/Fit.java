@@ -1,30 +1,21 @@
 package dev.tiller.core.scheduler;
 
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.LoadingCache;
-import com.google.re2j.Pattern;
-import com.google.re2j.PatternSyntaxException;
 import dev.tiller.core.model.Constraint;
+import dev.tiller.core.model.Hold;
 import dev.tiller.core.model.Placement;
 import dev.tiller.core.model.Resources;
 import dev.tiller.core.model.Slot;
-import dev.tiller.core.model.Variable;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.model.WorkerInfo;
+import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.WorkerUsage;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a task fits on a worker, for planners and the controller alike. Thread-safe. */
 public final class Fit {
-  private static final String NAME_ATTRIBUTE = "name";
-  private static final String DATACENTER_ATTRIBUTE = "datacenter";
-  private static final LoadingCache<String, Optional<Pattern>> PATTERNS =
-      CacheBuilder.newBuilder().maximumSize(1024).build(CacheLoader.from(Fit::compilePattern));
+  /** Bounds the size of a worker's assignment. */
+  static final int MAX_SLOT_COUNT = 65_536;
 
   private Fit() {}
 
@@ -33,19 +24,23 @@ public final class Fit {
     return worker.status() == Worker.Status.READY && !worker.isDraining();
   }
 
-  /**
-   * Tests the datacenters and the attribute constraints. A worker that lacks a constraint's
-   * attribute satisfies only NOT_EQUAL.
-   */
+  /** Returns whether the worker is avoided because tasks fail on it that run elsewhere. */
+  public static boolean isFaulty(WorkerState worker) {
+    return worker.worker().getFault().getRetryAtMs() != 0;
+  }
+
+  /** Returns whether the worker's free capacity is held for a job that goes before this one. */
+  public static boolean isHeldAgainst(WorkerState worker, String jobName, long rank) {
+    Hold hold = worker.worker().getHold();
+    return worker.worker().hasHold()
+        && hold.getRank() <= rank
+        && !hold.getJobName().equals(jobName);
+  }
+
+  /** Tests the datacenters and the attribute constraints. */
   public static boolean matchesPlacement(WorkerInfo worker, Placement placement) {
-    if (placement.getDatacentersCount() > 0
-        && !placement.getDatacentersList().contains(worker.getDatacenter())) {
-      return false;
-    }
-    for (int i = 0; i < placement.getConstraintsCount(); i++) {
-      Constraint constraint = placement.getConstraints(i);
-      if (constraint.getOperator() != Constraint.Operator.DISTINCT_HOSTS
-          && !matchesValue(constraint, getAttribute(worker, constraint.getAttribute()))) {
+    for (AttributeRule rule : AttributeRule.listRules(placement)) {
+      if (!rule.acceptsValue(getAttribute(worker, rule.attribute()))) {
         return false;
       }
     }
@@ -55,8 +50,9 @@ public final class Fit {
   /** Tests CPU, memory and port count, as if {@code replaced} held nothing on the worker. */
   public static boolean hasCapacity(
       WorkerState worker, Resources resources, @Nullable Slot replaced) {
-    return coversDemand(
-        getFreeResources(worker).plus(WorkerUsage.ofSlot(replaced)), getDemand(resources));
+    return (replaced != null || worker.getSlotCount() < MAX_SLOT_COUNT)
+        && coversDemand(
+            getFreeResources(worker).plus(WorkerUsage.ofSlot(replaced)), getDemand(resources));
   }
 
   public static boolean requiresDistinctHosts(Placement placement) {
@@ -68,77 +64,50 @@ public final class Fit {
     return false;
   }
 
-  static WorkerUsage getDemand(Resources resources) {
+  /** Returns whether a slot of the job other than {@code slotIndex} is live on the worker. */
+  public static boolean hasOtherSlot(WorkerState worker, String jobName, int slotIndex) {
+    for (AssignedSlot assigned : worker.slots()) {
+      if (assigned.jobName().equals(jobName) && assigned.slot().getIndex() != slotIndex) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public static WorkerUsage getDemand(Resources resources) {
     return new WorkerUsage(
         resources.getCpuMillis(), resources.getMemoryMib(), resources.getPortNamesCount());
   }
 
   /** An amount is negative if the worker registered again with less than its tasks use. */
-  static WorkerUsage getFreeResources(WorkerState worker) {
+  public static WorkerUsage getFreeResources(WorkerState worker) {
     return worker.capacity().minus(worker.usage());
   }
 
-  static boolean coversDemand(WorkerUsage free, WorkerUsage demand) {
+  public static boolean coversDemand(WorkerUsage free, WorkerUsage demand) {
     return free.cpuMillis() >= demand.cpuMillis()
         && free.memoryMib() >= demand.memoryMib()
         && free.portCount() >= demand.portCount();
   }
 
-  /** Omits distinct_hosts, and expresses the datacenters as a constraint. */
-  static List<Constraint> listAttributeConstraints(Placement placement) {
-    List<Constraint> constraints = new ArrayList<>();
-    if (placement.getDatacentersCount() > 0) {
-      constraints.add(
-          Constraint.newBuilder()
-              .setAttribute(DATACENTER_ATTRIBUTE)
-              .setOperator(Constraint.Operator.IN)
-              .addAllValues(placement.getDatacentersList())
-              .build());
+  /** Returns how many tasks of {@code demand} fit in {@code free}. */
+  public static int countFits(WorkerUsage free, WorkerUsage demand) {
+    if (!coversDemand(free, demand)) {
+      return 0;
     }
-    for (int i = 0; i < placement.getConstraintsCount(); i++) {
-      if (placement.getConstraints(i).getOperator() != Constraint.Operator.DISTINCT_HOSTS) {
-        constraints.add(placement.getConstraints(i));
-      }
-    }
-    return constraints;
+    return Math.min(
+        countFits(free.portCount(), demand.portCount()),
+        Math.min(
+            countFits(free.cpuMillis(), demand.cpuMillis()),
+            countFits(free.memoryMib(), demand.memoryMib())));
   }
 
-  static @Nullable String getAttribute(WorkerInfo worker, String attribute) {
-    if (attribute.equals(NAME_ATTRIBUTE)) {
-      return worker.getName();
-    }
-    if (attribute.equals(DATACENTER_ATTRIBUTE)) {
-      return worker.getDatacenter();
-    }
-    for (Variable variable : worker.getAttributesList()) {
-      if (variable.getName().equals(attribute)) {
-        return variable.getValue();
-      }
-    }
-    return null;
+  private static int countFits(int freeAmount, int demandedAmount) {
+    return demandedAmount <= 0 ? MAX_SLOT_COUNT : freeAmount / demandedAmount;
   }
 
-  /** A malformed constraint, which only a damaged record can hold, matches nothing. */
-  static boolean matchesValue(Constraint constraint, @Nullable String value) {
-    return switch (constraint.getOperator()) {
-      case EQUAL, IN -> value != null && constraint.getValuesList().contains(value);
-      case NOT_EQUAL -> value == null || !constraint.getValuesList().contains(value);
-      case REGEXP ->
-          value != null
-              && constraint.getValuesCount() == 1
-              && PATTERNS
-                  .getUnchecked(constraint.getValues(0))
-                  .filter(pattern -> pattern.matcher(value).find())
-                  .isPresent();
-      case DISTINCT_HOSTS, UNRECOGNIZED -> false;
-    };
-  }
-
-  private static Optional<Pattern> compilePattern(String expression) {
-    try {
-      return Optional.of(Pattern.compile(expression));
-    } catch (PatternSyntaxException _) {
-      return Optional.empty();
-    }
+  /** Returns null if the worker lacks {@code attribute}. */
+  public static @Nullable String getAttribute(WorkerInfo worker, String attribute) {
+    return AttributeRule.getAttribute(worker, attribute);
   }
 }

@@ -1,207 +1,102 @@
 package dev.tiller.core.scheduler;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.core.model.Evaluation;
 import dev.tiller.core.model.Plan;
-import dev.tiller.core.state.WorkerUsage;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import dev.tiller.core.model.Shortage;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.PriorityQueue;
-import java.util.function.IntFunction;
-import java.util.function.IntPredicate;
-import java.util.random.RandomGenerator;
+import it.unimi.dsi.fastutil.ints.IntList;
 
-/** The search for the workers of one evaluation. Leaves the capacities as it found them. */
+/** The search for the workers of one evaluation's tasks. */
 final class PlanSearch {
-  /** The workers that share one value of the spread attribute. */
-  private record SpreadGroup(CandidatePool pool, int taskCount, int tieBreaker)
-      implements Comparable<SpreadGroup> {
-    @Override
-    public int compareTo(SpreadGroup other) {
-      return taskCount != other.taskCount
-          ? Integer.compare(taskCount, other.taskCount)
-          : Integer.compare(tieBreaker, other.tieBreaker);
-    }
-  }
-
-  /** A constraint that accepts at most 1/SELECTIVITY of the workers has them listed. */
-  private static final int SELECTIVITY = 16;
-
+  private final Candidates candidates;
   private final Evaluation evaluation;
-  private final WorkerCapacities capacities;
-  private final AttributeIndex attributes;
-  private final RandomGenerator random;
-  private final WorkerUsage demand;
-  private final ConstraintFilter[] filters;
-  private final boolean distinctHosts;
-  private final IntPredicate isEligible = this::isEligible;
-  private final IntArrayList chosenWorkerIds = new IntArrayList();
-  private final IntArrayList excludedWorkerIds = new IntArrayList();
+  private final PreemptibleCapacities preemptibleCapacities;
 
-  PlanSearch(
-      Evaluation evaluation,
-      WorkerCapacities capacities,
-      AttributeIndex attributes,
-      RandomGenerator random) {
-    this.evaluation = evaluation;
-    this.capacities = capacities;
-    this.attributes = attributes;
-    this.random = random;
-    demand = Fit.getDemand(evaluation.getResources());
-    filters = attributes.getFilters(evaluation.getPlacement());
-    distinctHosts = Fit.requiresDistinctHosts(evaluation.getPlacement());
+  PlanSearch(Candidates candidates, PreemptibleCapacities preemptibleCapacities) {
+    this.candidates = candidates;
+    this.evaluation = candidates.evaluation;
+    this.preemptibleCapacities = preemptibleCapacities;
   }
 
-  /**
-   * Call once. It may reorder {@code workerIds}. The plan has a blocked reason only if {@code
-   * explainsFailure}.
-   */
-  Plan createPlan(IntArrayList workerIds, boolean explainsFailure) {
-    try {
-      placeTasks(workerIds);
-      Plan.Builder plan = Plan.newBuilder().setEvaluationId(evaluation.getId());
-      for (int i = 0; i < chosenWorkerIds.size(); i++) {
-        plan.addWorkerIds(chosenWorkerIds.getInt(i));
+  /** Call it once, after {@link #placeTasks} unless the tasks are a system job's. */
+  Plan.Builder completePlan(Plan.Builder plan) {
+    if (evaluation.getKind() == Evaluation.Kind.SYSTEM_TASKS) {
+      placeSystemTasks();
+      // The planner does not know which of the workers' slots wait, so the controller chooses.
+      int taskCount = evaluation.getTaskCount() == 0 ? 0 : VictimSearch.MAX_WORKER_COUNT;
+      plan.setShortage(describeShortage(new WorkerSurvey(candidates), taskCount, true));
+    } else if (candidates.getMissingTaskCount() > 0) {
+      WorkerSurvey survey = new WorkerSurvey(candidates);
+      boolean lastResort = survey.needsLastResort();
+      if (lastResort) {
+        candidates.allowLastResort();
+        placeTasks();
+        survey = new WorkerSurvey(candidates);
       }
-      if (explainsFailure && !isComplete()) {
-        plan.setBlockedReason(
-            BlockedReason.describeFailures(attributes.getWorkerIds(), capacities, filters, demand));
-      }
-      return plan.build();
-    } finally {
-      for (int i = 0; i < chosenWorkerIds.size(); i++) {
-        capacities.releaseCapacity(chosenWorkerIds.getInt(i), demand);
-      }
-      for (int i = 0; i < excludedWorkerIds.size(); i++) {
-        capacities.setExcluded(excludedWorkerIds.getInt(i), false);
+      if (candidates.getMissingTaskCount() > 0) {
+        // One faulty server can mark any worker as disconnected, so that status must not cause a
+        // stop; only a majority can mark it as down.
+        int taskCount =
+            candidates.getMissingTaskCount()
+                - evaluation.getAwaitedTaskCount()
+                - survey.getDisconnectedFitCount();
+        plan.setShortage(describeShortage(survey, taskCount, lastResort));
       }
     }
+    IntList workerIds = candidates.getChosenWorkerIds();
+    for (int i = 0; i < workerIds.size(); i++) {
+      plan.addWorkerIds(workerIds.getInt(i));
+    }
+    return plan;
   }
 
-  private void placeTasks(IntArrayList workerIds) {
-    if (distinctHosts) {
-      for (int i = 0; i < evaluation.getOccupiedWorkerIdsCount(); i++) {
-        excludeWorker(evaluation.getOccupiedWorkerIds(i));
-      }
-    }
-    var avoidedWorkerIds = new IntArrayList();
-    for (int i = 0; i < evaluation.getAvoidedWorkerIdsCount(); i++) {
-      if (excludeWorker(evaluation.getAvoidedWorkerIds(i))) {
-        avoidedWorkerIds.add(evaluation.getAvoidedWorkerIds(i));
-      }
-    }
-    if (evaluation.getPlacement().getSpread().isEmpty()) {
-      fillPool(new CandidatePool(findCandidates(workerIds)));
-    } else {
-      spreadTasks(findCandidates(workerIds));
-    }
-    if (!isComplete()) {
-      for (int i = 0; i < avoidedWorkerIds.size(); i++) {
-        capacities.setExcluded(avoidedWorkerIds.getInt(i), false);
-      }
-      fillPool(new CandidatePool(avoidedWorkerIds));
-    }
-  }
-
-  /** Returns false if the worker is already excluded, or is not in the planner's snapshot. */
-  private boolean excludeWorker(int workerId) {
-    if (!attributes.containsWorker(workerId) || capacities.isExcluded(workerId)) {
-      return false;
-    }
-    capacities.setExcluded(workerId, true);
-    excludedWorkerIds.add(workerId);
-    return true;
-  }
-
-  /** Returns the shortest available list that contains every feasible worker. */
-  private IntArrayList findCandidates(IntArrayList workerIds) {
-    IntArrayList candidates = workerIds;
-    for (ConstraintFilter filter : filters) {
-      IntArrayList accepted = filter.findAcceptedWorkerIds(candidates.size() / SELECTIVITY);
-      if (accepted != null && accepted.size() < candidates.size()) {
-        candidates = accepted;
-      }
-    }
-    return candidates;
-  }
-
-  private void fillPool(CandidatePool pool) {
-    boolean placed = true;
-    while (placed && !isComplete()) {
-      placed = placeTask(pool);
-    }
-  }
-
-  private void spreadTasks(IntArrayList candidates) {
-    AttributeColumn column = attributes.getColumn(evaluation.getPlacement().getSpread());
-    if (candidates.size() > attributes.getWorkerIds().size() / SELECTIVITY) {
-      spreadOverValues(column, column.getValueIds(), column::getWorkerIds);
-      return;
-    }
-    var groups = new Int2ObjectOpenHashMap<IntArrayList>();
-    for (int i = 0; i < candidates.size(); i++) {
-      int workerId = candidates.getInt(i);
-      groups.computeIfAbsent(column.getValueId(workerId), _ -> new IntArrayList()).add(workerId);
-    }
-    spreadOverValues(column, new IntArrayList(groups.keySet()), groups::get);
-  }
-
-  /** Places each task in the group with the fewest tasks of the job, among those where it fits. */
-  private void spreadOverValues(
-      AttributeColumn column, IntArrayList valueIds, IntFunction<IntArrayList> getWorkerIds) {
-    var taskCountsByValueId = new Int2IntOpenHashMap();
-    for (int i = 0; i < evaluation.getOccupiedWorkerIdsCount(); i++) {
-      int workerId = evaluation.getOccupiedWorkerIds(i);
-      if (attributes.containsWorker(workerId)) {
-        taskCountsByValueId.addTo(column.getValueId(workerId), 1);
-      }
-    }
-    // Values without a task come first, in random order, so a small job visits only a few values.
-    var groups = new PriorityQueue<SpreadGroup>();
-    for (int i = 0; i < valueIds.size() && !isComplete(); i++) {
-      int valueId = valueIds.set(i + random.nextInt(valueIds.size() - i), valueIds.getInt(i));
-      valueIds.set(i, valueId);
-      var pool = new CandidatePool(getWorkerIds.apply(valueId));
-      int taskCount = taskCountsByValueId.get(valueId);
-      if (taskCount > 0 || placeTask(pool)) {
-        groups.add(new SpreadGroup(pool, Math.max(1, taskCount), random.nextInt()));
-      }
-    }
-    while (!isComplete() && !groups.isEmpty()) {
-      SpreadGroup group = groups.remove();
-      if (placeTask(group.pool())) {
-        groups.add(new SpreadGroup(group.pool(), group.taskCount() + 1, group.tieBreaker()));
+  private void placeSystemTasks() {
+    candidates.allowAvoidedWorkers();
+    candidates.allowLastResort();
+    IntArrayList workerIds = candidates.listWorkers();
+    for (int i = 0; i < workerIds.size() && evaluation.getTaskCount() > 0; i++) {
+      if (candidates.isEligible(workerIds.getInt(i))) {
+        candidates.chooseWorker(workerIds.getInt(i));
       }
     }
   }
 
-  private boolean placeTask(CandidatePool pool) {
-    int workerId = pool.chooseWorker(isEligible, demand, capacities, random);
-    if (workerId == CandidatePool.NO_WORKER) {
-      return false;
-    }
-    capacities.allocateCapacity(workerId, demand);
-    chosenWorkerIds.add(workerId);
-    if (distinctHosts) {
-      capacities.setExcluded(workerId, true);
-      excludedWorkerIds.add(workerId);
-    }
-    return true;
+  /** Returns whether every task has a worker. */
+  boolean placeTasks() {
+    boolean complete = fillGroups();
+    candidates.allowAvoidedWorkers();
+    return complete || (evaluation.getAvoidedWorkerIdsCount() > 0 && fillGroups());
   }
 
-  private boolean isEligible(int workerId) {
-    if (!capacities.acceptsDemand(workerId, demand)) {
-      return false;
-    }
-    for (ConstraintFilter filter : filters) {
-      if (!filter.acceptsWorker(workerId)) {
+  private boolean fillGroups() {
+    var groups = new SpreadGroups(candidates, candidates.listWorkers());
+    while (candidates.getMissingTaskCount() > 0) {
+      if (!groups.placeTask(Integer.MAX_VALUE)) {
         return false;
       }
     }
     return true;
   }
 
-  private boolean isComplete() {
-    return chosenWorkerIds.size() >= evaluation.getTaskCount();
+  private Shortage describeShortage(WorkerSurvey survey, int victimTaskCount, boolean lastResort) {
+    Shortage.Builder shortage =
+        Shortage.newBuilder()
+            .setReason(survey.formatReason())
+            .setMatchingWorkers(ByteString.copyFrom(survey.getMatchingWorkers().toByteArray()))
+            .setUnsatisfiable(survey.isUnsatisfiable())
+            .setLastResort(lastResort);
+    if (victimTaskCount > 0) {
+      var search = new VictimSearch(candidates, preemptibleCapacities);
+      shortage.addAllPreemptions(search.findPreemptions(survey.getHostIds(), victimTaskCount));
+      shortage.setContended(
+          shortage.getPreemptionsCount() < victimTaskCount
+              && search.hasVictims(survey.getContendedIds()));
+    }
+    if (victimTaskCount > 0 && shortage.getPreemptionsCount() == 0) {
+      shortage.addAllReservableWorkerIds(
+          ReservationSearch.findWorkers(candidates, survey.getHostIds()));
+    }
+    return shortage.build();
   }
 }

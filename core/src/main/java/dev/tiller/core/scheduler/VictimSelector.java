@@ -39,6 +39,10 @@ final class VictimSelector {
     return workerId;
   }
 
+  int getCandidateCount() {
+    return candidates.size();
+  }
+
   /**
    * Returns null if no set of candidates frees enough capacity. The highest priority among the
    * victims is the lowest possible, and no victim is redundant. The fewest victims in several

@@ -1,5 +1,6 @@
 package dev.tiller.core.scheduler;
 
+import dev.tiller.core.model.Worker;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.WorkerUsage;
 import java.util.Arrays;
@@ -9,15 +10,29 @@ import org.jspecify.annotations.Nullable;
  * Each worker's free resources, interleaved in one array so that a fit test reads adjacent memory.
  */
 final class WorkerCapacities {
+  // Flags that follow the snapshot.
+  static final int UNPLACEABLE = 1;
+  static final int DISCONNECTED = 1 << 1;
+  static final int FAULTY = 1 << 2;
+  static final int HELD = 1 << 3;
+  static final int AT_SLOT_LIMIT = 1 << 4;
+
+  // Flags that one search sets and clears.
+  static final int OCCUPIED = 1 << 5;
+  static final int AVOIDED = 1 << 6;
+  static final int FAILED = 1 << 7;
+  static final int CONFLICTING = 1 << 8;
+  private static final int SEARCH_FLAGS = OCCUPIED | AVOIDED | FAILED | CONFLICTING;
+
   private static final int CPU = 0;
   private static final int MEMORY = 1;
   private static final int PORTS = 2;
   private static final int FLAGS = 3;
   private static final int CPU_CAPACITY = 4;
   private static final int MEMORY_CAPACITY = 5;
-  private static final int STRIDE = 6;
-  private static final int PLACEABLE = 1;
-  private static final int EXCLUDED = 2;
+  private static final int PEERS = 6;
+  private static final int RECENT_TASKS = 7;
+  private static final int STRIDE = 8;
 
   private int[] cells = new int[0];
   // Sums over the placeable workers.
@@ -39,7 +54,19 @@ final class WorkerCapacities {
       cells[workerId * STRIDE + CPU_CAPACITY] = current.capacity().cpuMillis();
       cells[workerId * STRIDE + MEMORY_CAPACITY] = current.capacity().memoryMib();
     }
-    cells[workerId * STRIDE + FLAGS] = current != null && Fit.isPlaceable(current) ? PLACEABLE : 0;
+    if (previous != null && current != null) {
+      cells[workerId * STRIDE + RECENT_TASKS] +=
+          Math.max(0, current.getSlotCount() - previous.getSlotCount());
+    }
+    cells[workerId * STRIDE + FLAGS] = current == null ? UNPLACEABLE : computeFlags(current);
+  }
+
+  private static int computeFlags(WorkerState worker) {
+    return (Fit.isPlaceable(worker) ? 0 : UNPLACEABLE)
+        | (worker.status() == Worker.Status.DISCONNECTED && !worker.isDraining() ? DISCONNECTED : 0)
+        | (Fit.isFaulty(worker) ? FAULTY : 0)
+        | (worker.worker().hasHold() ? HELD : 0)
+        | (worker.getSlotCount() >= Fit.MAX_SLOT_COUNT ? AT_SLOT_LIMIT : 0);
   }
 
   private void addWorker(int workerId, WorkerState worker, int sign) {
@@ -53,11 +80,13 @@ final class WorkerCapacities {
   }
 
   void allocateCapacity(int workerId, WorkerUsage demand) {
+    cells[workerId * STRIDE + RECENT_TASKS]++;
     addToWorker(workerId, demand, -1);
     addToFreeTotals(demand, -1);
   }
 
   void releaseCapacity(int workerId, WorkerUsage demand) {
+    cells[workerId * STRIDE + RECENT_TASKS]--;
     addToWorker(workerId, demand, 1);
     addToFreeTotals(demand, 1);
   }
@@ -74,18 +103,38 @@ final class WorkerCapacities {
     cells[offset + PORTS] += sign * amounts.portCount();
   }
 
-  /** An excluded worker accepts no task. */
-  void setExcluded(int workerId, boolean excluded) {
+  int getFlags(int workerId) {
+    return cells[workerId * STRIDE + FLAGS];
+  }
+
+  void setFlag(int workerId, int flag, boolean isSet) {
     int offset = workerId * STRIDE + FLAGS;
-    cells[offset] = excluded ? cells[offset] | EXCLUDED : cells[offset] & ~EXCLUDED;
+    cells[offset] = isSet ? cells[offset] | flag : cells[offset] & ~flag;
   }
 
-  boolean isExcluded(int workerId) {
-    return (cells[workerId * STRIDE + FLAGS] & EXCLUDED) != 0;
+  /** Returns how many lasting tasks the job of the current search has on the worker. */
+  int getPeerCount(int workerId) {
+    return cells[workerId * STRIDE + PEERS];
   }
 
-  boolean isPlaceable(int workerId) {
-    return (cells[workerId * STRIDE + FLAGS] & PLACEABLE) != 0;
+  void addPeers(int workerId, int count) {
+    cells[workerId * STRIDE + PEERS] += count;
+  }
+
+  void clearSearchMarks(int workerId) {
+    setFlag(workerId, SEARCH_FLAGS, false);
+    cells[workerId * STRIDE + PEERS] = 0;
+  }
+
+  int getRecentTaskCount(int workerId) {
+    return cells[workerId * STRIDE + RECENT_TASKS];
+  }
+
+  /** No amount may be held by {@link #allocateCapacity}. */
+  void decayRecentTaskCounts(long halvingCount) {
+    for (int offset = RECENT_TASKS; offset < cells.length; offset += STRIDE) {
+      cells[offset] >>= (int) Math.min(halvingCount, Integer.SIZE - 1);
+    }
   }
 
   WorkerUsage getFreeResources(int workerId) {
@@ -108,9 +157,11 @@ final class WorkerCapacities {
             >= fraction * cells[offset + MEMORY_CAPACITY];
   }
 
-  boolean acceptsDemand(int workerId, WorkerUsage demand) {
-    return cells[workerId * STRIDE + FLAGS] == PLACEABLE
-        && Fit.coversDemand(getFreeResources(workerId), demand);
+  /** Returns whether the worker's total CPU and memory cover {@code demand}. */
+  boolean isLargeEnough(int workerId, WorkerUsage demand) {
+    int offset = workerId * STRIDE;
+    return cells[offset + CPU_CAPACITY] >= demand.cpuMillis()
+        && cells[offset + MEMORY_CAPACITY] >= demand.memoryMib();
   }
 
   /**

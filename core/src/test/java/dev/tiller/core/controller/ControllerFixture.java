@@ -40,8 +40,11 @@ public final class ControllerFixture {
   public static final List<Member> MEMBERS =
       List.of(createVoter(1), createVoter(2), createVoter(3));
 
+  /** It answers at once. The evaluations of other servers collect in {@link #evaluations}. */
+  static final int LOCAL_PLANNER_ID = 1;
+
   final List<Evaluation> evaluations = new ArrayList<>();
-  List<Integer> plannerIds = List.of();
+  List<Integer> plannerIds = List.of(LOCAL_PLANNER_ID);
   List<Attestation> attestations = List.of();
   Controller controller;
   Tip tip;
@@ -80,8 +83,8 @@ public final class ControllerFixture {
   void changeLeader() {
     tip = new Tip(applied, 1, ++term);
     tip.setTime(nowMillis * 1_000_000, nowMillis);
-    PlannerPool pool =
-        new PlannerPool() {
+    InlinePlanners pool =
+        new InlinePlanners(tip, new Random(term)) {
           @Override
           public List<Integer> getCaughtUpServerIds() {
             return plannerIds;
@@ -89,10 +92,15 @@ public final class ControllerFixture {
 
           @Override
           public void sendEvaluations(int serverId, List<Evaluation> sent) {
-            evaluations.addAll(sent);
+            if (serverId == LOCAL_PLANNER_ID) {
+              super.sendEvaluations(serverId, sent);
+            } else {
+              evaluations.addAll(sent);
+            }
           }
         };
     controller = new Controller(tip, pool, new Random(term), new ControllerCounters(_ -> {}));
+    pool.setPlanReceiver(controller::addPlan);
     controller.recordClusterInfo(MEMBERS, 1);
     runUntilSettled();
   }

@@ -1,5 +1,6 @@
 package dev.tiller.core.controller;
 
+import static dev.tiller.core.controller.ControllerFixture.LOCAL_PLANNER_ID;
 import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -43,8 +44,8 @@ class PlacementTest {
   }
 
   @Test
-  void conflictingPlanIsCommittedInPartAndTheRestIsPlannedOnTheTip() {
-    fixture.plannerIds = List.of(2);
+  void conflictingPlanIsCommittedInPartAndTheRestIsPlannedLocally() {
+    fixture.plannerIds = List.of(LOCAL_PLANNER_ID, 2);
     fixture.putJob(createSpec("job", 2, 1000));
     assertThat(fixture.getTasks("job")).isEmpty();
 
@@ -60,7 +61,7 @@ class PlacementTest {
 
   @Test
   void unansweredEvaluationDelaysTheJobOnlyByItsTimeoutAndBacksOffTheServer() {
-    fixture.plannerIds = List.of(2);
+    fixture.plannerIds = List.of(LOCAL_PLANNER_ID, 2);
     fixture.putJob(createSpec("first", 1, 100));
     fixture.advanceBy(29);
     assertThat(fixture.getTasks("first")).isEmpty();

@@ -18,12 +18,16 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.tiller.core.model.Constraint;
 import dev.tiller.core.model.Evaluation;
+import dev.tiller.core.model.Occupancy;
 import dev.tiller.core.model.Placement;
 import dev.tiller.core.model.Plan;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.WorkerState;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.regex.Pattern;
 import net.jqwik.api.ForAll;
@@ -34,7 +38,14 @@ import org.junit.jupiter.api.Test;
 class PlannerTest {
   private static final Pattern FAILURE_COUNT = Pattern.compile("[:;] (\\d+) ");
 
-  private final Planner planner = new Planner(new Random(1));
+  private final Planner planner = new Planner(new Random(1), Effort.UNLIMITED);
+  private long nowNanos;
+
+  /** Each call is later than the previous plan stays pending. */
+  private Plan createPlan(ClusterState state, Evaluation.Builder evaluation) {
+    nowNanos += 20_000_000;
+    return planner.createPlan(state, evaluation.build(), nowNanos);
+  }
 
   /** One planner follows a history in which workers join, change, fill up and disappear. */
   @Property(seed = "1", tries = 40, shrinking = ShrinkingMode.OFF)
@@ -47,16 +58,12 @@ class PlannerTest {
       for (int i = random.nextInt(-10, 20); i > 0; i--) {
         state = putWorker(state, createRandomWorker(random.nextInt(200), random));
       }
-      planner.synchronizeState(state);
       Evaluation evaluation = createRandomEvaluation(random);
 
-      boolean reserves = seed % 2 == 0;
-      Plan plan =
-          reserves
-              ? planner.createPlanAndReserve(evaluation, step * 3_000_000L)
-              : planner.createPlan(evaluation);
+      boolean hasPending = seed % 2 == 0;
+      Plan plan = planner.createPlan(state, evaluation, step * (hasPending ? 3L : 20L) * 1_000_000);
 
-      ClusterState after = checkPlan(state, evaluation, plan, reserves);
+      ClusterState after = checkPlan(state, evaluation, plan, hasPending);
       history.add(random.nextBoolean() ? after : state);
     }
   }
@@ -67,22 +74,24 @@ class PlannerTest {
         .setTaskCount(random.nextInt(1, random.nextBoolean() ? 4 : 40))
         .setResources(createRandomResources(random))
         .setPlacement(createRandomPlacement(random))
-        .addAllOccupiedWorkerIds(random.ints(random.nextInt(20), 0, 210).boxed().toList())
+        .setOccupancy(
+            Occupancy.newBuilder()
+                .addAllLastingWorkerIds(random.ints(random.nextInt(20), 0, 210).boxed().toList()))
         .addAllAvoidedWorkerIds(random.ints(random.nextInt(20), 0, 210).boxed().toList())
         .build();
   }
 
   /** Checks each placement against an exhaustive search, and returns the state after the plan. */
   private static ClusterState checkPlan(
-      ClusterState initialState, Evaluation evaluation, Plan plan, boolean reserves) {
+      ClusterState initialState, Evaluation evaluation, Plan plan, boolean hasPending) {
     ClusterState state = initialState;
-    List<Integer> occupied = new ArrayList<>(evaluation.getOccupiedWorkerIdsList());
+    List<Integer> occupied = new ArrayList<>(evaluation.getOccupancy().getLastingWorkerIdsList());
     for (int workerId : plan.getWorkerIdsList()) {
       List<Integer> eligible = findEligibleWorkers(state, evaluation, occupied);
       assertThat(eligible).contains(workerId);
       eligible.removeAll(evaluation.getAvoidedWorkerIdsList());
-      // A reservation may hide the preferred workers.
-      if (!reserves && !eligible.isEmpty()) {
+      // A pending plan may hide the preferred workers.
+      if (!hasPending && !eligible.isEmpty()) {
         assertThat(eligible).contains(workerId);
         checkSpread(state, evaluation.getPlacement().getSpread(), occupied, eligible, workerId);
       }
@@ -92,17 +101,22 @@ class PlannerTest {
     assertThat(plan.getEvaluationId()).isEqualTo(evaluation.getId());
     if (plan.getWorkerIdsCount() < evaluation.getTaskCount()) {
       assertThat(findEligibleWorkers(state, evaluation, occupied)).isEmpty();
-      assertThat(plan.getBlockedReason()).isNotEmpty();
+      assertThat(BitSet.valueOf(plan.getShortage().getMatchingWorkers().toByteArray()).stream())
+          .containsExactlyElementsOf(
+              state.getWorkers().toList().stream()
+                  .filter(worker -> Fit.matchesPlacement(worker.info(), evaluation.getPlacement()))
+                  .map(WorkerState::id)
+                  .toList());
       assertThat(
               FAILURE_COUNT
-                  .matcher(plan.getBlockedReason())
+                  .matcher(plan.getShortage().getReason())
                   .results()
                   .mapToInt(match -> Integer.parseInt(match.group(1)))
                   .sum())
           .isEqualTo(state.getWorkers().size());
     } else {
       assertThat(plan.getWorkerIdsCount()).isEqualTo(evaluation.getTaskCount());
-      assertThat(plan.getBlockedReason()).isEmpty();
+      assertThat(plan.hasShortage()).isFalse();
     }
     return state;
   }
@@ -122,6 +136,12 @@ class PlannerTest {
             .map(id -> taskCounts.count(Fit.getAttribute(state.findWorker(id).info(), spread)))
             .toList();
     assertThat(eligibleCounts).allMatch(n -> n >= eligibleCounts.get(eligible.indexOf(chosen)));
+    String group = Fit.getAttribute(state.findWorker(chosen).info(), spread);
+    assertThat(eligible)
+        .filteredOn(
+            id -> Objects.equals(group, Fit.getAttribute(state.findWorker(id).info(), spread)))
+        .allMatch(
+            id -> Collections.frequency(occupied, id) >= Collections.frequency(occupied, chosen));
   }
 
   private static List<Integer> findEligibleWorkers(
@@ -149,10 +169,11 @@ class PlannerTest {
     state = putWorker(state, createWorker(4, 1000, 4096, "dc1", "r1"));
     state = putWorker(state, createWorker(5, 4000, 1024, "dc1", "r1"));
     state = putWorker(state, createWorker(6, 4000, 4096, "dc1", "r1"));
-    planner.synchronizeState(addSlot(state, "other", createSlot(6, createResources(1, 1, 4))));
+    state = addSlot(state, "other", createSlot(6, createResources(1, 1, 4)));
 
     Plan plan =
-        planner.createPlan(
+        createPlan(
+            state,
             Evaluation.newBuilder()
                 .setTaskCount(2)
                 .setResources(createResources(2000, 2048, 1))
@@ -161,11 +182,10 @@ class PlannerTest {
                         .addDatacenters("dc1")
                         .addConstraints(
                             createConstraint("meta.rack", Constraint.Operator.EQUAL, "r1"))
-                        .addConstraints(DISTINCT_HOSTS))
-                .build());
+                        .addConstraints(DISTINCT_HOSTS)));
 
     assertThat(plan.getWorkerIdsList()).containsExactly(3);
-    assertThat(plan.getBlockedReason())
+    assertThat(plan.getShortage().getReason())
         .isEqualTo(
             "no fit among 7 workers: 1 excluded by datacenter in [dc1]; 1 excluded by meta.rack ="
                 + " r1; 1 down, disconnected or draining; 1 excluded by distinct_hosts; 1 without"
@@ -174,46 +194,48 @@ class PlannerTest {
   }
 
   @Test
-  void reservationsKeepConsecutivePlansApartButNeverBlock() {
-    planner.synchronizeState(createUniformCluster(50, 1));
+  void pendingPlansKeepConsecutivePlansApartButNeverBlock() {
+    ClusterState state = createUniformCluster(50, 1);
     Evaluation wholeWorker = createEvaluation(1, 4000).build();
     List<Integer> workerIds = new ArrayList<>();
 
     for (int i = 0; i < 50; i++) {
-      workerIds.addAll(planner.createPlanAndReserve(wholeWorker, i).getWorkerIdsList());
+      workerIds.addAll(planner.createPlan(state, wholeWorker, i).getWorkerIdsList());
     }
 
     assertThat(workerIds).hasSize(50).doesNotHaveDuplicates();
-    assertThat(planner.createPlanAndReserve(wholeWorker, 50).getWorkerIdsList()).hasSize(1);
+    assertThat(planner.createPlan(state, wholeWorker, 50).getWorkerIdsList()).hasSize(1);
   }
 
   @Test
-  void reservationExpires() {
-    ClusterState state = createUniformCluster(2, 1);
-    planner.synchronizeState(addSlot(state, "other", createSlot(1, createResources(2000, 1, 0))));
+  void pendingPlanExpires() {
+    ClusterState state =
+        addSlot(createUniformCluster(2, 1), "other", createSlot(1, createResources(2000, 1, 0)));
     Evaluation evaluation = createEvaluation(1, 1000).build();
 
-    assertThat(planner.createPlanAndReserve(evaluation, 0).getWorkerIds(0)).isEqualTo(1);
-    assertThat(planner.createPlanAndReserve(evaluation, 19_999_999).getWorkerIds(0)).isEqualTo(0);
-    assertThat(planner.createPlanAndReserve(evaluation, 20_000_000).getWorkerIds(0)).isEqualTo(1);
+    assertThat(planner.createPlan(state, evaluation, 0).getWorkerIds(0)).isEqualTo(1);
+    assertThat(planner.createPlan(state, evaluation, 19_999_999).getWorkerIds(0)).isEqualTo(0);
+    assertThat(planner.createPlan(state, evaluation, 20_000_000).getWorkerIds(0)).isEqualTo(1);
   }
 
   @Test
   void packingLeavesIdleWorkersAndHeadroomOnTheOthers() {
     ClusterState state = createUniformCluster(1000, 1);
-    planner.synchronizeState(state);
-    Evaluation evaluation = createEvaluation(68_000, 50).build();
-    for (int workerId : planner.createPlan(evaluation).getWorkerIdsList()) {
-      state = addSlot(state, "job", createSlot(workerId, evaluation.getResources()));
+    Evaluation.Builder evaluation = createEvaluation(4, 50);
+    for (int i = 0; i < 17_000; i++) {
+      // Jobs arrive over days, not in a burst.
+      nowNanos += 10_000_000_000L;
+      for (int workerId : createPlan(state, evaluation).getWorkerIdsList()) {
+        state = addSlot(state, "other", createSlot(workerId, evaluation.getResources()));
+      }
     }
-    planner.synchronizeState(state);
 
-    Plan wholeWorkers = planner.createPlan(createEvaluation(1000, 4000).build());
+    Plan wholeWorkers = createPlan(state, createEvaluation(1000, 4000));
     Plan oneOnEachWorker =
-        planner.createPlan(
+        createPlan(
+            state,
             createEvaluation(1000, 100)
-                .setPlacement(Placement.newBuilder().addConstraints(DISTINCT_HOSTS))
-                .build());
+                .setPlacement(Placement.newBuilder().addConstraints(DISTINCT_HOSTS)));
 
     // At 85% allocation, an exact best fit gives 150 and 150, and a random fit 0 and about 900.
     assertThat(wholeWorkers.getWorkerIdsCount()).isGreaterThan(40);
@@ -221,18 +243,57 @@ class PlannerTest {
   }
 
   @Test
+  void quickPlannerPlacesSmallJobsAndGivesUpLongSearches() {
+    ClusterState state = createUniformCluster(10_000, 100);
+    Planner quick = new Planner(new Random(1), Effort.QUICK);
+    Planner thorough = new Planner(new Random(1), Effort.THOROUGH);
+    Evaluation tooLarge = createEvaluation(1, 5000).build();
+    Evaluation regexp =
+        createEvaluation(1, 1)
+            .setPlacement(
+                Placement.newBuilder()
+                    .addConstraints(
+                        createConstraint("name", Constraint.Operator.REGEXP, "[xy]{2}")))
+            .build();
+
+    assertThat(quick.createPlan(state, tooLarge, 0)).isNull();
+    assertThat(quick.createPlan(state, createEvaluation(1000, 1).build(), 0)).isNull();
+    assertThat(quick.createPlan(state, regexp, 0)).isNull();
+    assertThat(quick.createPlan(state, createEvaluation(50, 4000).build(), 0).getWorkerIdsList())
+        .hasSize(50);
+    assertThat(thorough.createPlan(state, tooLarge, 0).getShortage().getUnsatisfiable()).isTrue();
+    assertThat(thorough.createPlan(state, regexp, 0)).isNull();
+    assertThat(planner.createPlan(state, regexp, 0).getShortage().getReason())
+        .endsWith("10000 excluded by name regexp [xy]{2}");
+  }
+
+  @Test
+  void constraintOnAnAbsentAttributeMatchesTheFirstWorkerThatHasIt() {
+    ClusterState state = putWorker(ClusterState.EMPTY, createWorker(0, 4000, 4096, "dc0", null));
+    Evaluation.Builder evaluation =
+        createEvaluation(1, 1)
+            .setPlacement(
+                Placement.newBuilder()
+                    .addConstraints(createConstraint("meta.rack", Constraint.Operator.EQUAL, "r")));
+    assertThat(createPlan(state, evaluation).getWorkerIdsList()).isEmpty();
+
+    state = putWorker(state, createWorker(1, 4000, 4096, "dc0", "r"));
+
+    assertThat(createPlan(state, evaluation).getWorkerIdsList()).containsExactly(1);
+  }
+
+  @Test
   void constraintStaysCorrectWhileAttributeValuesChurn() {
     ClusterState state = createUniformCluster(3, 1);
     for (int i = 0; i < 3000; i++) {
       state = putWorker(state, createWorker(i % 3, 4000, 4096, "dc0", "rack-" + i));
-      planner.synchronizeState(state);
       Constraint constraint = createConstraint("meta.rack", Constraint.Operator.EQUAL, "rack-" + i);
 
       Plan plan =
-          planner.createPlan(
+          createPlan(
+              state,
               createEvaluation(2, 4000)
-                  .setPlacement(Placement.newBuilder().addConstraints(constraint))
-                  .build());
+                  .setPlacement(Placement.newBuilder().addConstraints(constraint)));
 
       assertThat(plan.getWorkerIdsList()).containsExactly(i % 3);
     }

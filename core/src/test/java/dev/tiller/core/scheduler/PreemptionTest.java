@@ -11,31 +11,74 @@ import static dev.tiller.core.scheduler.SchedulerFixtures.putJob;
 import static dev.tiller.core.scheduler.SchedulerFixtures.putWorker;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tiller.core.model.ChainHead;
+import dev.tiller.core.model.Evaluation;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.Occupancy;
+import dev.tiller.core.model.Plan;
+import dev.tiller.core.model.Preemption;
 import dev.tiller.core.model.Resources;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.Worker;
-import dev.tiller.core.scheduler.Preemption.Choice;
 import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Predicate;
-import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import org.junit.jupiter.api.Test;
 
 class PreemptionTest {
+  private static final int EXCLUDED_WORKER_ID = 2;
+
+  private record Choice(int workerId, List<AssignedSlot> victims) {}
+
+  private final Planner planner = new Planner(new Random(1), Effort.UNLIMITED);
   private ClusterState state = ClusterState.EMPTY;
+  private long nowNanos;
+
+  /** A job that is in the state has a task on worker 1. */
+  private Plan createPlan(JobSpec spec, int taskCount) {
+    boolean isSystemJob = spec.getType() == JobType.SYSTEM;
+    Occupancy.Builder occupancy = Occupancy.newBuilder();
+    if (state.findJob(spec.getName()) != null) {
+      occupancy.addLastingWorkerIds(1);
+    }
+    nowNanos += 1_000_000_000;
+    return planner.createPlan(
+        state,
+        Evaluation.newBuilder()
+            .setKind(isSystemJob ? Evaluation.Kind.SYSTEM_TASKS : Evaluation.Kind.TASKS)
+            .setJobName(spec.getName())
+            .setRank(Ranks.createRank(spec.getPriority(), isSystemJob, 1))
+            .setResources(spec.getTask().getResources())
+            .setPlacement(spec.getPlacement())
+            .setTaskCount(taskCount)
+            .setOccupancy(occupancy)
+            .addConflictingWorkerIds(EXCLUDED_WORKER_ID)
+            .build(),
+        nowNanos);
+  }
+
+  private List<Choice> listChoices(Plan plan) {
+    List<Choice> choices = new ArrayList<>();
+    for (Preemption preemption : plan.getShortage().getPreemptionsList()) {
+      WorkerState worker = state.findWorker(preemption.getWorkerId());
+      choices.add(
+          new Choice(
+              worker.id(),
+              preemption.getVictimTaskIdsList().stream().map(worker::findSlotOfTask).toList()));
+    }
+    return choices;
+  }
 
   @Property(seed = "1", tries = 400, shrinking = ShrinkingMode.OFF)
   void choicesAreValidMinimalAndComplete(@ForAll long seed) {
@@ -50,9 +93,16 @@ class PreemptionTest {
     state = addSlot(state, "urgent", createSlot(1, createResources(1, 1, 0)));
     int taskCount = random.nextInt(1, 12);
 
-    List<Choice> choices = Preemption.selectVictims(state, spec, taskCount, id -> id != 0);
+    Plan plan = createPlan(spec, taskCount);
 
-    assertThat(choices).hasSizeLessThanOrEqualTo(taskCount);
+    List<Choice> choices = listChoices(plan);
+    for (int workerId : plan.getWorkerIdsList()) {
+      state = addSlot(state, "urgent", createSlot(workerId, spec.getTask().getResources()));
+    }
+    if (spec.getType() != JobType.SYSTEM) {
+      taskCount -= plan.getWorkerIdsCount();
+      assertThat(choices).hasSizeLessThanOrEqualTo(taskCount);
+    }
     for (Choice choice : choices) {
       WorkerState worker = state.findWorker(choice.workerId());
       assertThat(choice.victims()).allMatch(slot -> isPreemptible(slot, spec.getPriority()));
@@ -128,7 +178,7 @@ class PreemptionTest {
         remaining = remaining.replaceSlot(slot.jobName(), slot.slot(), null, 1);
       }
     }
-    return worker.id() != 0
+    return worker.id() != EXCLUDED_WORKER_ID
         && Fit.isPlaceable(worker)
         && Fit.matchesPlacement(worker.info(), spec.getPlacement())
         && Fit.hasCapacity(remaining, spec.getTask().getResources(), null);
@@ -176,30 +226,27 @@ class PreemptionTest {
     JobSpec spec = createSpec("urgent", 50, createResources(1000, 1, 0)).build();
 
     state = putWorker(state, idleWorker.setStatus(Worker.Status.DISCONNECTED));
-    assertThat(Preemption.selectVictims(state, spec, 4, _ -> true)).isEmpty();
-    assertThat(Preemption.selectVictims(state, spec, 6, _ -> true)).hasSize(2);
+    assertThat(listChoices(createPlan(spec, 4))).isEmpty();
+    assertThat(listChoices(createPlan(spec, 6))).hasSize(2);
 
     state = putWorker(state, idleWorker.setStatus(Worker.Status.DOWN));
-    assertThat(Preemption.selectVictims(state, spec, 4, _ -> true)).hasSize(4);
+    assertThat(listChoices(createPlan(spec, 4))).hasSize(4);
   }
 
   @Test
-  void onlyVictimOfLargeClusterIsFoundWithinFewCalls() {
+  void onlyVictimOfLargeClusterIsFoundAtOnceAndAgainAfterAChangeOfPriority() {
     state = createUniformCluster(2000, 1);
     for (int i = 0; i < 8000; i++) {
       addTask("job-" + i, i == 4321 ? 10 : 50, i / 4, 1000);
     }
 
-    List<String> victims =
-        LongStream.range(1, 9)
-            .boxed()
-            .flatMap(sequence -> {
-              state = state.withHead(ChainHead.newBuilder().setSequence(sequence).build());
-              return selectVictimNames(1000).stream();
-            })
-            .toList();
+    assertThat(selectVictimNames(1000)).containsExactly("job-4321");
 
-    assertThat(victims).containsOnly("job-4321");
+    Resources resources = createResources(1000, 1, 0);
+    state = putJob(state, createSpec("job-4321", 50, resources).build(), "");
+    state = putJob(state, createSpec("job-77", 10, resources).build(), "");
+
+    assertThat(selectVictimNames(1000)).containsExactly("job-77");
   }
 
   private void addTask(String jobName, int priority, int workerId, int cpuMillis) {
@@ -210,7 +257,7 @@ class PreemptionTest {
 
   private List<String> selectVictimNames(int cpuMillis) {
     JobSpec spec = createSpec("urgent", 50, createResources(cpuMillis, 1, 0)).build();
-    return Preemption.selectVictims(state, spec, 1, _ -> true).stream()
+    return listChoices(createPlan(spec, 1)).stream()
         .flatMap(choice -> choice.victims().stream())
         .map(AssignedSlot::jobName)
         .toList();

@@ -19,10 +19,13 @@ import dev.tiller.core.state.WorkerState;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Builds states for the scheduler's tests without going through the log. */
 final class SchedulerFixtures {
   static final Constraint DISTINCT_HOSTS = createConstraint("", Constraint.Operator.DISTINCT_HOSTS);
+
+  private static final AtomicLong LAST_TASK_ID = new AtomicLong();
 
   private SchedulerFixtures() {}
 
@@ -96,7 +99,7 @@ final class SchedulerFixtures {
   static Placement createRandomPlacement(Random random) {
     Placement.Builder placement = Placement.newBuilder();
     for (int i = random.nextInt(-2, 3); i > 0; i--) {
-      placement.addDatacenters("dc" + random.nextInt(4));
+      placement.addDatacenters(random.nextInt(8) == 0 ? "dc*" : "dc" + random.nextInt(4));
     }
     for (int i = random.nextInt(3); i > 0; i--) {
       String rack = "r" + random.nextInt(5);
@@ -119,6 +122,7 @@ final class SchedulerFixtures {
 
   static Evaluation.Builder createEvaluation(int taskCount, int cpuMillis) {
     return Evaluation.newBuilder()
+        .setJobName("job")
         .setTaskCount(taskCount)
         .setResources(createResources(cpuMillis, 1, 0));
   }
@@ -127,6 +131,7 @@ final class SchedulerFixtures {
     return Slot.newBuilder()
         .setTask(
             Task.newBuilder()
+                .setId(LAST_TASK_ID.incrementAndGet())
                 .setWorkerId(workerId)
                 .setCpuMillis(resources.getCpuMillis())
                 .setMemoryMib(resources.getMemoryMib())

@@ -45,13 +45,24 @@ final class PlacementParser {
 
   static Placement parsePlacement(JobDefinition job, TaskTemplate task) {
     return Placement.newBuilder()
-        .addAllDatacenters(Fields.parseSet("datacenters", job.datacenters(), 64, Fields::parseName))
+        .addAllDatacenters(
+            Fields.parseSet(
+                "datacenters", job.datacenters(), 1000, PlacementParser::parseDatacenter))
         .addAllConstraints(
             Fields.parseList(
                 "constraints", job.constraints(), 32, PlacementParser::parseConstraint))
         .addAllConstraints(Capabilities.listImpliedConstraints(task))
         .setSpread(job.spread() == null ? "" : parseAttribute("spread", job.spread()))
         .build();
+  }
+
+  /** A trailing {@code *} stands for any suffix. */
+  private static String parseDatacenter(String field, @Nullable String text) {
+    String name = Fields.requirePresent(field, text);
+    if (!name.equals("*")) {
+      Fields.parseName(field, name.endsWith("*") ? name.substring(0, name.length() - 1) : name);
+    }
+    return name;
   }
 
   private static Constraint parseConstraint(String field, JobDefinition.Constraint constraint) {

@@ -245,8 +245,8 @@ public final class ServerMetrics implements AutoCloseable {
         controller.evaluationTimeouts);
     registerCounter(
         "leader.plans",
-        "Last attempts, which the controller planned itself",
-        controller.plansOnTip);
+        "Evaluations that the leader sent again after a conflict or a timeout",
+        controller.repeatedEvaluations);
     registerCounter(
         "lost.tasks", "Tasks recorded as lost because their lease ran out", controller.lostTasks);
     registerCounter("expired.workers", "Workers recorded as down", controller.expiredWorkers);

@@ -4,9 +4,12 @@ import dev.tiller.core.controller.PlannerPool;
 import dev.tiller.core.model.Evaluation;
 import dev.tiller.protocol.wire.Evaluations;
 import dev.tiller.protocol.wire.PeerMessage;
+import dev.tiller.server.replica.ServerEnvironment.Component;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The lag gate: a server gets evaluations only if it has applied what the leader had just now. */
 final class CaughtUpPlanners implements PlannerPool {
@@ -17,10 +20,14 @@ final class CaughtUpPlanners implements PlannerPool {
   private final NodeContext context;
   private final PeerTable peers;
   private final long term;
+  private final Runnable onResult;
   private final ArrayDeque<Applied> recentlyApplied = new ArrayDeque<>();
   private long requiredSequence;
 
-  CaughtUpPlanners(NodeContext context, PeerTable peers, long term, long appliedSequence) {
+  /** {@code onResult} runs after each result of {@link #runLocally}. */
+  CaughtUpPlanners(
+      NodeContext context, PeerTable peers, long term, long appliedSequence, Runnable onResult) {
+    this.onResult = onResult;
     this.context = context;
     this.peers = peers;
     this.term = term;
@@ -61,5 +68,19 @@ final class CaughtUpPlanners implements PlannerPool {
         serverId,
         PeerMessage.newBuilder()
             .setEvaluations(Evaluations.newBuilder().setTerm(term).addAllEvaluations(evaluations)));
+  }
+
+  @Override
+  public <T> void runLocally(Supplier<T> task, Consumer<T> onDone) {
+    context
+        .environment()
+        .getExecutor(Component.MATCHER)
+        .execute(() -> {
+          T result = task.get();
+          context.runOnReplica(() -> {
+            onDone.accept(result);
+            onResult.run();
+          });
+        });
   }
 }

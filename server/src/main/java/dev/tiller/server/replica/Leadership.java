@@ -89,14 +89,15 @@ final class Leadership {
     this.peers = peers;
     this.tip = new Tip(applied, context.serverId(), term);
     setTime();
-    this.planners = new CaughtUpPlanners(context, peers, term, applied.getSequence());
+    this.stepTask =
+        new CoalescedTask(context.environment().getExecutor(Component.REPLICA), this::runStep);
+    this.planners =
+        new CaughtUpPlanners(context, peers, term, applied.getSequence(), stepTask::scheduleRun);
     this.controller =
         new Controller(tip, planners, context.random().split(), context.counters().controller);
     recordHistory();
     this.membershipChanges = new MembershipChanges(context, peers);
     this.entryPacer = new Pacer(ENTRY_INTERVAL_NANOS, ENTRY_BURST_COUNT, context.readNanos());
-    this.stepTask =
-        new CoalescedTask(context.environment().getExecutor(Component.REPLICA), this::runStep);
     stepTask.scheduleRun();
   }
 

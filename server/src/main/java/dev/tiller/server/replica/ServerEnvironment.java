@@ -12,7 +12,14 @@ public interface ServerEnvironment {
     /** Apply, the controller and the peer protocol. */
     REPLICA,
     GATEWAY,
+    /** Evaluations that are cheap. */
     PLANNER,
+    /** Evaluations that test every worker, or place many tasks. */
+    SEARCH,
+    /** Evaluations that take more than a few milliseconds. */
+    LONG_SEARCH,
+    /** On the leader, matches joining workers against the constraints of the blocked jobs. */
+    MATCHER,
     /** The scrubber. A task may take seconds. */
     BACKGROUND
   }

@@ -121,6 +121,7 @@ class JobSpecParserTest {
           env: {A: "\\0"} | env.A
           env: {TILLER_FENCING_TOKEN: 1} | env.TILLER_FENCING_TOKEN
           datacenters: [dc1, null] | datacenters[1]
+          datacenters: [eu-*, '*', e*u] | datacenters[2]
           spread: rack | spread
           constraints: [{attribute: name, operator: like, value: a}] | constraints[0].operator
           constraints: [{attribute: name, operator: in, value: 'a,b'}] | constraints[0].value

@@ -1,0 +1,265 @@
+package dev.tiller.core.controller;
+
+import dev.tiller.core.model.Hold;
+import dev.tiller.core.model.Slots;
+import dev.tiller.core.model.Task;
+import dev.tiller.core.model.Transaction;
+import dev.tiller.core.model.Worker;
+import dev.tiller.core.scheduler.Fit;
+import dev.tiller.core.state.AssignedSlot;
+import dev.tiller.core.state.WorkerState;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntCollection;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Creates and ends the holds on workers: for a preemption, while its victims exit, and for a
+ * reservation, which keeps later jobs from overtaking a large one for ever. Holds are in the
+ * workers' records and the memory here follows them, so they survive a failover and no rollback.
+ */
+final class Holds {
+  private static final long MIN_WAIT_FOR_RESERVATION_NANOS = 1_000_000_000;
+  private static final long MIN_RESERVATION_NANOS = 10_000_000_000L;
+
+  /** One in this many workers of a class, or one, may be reserved. */
+  private static final int WORKERS_PER_RESERVATION = 50;
+
+  private static final int MAX_RESERVATIONS_PER_PLAN = 8;
+
+  /** {@code progressNanos} is when the reservation began, or a task last ended on its worker. */
+  private record Reservation(long rank, long progressNanos) {}
+
+  private static final class JobHolds {
+    final IntLinkedOpenHashSet workerIds = new IntLinkedOpenHashSet();
+    final IntLinkedOpenHashSet reservedWorkerIds = new IntLinkedOpenHashSet(0);
+    int awaitedTaskCount;
+  }
+
+  private static final JobHolds NO_HOLDS = new JobHolds();
+
+  private final Tip tip;
+  private final Consumer<String> onChanged;
+  private final Map<String, JobHolds> holdsByJob = new HashMap<>();
+  private final Int2ObjectMap<Reservation> reservations = new Int2ObjectLinkedOpenHashMap<>();
+  private final IntLinkedOpenHashSet uncheckedWorkerIds = new IntLinkedOpenHashSet();
+
+  /** {@code onChanged} gets a job that has lost a hold, or whose reserved worker has freed some. */
+  Holds(Tip tip, Consumer<String> onChanged) {
+    this.tip = tip;
+    this.onChanged = onChanged;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  void recordChange(
+      int workerId, @Nullable WorkerState old, @Nullable WorkerState worker, boolean hasFreed) {
+    if (holdsByJob.isEmpty() && old != null && worker != null && old.worker() == worker.worker()) {
+      return;
+    }
+    Hold oldHold = findHold(old);
+    Hold hold = findHold(worker);
+    boolean isSame = hold != null && hold.equals(oldHold);
+    if (oldHold != null && !isSame) {
+      updateIndexes(workerId, oldHold, false);
+      onChanged.accept(oldHold.getJobName());
+    }
+    if (hold == null) {
+      return;
+    }
+    uncheckedWorkerIds.add(workerId);
+    if (!isSame) {
+      updateIndexes(workerId, hold, true);
+    } else if (hasFreed && hold.getAwaitedTaskCount() == 0) {
+      reservations.put(workerId, new Reservation(hold.getRank(), tip.getNowNanos()));
+      onChanged.accept(hold.getJobName());
+    }
+  }
+
+  private static @Nullable Hold findHold(@Nullable WorkerState worker) {
+    return worker != null && worker.worker().hasHold() ? worker.worker().getHold() : null;
+  }
+
+  private void updateIndexes(int workerId, Hold hold, boolean isAdded) {
+    JobHolds holds = holdsByJob.computeIfAbsent(hold.getJobName(), _ -> new JobHolds());
+    holds.awaitedTaskCount += isAdded ? hold.getAwaitedTaskCount() : -hold.getAwaitedTaskCount();
+    if (isAdded) {
+      holds.workerIds.add(workerId);
+      if (hold.getAwaitedTaskCount() == 0) {
+        holds.reservedWorkerIds.add(workerId);
+        reservations.put(workerId, new Reservation(hold.getRank(), tip.getNowNanos()));
+      }
+      return;
+    }
+    holds.workerIds.remove(workerId);
+    holds.reservedWorkerIds.remove(workerId);
+    reservations.remove(workerId);
+    if (holds.workerIds.isEmpty()) {
+      holdsByJob.remove(hold.getJobName());
+    }
+  }
+
+  /** Returns for how many of the job's tasks victims are exiting. */
+  int getAwaitedTaskCount(String jobName) {
+    return holdsByJob.getOrDefault(jobName, NO_HOLDS).awaitedTaskCount;
+  }
+
+  /** Queues the job's holds for {@link #checkHold}. */
+  void requestChecks(String jobName) {
+    if (!holdsByJob.isEmpty()) {
+      uncheckedWorkerIds.addAll(holdsByJob.getOrDefault(jobName, NO_HOLDS).workerIds);
+    }
+  }
+
+  /** Returns a held worker that has changed, or whose job has. */
+  @Nullable WorkerState pollUncheckedWorker() {
+    while (!uncheckedWorkerIds.isEmpty()) {
+      WorkerState worker = tip.getState().findWorker(uncheckedWorkerIds.removeFirstInt());
+      if (findHold(worker) != null) {
+        return worker;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Ends the worker's hold if it has served its purpose. {@code job} is the hold's, if it waits.
+   */
+  void checkHold(WorkerState worker, @Nullable WaitingJob job) {
+    Hold hold = worker.worker().getHold();
+    if (job == null
+        || job.getTaskCount() == 0
+        || job.rank != hold.getRank()
+        || !Fit.isPlaceable(worker)
+        || (Fit.isFaulty(worker) && !job.usesLastResort)) {
+      writeHold(worker.id(), null);
+      return;
+    }
+    tip.addWork(worker.getSlotCount());
+    int placedCount = 0;
+    boolean hasExitingTask = false;
+    for (AssignedSlot assigned : worker.slots()) {
+      Task task = assigned.slot().getTask();
+      if (task.getId() <= hold.getLastTaskId()) {
+        hasExitingTask |= Slots.isStopping(task);
+      } else if (assigned.jobName().equals(job.name)) {
+        placedCount++;
+      }
+    }
+    // Without the hold, only a job in the index of blocked jobs gets the capacity in its turn.
+    if (placedCount >= Math.max(1, hold.getAwaitedTaskCount())
+        || (hold.getAwaitedTaskCount() > 0 && !hasExitingTask && job.position != null)) {
+      writeHold(worker.id(), null);
+    }
+  }
+
+  /** Replaces any other hold on the worker. */
+  void holdWorker(int workerId, WaitingJob job, int awaitedTaskCount) {
+    writeHold(
+        workerId,
+        Hold.newBuilder()
+            .setJobName(job.name)
+            .setRank(job.rank)
+            .setAwaitedTaskCount(awaitedTaskCount)
+            .setLastTaskId(tip.getState().getLastTaskId())
+            .build());
+  }
+
+  private void writeHold(int workerId, @Nullable Hold hold) {
+    WorkerState worker = tip.getState().findWorker(workerId);
+    if (worker != null) {
+      Worker.Builder record = worker.worker().toBuilder();
+      tip.commitTransaction(
+          Transaction.newBuilder()
+              .addPutWorkers(hold == null ? record.clearHold() : record.setHold(hold))
+              .build());
+    }
+  }
+
+  /** Returns how many more workers the job may reserve now. */
+  int countAllowedReservations(WaitingJob job) {
+    if (job.position == null
+        || job.getWaitedNanos(tip) < MIN_WAIT_FOR_RESERVATION_NANOS
+        || tip.getNowNanos() - job.reservationAllowedAtNanos < 0) {
+      return 0;
+    }
+    WorkerClass workerClass = job.position.workerClass();
+    IntList reservedIds = listReservedWorkers(workerClass);
+    reservedIds.removeIf(workerId -> reservations.get(workerId).rank() > job.rank);
+    JobHolds holds = holdsByJob.getOrDefault(job.name, NO_HOLDS);
+    int uncoveredCount =
+        job.getTaskCount() - holds.awaitedTaskCount - holds.reservedWorkerIds.size();
+    return Math.clamp(
+        Math.min(uncoveredCount, getLimit(workerClass) - reservedIds.size()),
+        0,
+        MAX_RESERVATIONS_PER_PLAN);
+  }
+
+  private static int getLimit(WorkerClass workerClass) {
+    return Math.max(1, workerClass.countWorkers() / WORKERS_PER_RESERVATION);
+  }
+
+  private IntList listReservedWorkers(WorkerClass workerClass) {
+    IntCollection workerIds =
+        workerClass.workerBits == null ? workerClass.listedWorkerIds : reservations.keySet();
+    tip.addWork(workerIds.size() / 4);
+    IntList reservedIds = new IntArrayList();
+    workerIds.forEach(workerId -> {
+      if (reservations.containsKey(workerId) && workerClass.containsWorker(workerId)) {
+        reservedIds.add(workerId);
+      }
+    });
+    return reservedIds;
+  }
+
+  /** Reserves some of {@code workerIds}. At the class's limit, jobs that rank later lose theirs. */
+  void reserveWorkers(WaitingJob job, WorkerClass workerClass, List<Integer> workerIds) {
+    if (workerIds.isEmpty()) {
+      return;
+    }
+    int allowedCount = countAllowedReservations(job);
+    IntList displaceableIds = listReservedWorkers(workerClass);
+    displaceableIds.sort(Comparator.comparingLong(id -> reservations.get((int) id).rank()));
+    int unusedCount = getLimit(workerClass) - displaceableIds.size();
+    for (int workerId : workerIds) {
+      WorkerState worker = tip.getState().findWorker(workerId);
+      if (allowedCount == 0
+          || worker == null
+          || !job.acceptsWorker(tip.getState(), worker)
+          || !job.request.mayUseWorker().test(workerId)
+          || worker.worker().getHold().getAwaitedTaskCount() > 0
+          || worker.worker().getHold().getJobName().equals(job.name)) {
+        continue;
+      }
+      allowedCount--;
+      if (!displaceableIds.rem(workerId) && unusedCount-- <= 0) {
+        writeHold(displaceableIds.removeInt(displaceableIds.size() - 1), null);
+      }
+      holdWorker(workerId, job, 0);
+    }
+  }
+
+  /**
+   * Ends the job's reservations on which no task has ended for as long as the job had waited
+   * before, and lets other jobs use the capacity for the same time. The periods grow, so the job
+   * outlasts tasks of any length, and tasks that never end do not keep the capacity idle for ever.
+   */
+  void expireReservations(WaitingJob job) {
+    int expiredCount = 0;
+    for (int workerId : holdsByJob.getOrDefault(job.name, NO_HOLDS).reservedWorkerIds) {
+      long idleNanos = tip.getNowNanos() - reservations.get(workerId).progressNanos();
+      if (idleNanos >= Math.max(MIN_RESERVATION_NANOS, job.getWaitedNanos(tip) - idleNanos)
+          && expiredCount++ < MAX_RESERVATIONS_PER_PLAN) {
+        job.reservationAllowedAtNanos = tip.getNowNanos() + idleNanos;
+        writeHold(workerId, null);
+      }
+    }
+  }
+}

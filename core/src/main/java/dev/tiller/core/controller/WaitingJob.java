@@ -1,0 +1,171 @@
+package dev.tiller.core.controller;
+
+import dev.tiller.core.model.Evaluation;
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.RecentPlacements;
+import dev.tiller.core.model.Slot;
+import dev.tiller.core.scheduler.Fit;
+import dev.tiller.core.scheduler.Occupancies;
+import dev.tiller.core.scheduler.Ranks;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.WorkerState;
+import dev.tiller.core.state.WorkerUsage;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the placer knows of a job whose slots wait for workers. A system job always has one, so that
+ * a joining worker is offered to it in its turn. A change of what the tasks need makes a new one.
+ */
+final class WaitingJob {
+  /** Up to this many slots, the controller reads them itself and needs no planner's snapshot. */
+  static final int MAX_LISTED_SLOT_COUNT = 256;
+
+  /** In entries: more than the snapshots of two caught-up planners differ by. */
+  static final int MAX_PLANNER_LAG = 64;
+
+  private static final int MAX_TASKS_PER_EVALUATION = 1024;
+  private static final int MAX_RECENT_PLACEMENT_COUNT = 3 * MAX_TASKS_PER_EVALUATION;
+  private static final int BULK_TASK_COUNT = 512;
+  private static final int EVALUATION_WORK = 20;
+
+  final String name;
+  final long rank;
+  final WorkerUsage demand;
+  final boolean isSystemJob;
+  final boolean isOnePerWorker;
+  final long createdAtNanos;
+
+  /** The workers that the controller has refused since the job was last found to fit nowhere. */
+  final IntSet conflictingWorkerIds = new IntLinkedOpenHashSet(0);
+
+  WorkerRequest request;
+
+  /** Set while the job is in {@link BlockedJobs}. */
+  BlockedJobs.@Nullable Position position;
+
+  /** The evaluation whose plan has not been fully applied, or 0. */
+  long evaluationId;
+
+  /** Something has changed that the outstanding evaluation does not know. */
+  boolean needsAnotherSearch;
+
+  /** An earlier leader found the job blocked, and this one has not searched for it yet. */
+  boolean isRecovered;
+
+  SearchTimers.@Nullable Timer timer;
+  boolean usesLastResort;
+  boolean isUnsatisfiable;
+  long reasonWrittenAtNanos;
+  long reservationAllowedAtNanos;
+
+  private final ArrayDeque<RecentPlacements> recentPlacements = new ArrayDeque<>(0);
+  private int recentPlacementCount;
+
+  WaitingJob(WorkerRequest request, long waitingSinceMicros, long nowNanos) {
+    JobSpec spec = request.spec();
+    this.name = request.jobName();
+    this.request = request;
+    this.isSystemJob = spec.getType() == JobType.SYSTEM;
+    this.rank = Ranks.createRank(spec.getPriority(), isSystemJob, waitingSinceMicros);
+    this.demand = Fit.getDemand(spec.getTask().getResources());
+    this.isOnePerWorker = isSystemJob || Fit.requiresDistinctHosts(spec.getPlacement());
+    this.createdAtNanos = nowNanos;
+    this.reservationAllowedAtNanos = nowNanos;
+  }
+
+  boolean hasSameNeeds(JobSpec other) {
+    JobSpec spec = request.spec();
+    return spec.getPriority() == other.getPriority()
+        && isSystemJob == (other.getType() == JobType.SYSTEM)
+        && spec.getTask().getResources().equals(other.getTask().getResources())
+        && spec.getPlacement().equals(other.getPlacement());
+  }
+
+  int getTaskCount() {
+    return request.taskCount();
+  }
+
+  boolean isBulk() {
+    return getTaskCount() > BULK_TASK_COUNT;
+  }
+
+  /** A step of the wall clock cannot shorten it below the time that this leader has seen. */
+  long getWaitedNanos(Tip tip) {
+    long wallNanos = (tip.getWallMillis() * 1000 - Ranks.getWaitingSinceMicros(rank)) * 1000;
+    return Math.max(wallNanos, tip.getNowNanos() - createdAtNanos);
+  }
+
+  /** Tests everything but the worker's free capacity and its attributes. */
+  boolean acceptsWorker(ClusterState state, WorkerState worker) {
+    if (!Fit.isPlaceable(worker)
+        || Fit.isHeldAgainst(worker, name, rank)
+        || (!usesLastResort && Fit.isFaulty(worker))) {
+      return false;
+    }
+    if (isSystemJob) {
+      JobState job = state.findJob(name);
+      Slot slot = job == null ? null : job.slots().get(worker.id());
+      return slot == null || !slot.hasTask();
+    }
+    return !isOnePerWorker || !Fit.hasOtherSlot(worker, name, -1);
+  }
+
+  /** Returns how many tasks fit in the worker's free capacity. */
+  int countFits(WorkerState worker) {
+    int fitCount = Fit.countFits(Fit.getFreeResources(worker), demand);
+    return isOnePerWorker ? Math.min(1, fitCount) : fitCount;
+  }
+
+  /** Remembers them for planners whose snapshot is older than the entry {@code sequence}. */
+  void recordPlacements(long sequence, List<Integer> workerIds) {
+    recentPlacements.add(
+        RecentPlacements.newBuilder().setSequence(sequence).addAllWorkerIds(workerIds).build());
+    recentPlacementCount += workerIds.size();
+    while (recentPlacementCount > MAX_RECENT_PLACEMENT_COUNT) {
+      recentPlacementCount -= recentPlacements.remove().getWorkerIdsCount();
+    }
+  }
+
+  /** The recorded placements up to the entry {@code sequence} are not sent any more. */
+  void forgetPlacements(long sequence) {
+    while (!recentPlacements.isEmpty() && recentPlacements.element().getSequence() <= sequence) {
+      recentPlacementCount -= recentPlacements.remove().getWorkerIdsCount();
+    }
+  }
+
+  Evaluation.Builder createEvaluation(Tip tip) {
+    Evaluation.Builder evaluation =
+        createEvaluation(tip, name, request.spec(), rank)
+            .setKind(isSystemJob ? Evaluation.Kind.SYSTEM_TASKS : Evaluation.Kind.TASKS)
+            .setTaskCount(Math.min(getTaskCount(), MAX_TASKS_PER_EVALUATION))
+            .addAllAvoidedWorkerIds(request.avoidedWorkerIds())
+            .addAllConflictingWorkerIds(conflictingWorkerIds);
+    if (!evaluation.hasOccupancy()) {
+      evaluation.addAllRecentPlacements(recentPlacements);
+    }
+    return evaluation;
+  }
+
+  static Evaluation.Builder createEvaluation(Tip tip, String jobName, JobSpec spec, long rank) {
+    tip.addWork(EVALUATION_WORK);
+    JobState job = tip.getState().findJob(jobName);
+    Evaluation.Builder evaluation =
+        Evaluation.newBuilder()
+            .setJobName(jobName)
+            .setRank(rank)
+            .setResources(spec.getTask().getResources())
+            .setPlacement(spec.getPlacement())
+            .setSlotCount((job != null && job.isVisible() ? job.getSpec() : spec).getCount());
+    if (job != null && job.slots().size() <= MAX_LISTED_SLOT_COUNT) {
+      tip.addWork(job.slots().size());
+      evaluation.setOccupancy(Occupancies.listTasks(job, evaluation.getSlotCount()));
+    }
+    return evaluation;
+  }
+}

@@ -1,0 +1,193 @@
+package dev.tiller.core.scheduler;
+
+import static dev.tiller.core.scheduler.WorkerCapacities.AVOIDED;
+import static dev.tiller.core.scheduler.WorkerCapacities.CONFLICTING;
+import static dev.tiller.core.scheduler.WorkerCapacities.FAILED;
+import static dev.tiller.core.scheduler.WorkerCapacities.FAULTY;
+import static dev.tiller.core.scheduler.WorkerCapacities.HELD;
+import static dev.tiller.core.scheduler.WorkerCapacities.OCCUPIED;
+
+import dev.tiller.core.model.Evaluation;
+import dev.tiller.core.model.Occupancy;
+import dev.tiller.core.model.RecentPlacements;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.WorkerState;
+import dev.tiller.core.state.WorkerUsage;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+
+/**
+ * The workers as one evaluation sees them. It marks the job's tasks and choices in the planner's
+ * arrays, and {@link #close} removes the marks.
+ */
+final class Candidates implements AutoCloseable {
+  /** A constraint that accepts at most 1/SELECTIVITY of the workers has them listed. */
+  static final int SELECTIVITY = 16;
+
+  private static final int UNITS_PER_SLOT = 4;
+
+  final Evaluation evaluation;
+  final ClusterState state;
+  final WorkerCapacities capacities;
+  final AttributeIndex attributes;
+  final WorkMeter meter;
+  final RandomGenerator random;
+  final WorkerUsage demand;
+  final ConstraintFilter[] filters;
+  final boolean isOnePerWorker;
+
+  private final IntArrayList markedWorkerIds = new IntArrayList();
+  private final IntArrayList peerWorkerIds = new IntArrayList();
+  private final IntArrayList chosenWorkerIds = new IntArrayList();
+  private int ignoredFlags;
+
+  Candidates(
+      Evaluation evaluation,
+      ClusterState state,
+      WorkerCapacities capacities,
+      AttributeIndex attributes,
+      WorkMeter meter,
+      RandomGenerator random) {
+    this.evaluation = evaluation;
+    this.state = state;
+    this.capacities = capacities;
+    this.attributes = attributes;
+    this.meter = meter;
+    this.random = random;
+    demand = Fit.getDemand(evaluation.getResources());
+    filters = attributes.getFilters(evaluation.getPlacement());
+    isOnePerWorker =
+        evaluation.getKind() == Evaluation.Kind.SYSTEM_TASKS
+            || Fit.requiresDistinctHosts(evaluation.getPlacement());
+    ignoredFlags = isOnePerWorker ? 0 : OCCUPIED;
+  }
+
+  /** Call it once, before any search. */
+  void markWorkers() {
+    Occupancy occupancy = evaluation.getOccupancy();
+    JobState job = evaluation.hasOccupancy() ? null : state.findJob(evaluation.getJobName());
+    if (job != null) {
+      meter.addUnits((long) UNITS_PER_SLOT * job.slots().size());
+      occupancy = Occupancies.listTasks(job, evaluation.getSlotCount());
+    }
+    for (int i = 0; i < occupancy.getLastingWorkerIdsCount(); i++) {
+      addPeer(occupancy.getLastingWorkerIds(i));
+    }
+    markWorkers(occupancy.getTemporaryWorkerIdsList(), OCCUPIED);
+    for (RecentPlacements recent : evaluation.getRecentPlacementsList()) {
+      if (recent.getSequence() > state.getSequence()) {
+        recent.getWorkerIdsList().forEach(this::addPeer);
+      }
+    }
+    markWorkers(evaluation.getAvoidedWorkerIdsList(), AVOIDED);
+    markWorkers(evaluation.getFailedWorkerIdsList(), FAILED);
+    markWorkers(evaluation.getConflictingWorkerIdsList(), CONFLICTING);
+  }
+
+  private void markWorkers(List<Integer> workerIds, int flag) {
+    for (int i = 0; i < workerIds.size(); i++) {
+      int workerId = workerIds.get(i);
+      if (attributes.containsWorker(workerId)) {
+        markedWorkerIds.add(workerId);
+        capacities.setFlag(workerId, flag, true);
+      }
+    }
+  }
+
+  private void addPeer(int workerId) {
+    if (attributes.containsWorker(workerId)) {
+      peerWorkerIds.add(workerId);
+      capacities.addPeers(workerId, 1);
+      capacities.setFlag(workerId, OCCUPIED, true);
+    }
+  }
+
+  /** Returns the worker of each lasting task of the job, and then of each chosen one. */
+  IntList getPeerWorkerIds() {
+    return peerWorkerIds;
+  }
+
+  IntList getChosenWorkerIds() {
+    return chosenWorkerIds;
+  }
+
+  int getMissingTaskCount() {
+    return evaluation.getTaskCount() - chosenWorkerIds.size();
+  }
+
+  /** Adds a task on the worker. */
+  void chooseWorker(int workerId) {
+    capacities.allocateCapacity(workerId, demand);
+    chosenWorkerIds.add(workerId);
+    addPeer(workerId);
+  }
+
+  void allowAvoidedWorkers() {
+    ignoredFlags |= AVOIDED;
+  }
+
+  void allowLastResort() {
+    ignoredFlags |= FAULTY | FAILED;
+  }
+
+  /** Returns the flags that keep the job off the worker. */
+  int getObstacles(int workerId) {
+    int flags = capacities.getFlags(workerId) & ~ignoredFlags;
+    return (flags & HELD) != 0
+            && !Fit.isHeldAgainst(
+                getWorker(workerId), evaluation.getJobName(), evaluation.getRank())
+        ? flags & ~HELD
+        : flags;
+  }
+
+  WorkerState getWorker(int workerId) {
+    return Objects.requireNonNull(state.findWorker(workerId));
+  }
+
+  boolean isEligible(int workerId) {
+    meter.addUnits(1);
+    return Fit.coversDemand(capacities.getFreeResources(workerId), demand)
+        && getObstacles(workerId) == 0
+        && findFailedFilter(workerId) < 0;
+  }
+
+  /** Returns the index of the first filter that rejects the worker, or -1. */
+  int findFailedFilter(int workerId) {
+    for (int index = 0; index < filters.length; index++) {
+      if (!filters[index].acceptsWorker(workerId)) {
+        return index;
+      }
+    }
+    return -1;
+  }
+
+  /** Returns the shortest available list that contains every eligible worker. */
+  IntArrayList listWorkers() {
+    IntArrayList workerIds = attributes.getWorkerIds();
+    for (ConstraintFilter filter : filters) {
+      IntArrayList accepted = filter.findAcceptedWorkerIds(workerIds.size() / SELECTIVITY);
+      if (accepted != null && accepted.size() < workerIds.size()) {
+        workerIds = accepted;
+      }
+    }
+    return workerIds;
+  }
+
+  /** Swaps a random element from {@code index} on to {@code index}, and returns it. */
+  int drawElement(IntArrayList ids, int index) {
+    int id = ids.set(index + random.nextInt(ids.size() - index), ids.getInt(index));
+    ids.set(index, id);
+    return id;
+  }
+
+  @Override
+  public void close() {
+    chosenWorkerIds.forEach(workerId -> capacities.releaseCapacity(workerId, demand));
+    peerWorkerIds.forEach(capacities::clearSearchMarks);
+    markedWorkerIds.forEach(capacities::clearSearchMarks);
+  }
+}

@@ -1,0 +1,80 @@
+package dev.tiller.core.scheduler;
+
+import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.Slots;
+import dev.tiller.core.model.Task;
+import dev.tiller.core.state.AssignedSlot;
+import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.WorkerState;
+import dev.tiller.core.state.WorkerUsage;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Finds workers to reserve for a job that later, smaller jobs keep overtaking. A worker qualifies
+ * if such a job runs on it, and if the task would fit beside the services that came before it.
+ */
+final class ReservationSearch {
+  private static final int SAMPLE_SIZE = 256;
+
+  private record Choice(int workerId, double shortfall) {}
+
+  private ReservationSearch() {}
+
+  /** Returns the workers of a random sample that are nearest to a fit. Reorders {@code hostIds}. */
+  static List<Integer> findWorkers(Candidates candidates, IntArrayList hostIds) {
+    int maxCount = candidates.evaluation.getReservationCount();
+    List<Choice> choices = new ArrayList<>();
+    for (int i = 0; maxCount > 0 && i < Math.min(SAMPLE_SIZE, hostIds.size()); i++) {
+      WorkerState worker = candidates.getWorker(candidates.drawElement(hostIds, i));
+      boolean isOwn =
+          worker.worker().getHold().getJobName().equals(candidates.evaluation.getJobName());
+      if (!isOwn && isOvertaken(candidates, worker)) {
+        choices.add(new Choice(worker.id(), computeShortfall(candidates, worker)));
+      }
+    }
+    return choices.stream()
+        .sorted(Comparator.comparingDouble(Choice::shortfall))
+        .limit(maxCount)
+        .map(Choice::workerId)
+        .toList();
+  }
+
+  private static boolean isOvertaken(Candidates candidates, WorkerState worker) {
+    candidates.meter.addUnits((long) PreemptibleCapacities.UNITS_PER_SLOT * worker.getSlotCount());
+    long rank = candidates.evaluation.getRank();
+    int priority = Ranks.getPriority(rank);
+    long waitingSinceMillis = Ranks.getWaitingSinceMicros(rank) / 1000;
+    WorkerUsage attainable = worker.capacity();
+    boolean overtaken = false;
+    for (AssignedSlot assigned : worker.slots()) {
+      Task task = assigned.slot().getTask();
+      JobState job = candidates.state.findVisibleJob(assigned.jobName());
+      int taskPriority =
+          PreemptibleCapacities.getVictimPriority(candidates.state, assigned.jobName());
+      boolean isLater =
+          taskPriority <= priority
+              && task.getRequestedAtMs() >= waitingSinceMillis
+              && !assigned.jobName().equals(candidates.evaluation.getJobName());
+      overtaken |= isLater;
+      if (!isLater
+          && taskPriority >= priority
+          && !Slots.isStopping(task)
+          && (job == null || job.getSpec().getType() != JobType.BATCH)) {
+        attainable = attainable.minus(WorkerUsage.ofSlot(assigned.slot()));
+      }
+    }
+    return overtaken && Fit.coversDemand(attainable, candidates.demand);
+  }
+
+  /** Returns the fraction of the task's scarcer resource that is not free yet. */
+  private static double computeShortfall(Candidates candidates, WorkerState worker) {
+    WorkerUsage demand = candidates.demand;
+    WorkerUsage missing = demand.minus(candidates.capacities.getFreeResources(worker.id()));
+    return Math.max(
+        (double) missing.cpuMillis() / Math.max(1, demand.cpuMillis()),
+        (double) missing.memoryMib() / Math.max(1, demand.memoryMib()));
+  }
+}
