@@ -237,6 +237,10 @@ public final class Api {
     return createWrite("POST", "/v1/cluster/release-hold", null, Acknowledgement.class);
   }
 
+  public static ApiRequest<Acknowledgement> revokeWorker(String name) {
+    return createWrite("POST", getWorkerPath(name) + "/revoke", null, Acknowledgement.class);
+  }
+
   /** Also answers without a quorum; see {@link ClusterStatus#linearizable}. */
   public static ApiRequest<ClusterStatus> getCluster() {
     return createRead("/v1/cluster", createDecoder(ClusterStatus.class));

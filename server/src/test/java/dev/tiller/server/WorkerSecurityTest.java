@@ -39,6 +39,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.KeyPair;
 import java.security.KeyStore;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -134,15 +135,54 @@ class WorkerSecurityTest {
   }
 
   @Test
+  void revokingAConnectedWorkerClosesItsConnectionsAndExcludesItsKey() throws Exception {
+    KeyPair keys = Keys.generateKeyPair();
+    Credentials stolen = certificates.enrolWorker("stolen", keys, joinToken);
+    ScriptedWorker standby = connectWorker(stolen);
+    standby.sendRegistration("stolen");
+    ScriptedWorker primary = connectWorker(stolen).joinCluster("stolen");
+
+    cluster.execute(Api.revokeWorker("stolen"));
+
+    for (ScriptedWorker connection : List.of(primary, standby)) {
+      assertThat(connection.awaitClose())
+          .anyMatch(message -> message.getRefusal().getReason().contains("revoked"));
+    }
+    assertThat(cluster.execute(Api.getWorker("stolen")).keyRevoked()).isTrue();
+    assertRegistrationRefused(stolen, "stolen", "revoked");
+    assertThatThrownBy(() -> certificates.renewCertificate(stolen)).hasMessageContaining("revoked");
+    assertThatThrownBy(() -> certificates.enrolWorker("stolen", keys, joinToken))
+        .hasMessageContaining("revoked");
+  }
+
+  @Test
+  void revokedWorkerEnrolsAnotherKeyWhenRestartedWithAToken(@TempDir Path directory)
+      throws Exception {
+    WorkerCredentials.open(directory, "rekeyed", certificates, joinToken).close();
+    Credentials revoked = Credentials.readFrom(directory);
+    cluster.execute(Api.revokeWorker("rekeyed"));
+
+    try (var _ = WorkerCredentials.open(directory, "rekeyed", certificates, joinToken)) {
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(
+              () -> !Credentials.readFrom(directory).certificate().equals(revoked.certificate()));
+    }
+
+    connectWorker(Credentials.readFrom(directory)).joinCluster("rekeyed");
+    assertRegistrationRefused(revoked, "rekeyed", "another key");
+  }
+
+  @Test
   void removedWorkerEnrolsAgainWhenRestartedWithAToken(@TempDir Path directory) throws Exception {
     WorkerCredentials.open(directory, "returning", certificates, joinToken).close();
+    X509Certificate removed = Credentials.readFrom(directory).certificate();
     cluster.execute(Api.removeWorker("returning"));
 
     try (var _ = WorkerCredentials.open(directory, "returning", certificates, joinToken)) {
       await()
           .atMost(TestCluster.TIMEOUT)
-          .until(
-              () -> !cluster.execute(Api.listWorkers("returning", null, null)).items().isEmpty());
+          .until(() -> !Credentials.readFrom(directory).certificate().equals(removed));
     }
     assertThat(certificates.renewCertificate(Credentials.readFrom(directory)).isIssuedByCa())
         .isTrue();

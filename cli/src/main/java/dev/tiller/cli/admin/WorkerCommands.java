@@ -129,6 +129,16 @@ public final class WorkerCommands implements Callable<Integer> {
         name + (result.outcome() == ChangeOutcome.UNCHANGED ? ": does not exist" : ": removed"));
   }
 
+  @Command(
+      name = "revoke",
+      description = "Revoke a worker's key. Its tasks are replaced once their leases have run out.")
+  void revokeWorker(
+      @Parameters(paramLabel = "WORKER") String name,
+      @Mixin ClientOptions client,
+      @Mixin Output output) {
+    output.printMessage(client.execute(Api.revokeWorker(name)), name + ": key revoked");
+  }
+
   private static void waitUntilDrained(ClientOptions client, String name)
       throws InterruptedException {
     var timer = new PollTimer();

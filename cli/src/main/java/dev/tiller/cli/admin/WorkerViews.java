@@ -26,7 +26,9 @@ final class WorkerViews {
 
   static String renderWorker(WorkerDetail worker) {
     Table<WorkerSummary> fields =
-        createWorkerTable().addColumn("Drain deadline", _ -> worker.drainDeadline());
+        createWorkerTable()
+            .addColumn("Drain deadline", _ -> worker.drainDeadline())
+            .addColumn("Key", _ -> worker.keyRevoked() ? "revoked" : null);
     new TreeMap<>(worker.attributes())
         .forEach(
             (name, value) -> fields.addColumn(Formats.escapeControlCharacters(name), _ -> value));

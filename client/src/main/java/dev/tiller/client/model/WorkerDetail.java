@@ -14,7 +14,8 @@ public record WorkerDetail(
     Map<String, String> attributes,
     List<TaskInfo> tasks,
     @Nullable Instant drainDeadline,
-    List<BlockingTask> blockingTasks) {
+    List<BlockingTask> blockingTasks,
+    boolean keyRevoked) {
 
   /** A task that a drain is waiting for, and why it has not exited yet. */
   public record BlockingTask(long id, String job, int slot, String reason) {}

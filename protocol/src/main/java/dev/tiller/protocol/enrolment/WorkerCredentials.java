@@ -119,7 +119,15 @@ public final class WorkerCredentials implements AutoCloseable {
     try {
       return client.renewCertificate(credentials);
     } catch (CertificateRefusedException e) {
-      return client.enrolWorker(workerName, getKeys(credentials), joinToken);
+      // The key may have been revoked because someone else has it.
+      Path nextDirectory = directory.resolve("next");
+      KeyPair keys = loadOrCreateKeys(nextDirectory);
+      Credentials enrolled = client.enrolWorker(workerName, keys, joinToken);
+      Pem.writePublicKey(directory.resolve(PUBLIC_KEY_FILE), keys.getPublic());
+      enrolled.writeTo(directory);
+      Files.delete(nextDirectory.resolve(PUBLIC_KEY_FILE));
+      Files.delete(nextDirectory.resolve(Credentials.PRIVATE_KEY_FILE));
+      return enrolled;
     }
   }
 

@@ -19,7 +19,9 @@ import dev.tiller.client.model.EventPage;
 import dev.tiller.client.model.FieldChange;
 import dev.tiller.client.model.JobChange;
 import dev.tiller.client.model.JobDefinition;
+import dev.tiller.client.model.JobDefinitionBuilder;
 import dev.tiller.client.model.JobPlan;
+import dev.tiller.client.model.JobRevision;
 import dev.tiller.client.model.JobStatus;
 import dev.tiller.client.model.JobSummary;
 import dev.tiller.client.model.JobType;
@@ -56,6 +58,21 @@ class JobApiTest {
   @AfterAll
   static void stopCluster() {
     api.close();
+  }
+
+  @Test
+  void largeSpecIsReadBackWholeAndDiffersOnlyWhereItChanged() {
+    JobDefinitionBuilder job = JobDefinition.builder("large-spec").command(List.of("run")).count(0);
+    String padding = "x".repeat(5_000);
+    api.cluster.execute(Api.putJob(job.env(Map.of("A", "1", "PADDING", padding)).build()));
+    Map<String, String> env = Map.of("A", "2", "PADDING", padding);
+    api.cluster.execute(Api.putJob(job.env(env).build()));
+
+    assertThat(api.cluster.execute(Api.getJob("large-spec")).definition().env()).isEqualTo(env);
+    assertThat(api.cluster.execute(Api.planJob(job.build())).changes()).isEmpty();
+    JobRevision latest = api.cluster.execute(Api.listJobVersions("large-spec")).items().getFirst();
+    assertThat(latest.definition().env()).isEqualTo(env);
+    assertThat(latest.changes()).hasSize(1);
   }
 
   @Test

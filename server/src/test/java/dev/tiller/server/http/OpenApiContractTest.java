@@ -117,6 +117,7 @@ class OpenApiContractTest {
     callOperation("getWorker", "worker-1", null, 200);
     callOperation("cancelDrain", "worker-1", null, 200);
     callOperation("removeWorker", "worker-1", null, 409);
+    callOperation("revokeWorker", "worker-1", null, 200);
     callOperation(
         "createToken",
         "",

@@ -108,7 +108,7 @@ public final class JobReadEndpoints {
           return paging.selectByNumber(
               job.versions().stream(),
               version -> -version.getVersion(),
-              version -> JobViews.renderVersion(job, version, exchange.getVisibility()));
+              version -> JobViews.renderVersion(state, job, version, exchange.getVisibility()));
         });
   }
 
@@ -122,7 +122,7 @@ public final class JobReadEndpoints {
       JobSpec spec = visibility.filterPlannedSpec(Submissions.getEffectiveSpec(state, command));
       JobPreview preview = JobPreview.previewJob(state, spec, System.currentTimeMillis());
       ProblemException.requireSuccess(preview.result());
-      return JobViews.renderPlan(state.findVisibleJob(spec.getName()), spec, preview, visibility);
+      return JobViews.renderPlan(state, spec, preview, visibility);
     });
   }
 }

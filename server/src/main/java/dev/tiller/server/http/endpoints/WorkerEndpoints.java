@@ -12,6 +12,7 @@ import dev.tiller.client.model.WorkerSummary;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.DrainWorker;
 import dev.tiller.core.model.RemoveWorker;
+import dev.tiller.core.model.RevokeWorker;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.server.http.routing.Exchange;
@@ -62,6 +63,13 @@ public final class WorkerEndpoints {
             .buildJson(Acknowledgement.class, WorkerEndpoints::removeWorker),
         Route.defineRoute(
                 "POST",
+                "/v1/workers/{name}/revoke",
+                ADMIN,
+                "revokeWorker",
+                "Revoke a worker's key and close its connections")
+            .buildJson(Acknowledgement.class, WorkerEndpoints::revokeWorker),
+        Route.defineRoute(
+                "POST",
                 "/v1/workers/{name}/drain",
                 ADMIN,
                 "drainWorker",
@@ -108,7 +116,7 @@ public final class WorkerEndpoints {
 
   private static CompletableFuture<WorkerDetail> getWorker(Exchange exchange) {
     return exchange.readState(
-        state -> requireWorker(state, exchange.getPathName()).slots().size(),
+        state -> requireWorker(state, exchange.getPathName()).getSlotCount(),
         state ->
             WorkerViews.renderDetail(
                 state, requireWorker(state, exchange.getPathName()), exchange.getVisibility()));
@@ -122,6 +130,13 @@ public final class WorkerEndpoints {
                 RemoveWorker.newBuilder()
                     .setName(exchange.getPathName())
                     .setForce(exchange.getParameter(FORCE, false))));
+  }
+
+  private static CompletableFuture<Acknowledgement> revokeWorker(Exchange exchange) {
+    return Results.submitAndAcknowledge(
+        exchange,
+        Command.newBuilder()
+            .setRevokeWorker(RevokeWorker.newBuilder().setName(exchange.getPathName())));
   }
 
   private static CompletableFuture<Acknowledgement> drainWorker(Exchange exchange) {

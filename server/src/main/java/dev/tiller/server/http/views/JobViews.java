@@ -28,7 +28,6 @@ import dev.tiller.core.state.JobState;
 import dev.tiller.server.jobspec.JobSpecFormatter;
 import java.time.Instant;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Renders visible jobs. */
 public final class JobViews {
@@ -91,7 +90,8 @@ public final class JobViews {
 
   /** Returns the cost of {@link #renderDetail}, in rendered records. */
   public static long estimateDetailCost(JobState job) {
-    return job.slots().size() / 8L + job.getSpec().getSerializedSize() / 128;
+    return job.slots().size() / 8L
+        + (job.getSpec().getSerializedSize() + job.getSpec().getTask().getContentBytes()) / 128;
   }
 
   public static JobDetail renderDetail(
@@ -104,37 +104,42 @@ public final class JobViews {
             : Long.MAX_VALUE;
     return new JobDetail(
         renderSummary(state, job),
-        JobSpecFormatter.formatJob(visibility.filterSpec(job.getSpec())),
+        JobSpecFormatter.formatJob(visibility.filterSpec(state.unpackSpec(job.getSpec()))),
         zeroToNull(record.getStableVersion()),
         nextLaunchMillis == Long.MAX_VALUE ? null : Instant.ofEpochMilli(nextLaunchMillis),
         emptyToNull(record.getLastChild()),
         toInstantOrNull(record.getFinishedAtMs()));
   }
 
-  public static JobRevision renderVersion(JobState job, JobVersion version, Visibility visibility) {
+  public static JobRevision renderVersion(
+      ClusterState state, JobState job, JobVersion version, Visibility visibility) {
     int index = job.versions().indexOf(version);
+    JobSpec spec = state.unpackSpec(version.getSpec());
     return new JobRevision(
         version.getVersion(),
         Instant.ofEpochMilli(version.getCreatedAtMs()),
         version.getVersion() == job.job().getStableVersion(),
         zeroToNull(version.getRevertedToVersion()),
-        JobSpecFormatter.formatJob(visibility.filterSpec(version.getSpec())),
+        JobSpecFormatter.formatJob(visibility.filterSpec(spec)),
         index == 0
             ? List.of()
             : JobSpecFormatter.listChanges(
-                job.versions().get(index - 1).getSpec(),
-                version.getSpec(),
+                state.unpackSpec(job.versions().get(index - 1).getSpec()),
+                spec,
                 visibility::filterSpec));
   }
 
   public static JobPlan renderPlan(
-      @Nullable JobState current, JobSpec spec, JobPreview preview, Visibility visibility) {
+      ClusterState state, JobSpec spec, JobPreview preview, Visibility visibility) {
+    JobState current = state.findVisibleJob(spec.getName());
     int placedCount = preview.createdCount() + preview.replacedCount() + preview.unchangedCount();
     return new JobPlan(
         spec.getName(),
         current == null ? 0 : current.job().getVersion(),
         JobSpecFormatter.listChanges(
-            current == null ? null : current.getSpec(), spec, visibility::filterSpec),
+            current == null ? null : state.unpackSpec(current.getSpec()),
+            spec,
+            visibility::filterSpec),
         preview.createdCount(),
         preview.replacedCount(),
         preview.stoppedCount(),

@@ -24,7 +24,7 @@ public final class WorkerViews {
 
   public static WorkerSummary renderSummary(WorkerState worker) {
     WorkerInfo info = worker.info();
-    int taskCount = worker.slots().size();
+    int taskCount = worker.getSlotCount();
     DrainState drain =
         !worker.isDraining()
             ? DrainState.NONE
@@ -67,7 +67,8 @@ public final class WorkerViews {
         JobSpecFormatter.formatVariables(worker.info().getAttributesList()),
         tasks.stream().map(task -> task.renderTask(state, visibility)).toList(),
         Values.toInstantOrNull(worker.worker().getDrainDeadlineAtMs()),
-        blockingTasks);
+        blockingTasks,
+        worker.isRevoked());
   }
 
   private static String explainBlocking(ClusterState state, TaskEntry.Live task) {
