@@ -9,6 +9,7 @@ import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Leases;
 import dev.tiller.core.model.PromoteJob;
 import dev.tiller.core.model.PutJob;
+import dev.tiller.core.model.RebalanceJob;
 import dev.tiller.core.model.Resources;
 import dev.tiller.core.model.RevertJob;
 import dev.tiller.core.model.ScaleJob;
@@ -101,6 +102,10 @@ final class Jobs {
 
   static Command.Builder promoteJob(String name) {
     return Command.newBuilder().setPromoteJob(PromoteJob.newBuilder().setName(name));
+  }
+
+  static Command.Builder rebalanceJob(String name) {
+    return Command.newBuilder().setRebalanceJob(RebalanceJob.newBuilder().setName(name));
   }
 
   static Command.Builder dispatchJob(String name) {

@@ -32,6 +32,7 @@ final class LogChecker {
 
   private final CommittedLog log;
   private final TaskChecker tasks;
+  private final AvailabilityChecker availability;
   private final Map<String, Set<Completion>> completionsByJob = new HashMap<>();
   private final Map<String, Long> launchTimesByTemplate = new HashMap<>();
   private final List<Incident> incidents = new ArrayList<>();
@@ -41,6 +42,7 @@ final class LogChecker {
   LogChecker(CommittedLog log, TaskChecker tasks) {
     this.log = log;
     this.tasks = tasks;
+    this.availability = new AvailabilityChecker(tasks);
   }
 
   /** Until this is called, any rejection, repair or reload is a violation. */
@@ -71,6 +73,7 @@ final class LogChecker {
       for (JobWrite write : transaction.getJobWritesList()) {
         if (!transaction.getRepair()) {
           checkWrite(write, state, next);
+          availability.checkWrite(write, state, entry.getProposedAtMs());
         }
       }
       state = next;

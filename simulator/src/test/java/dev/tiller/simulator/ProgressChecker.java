@@ -185,11 +185,16 @@ final class ProgressChecker {
       return "has yet to fail";
     }
     if (job.getSpec().getType() != JobType.SYSTEM && slot.getIndex() >= job.getSpec().getCount()) {
-      return "is beyond the count";
+      return task.getExtra() && lacksTasks(job) ? null : "is beyond the count";
     }
     return task.getRevision() == job.getCurrentVersion().getRevision() || isRolloutHeld(job)
         ? null
         : "is outdated";
+  }
+
+  /** Returns whether the job needs all its tasks, extra ones included, to reach its count. */
+  private static boolean lacksTasks(JobState job) {
+    return job.slots().toList().stream().filter(Slot::hasTask).count() <= job.getSpec().getCount();
   }
 
   private static boolean isRolloutHeld(JobState job) {

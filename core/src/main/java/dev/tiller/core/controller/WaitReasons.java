@@ -13,20 +13,20 @@ public final class WaitReasons {
   private WaitReasons() {}
 
   /** Returns null unless the job's rollout waits for its availability budget. */
-  public static @Nullable String explainRollout(ClusterState state, JobState job, long wallMillis) {
-    return computeBudget(state, JobGoal.of(job), wallMillis).describeUpdateWait();
+  public static @Nullable String explainRollout(ClusterState state, JobState job) {
+    return computeBudget(state, JobGoal.of(job)).describeUpdateWait();
   }
 
   /** Returns null if a task of the job may leave its worker now, for a drain or a rebalance. */
-  public static @Nullable String explainMove(ClusterState state, JobState job, long wallMillis) {
+  public static @Nullable String explainMove(ClusterState state, JobState job) {
     JobGoal goal = JobGoal.of(job);
     String rule = goal.strategy().describeDrainRule();
-    return rule != null ? rule : computeBudget(state, goal, wallMillis).describeMoveWait();
+    return rule != null ? rule : computeBudget(state, goal).describeMoveWait();
   }
 
-  private static AvailabilityBudget computeBudget(
-      ClusterState state, JobGoal goal, long wallMillis) {
-    var classifier = new SlotClassifier(state, goal, null, 0, wallMillis);
+  private static AvailabilityBudget computeBudget(ClusterState state, JobGoal goal) {
+    // No count of unavailable slots depends on the time.
+    var classifier = new SlotClassifier(state, goal, null, 0, 0);
     return Objects.requireNonNull(
         AvailabilityBudget.compute(goal, new SlotTable(), classifier, Long.MAX_VALUE));
   }

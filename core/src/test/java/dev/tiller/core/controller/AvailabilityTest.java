@@ -46,8 +46,7 @@ class AvailabilityTest {
   }
 
   private String explainRollout() {
-    return WaitReasons.explainRollout(
-        fixture.getState(), fixture.getJob("job"), fixture.tip.getWallMillis());
+    return WaitReasons.explainRollout(fixture.getState(), fixture.getJob("job"));
   }
 
   /** Plays the workers to the end, with a new leader at each step. */
@@ -80,7 +79,7 @@ class AvailabilityTest {
     fleet.drainWorker(workerId, HOUR_MILLIS);
 
     assertThat(fleet.getHealthyIndexes("job")).containsExactly(1, 2);
-    assertThat(WaitReasons.explainMove(fixture.getState(), fixture.getJob("job"), 0))
+    assertThat(WaitReasons.explainMove(fixture.getState(), fixture.getJob("job")))
         .isEqualTo("1 of 3 slots are unavailable, and max_unavailable is 1");
     assertFinishesWithHealthyCount(2);
     assertThat(fleet.getWorker(workerId).slots()).isEmpty();

@@ -80,7 +80,7 @@ class ExtraSlotTest {
 
     fleet.drainWorker(workerId, HOUR_MILLIS);
 
-    assertThat(WaitReasons.explainMove(fixture.getState(), fixture.getJob("job"), 0))
+    assertThat(WaitReasons.explainMove(fixture.getState(), fixture.getJob("job")))
         .isEqualTo("0 of 1 extra slots are healthy, and max_surge is 1");
     finishWithin(1, 2);
     assertThat(fleet.getWorker(workerId).slots()).isEmpty();
