@@ -68,18 +68,17 @@ public final class Api {
   private Api() {}
 
   public static ApiRequest<JobChange> putJob(JobDefinition job) {
-    return createWrite("PUT", getJobPath(job), job, JobChange.class);
+    return createJobChange("PUT", getName(job), "", job);
   }
 
   public static ApiRequest<JobPlan> planJob(JobDefinition job) {
     return new ApiRequest<>(
-        "POST",
-        getJobPath(job) + "/plan",
-        ApiJson.MAPPER.writeValueAsBytes(job),
-        createDecoder(JobPlan.class),
-        false,
-        SCAN_TIME,
-        null);
+            "POST",
+            getJobPath(getName(job)) + "/plan",
+            ApiJson.MAPPER.writeValueAsBytes(job),
+            createDecoder(JobPlan.class),
+            false)
+        .withServerTime(SCAN_TIME);
   }
 
   public static ApiRequest<JobDetail> getJob(String name) {
@@ -102,28 +101,24 @@ public final class Api {
   }
 
   public static ApiRequest<JobChange> scaleJob(String name, int count) {
-    return createWrite(
-        "POST", getJobPath(name) + "/scale", new ScaleRequest(count), JobChange.class);
+    return createJobChange("POST", name, "/scale", new ScaleRequest(count));
   }
 
   /** Stops a job's tasks; {@code purge} also removes the job. An absent job is UNCHANGED. */
   public static ApiRequest<JobChange> stopJob(String name, boolean purge) {
-    return createWrite("DELETE", getJobPath(name), null, JobChange.class)
-        .withParameter("purge", purge);
+    return createJobChange("DELETE", name, "", null).withParameter("purge", purge);
   }
 
   public static ApiRequest<JobChange> revertJob(String name, long version) {
-    return createWrite(
-        "POST", getJobPath(name) + "/revert", new RevertRequest(version), JobChange.class);
+    return createJobChange("POST", name, "/revert", new RevertRequest(version));
   }
 
   public static ApiRequest<JobChange> promoteJob(String name) {
-    return createWrite("POST", getJobPath(name) + "/promote", null, JobChange.class);
+    return createJobChange("POST", name, "/promote", null);
   }
 
   public static ApiRequest<JobChange> dispatchJob(String name, Map<String, String> parameters) {
-    return createWrite(
-        "POST", getJobPath(name) + "/dispatch", new DispatchRequest(parameters), JobChange.class);
+    return createJobChange("POST", name, "/dispatch", new DispatchRequest(parameters));
   }
 
   /** Submits up to {@link #MAX_BATCH_SIZE} jobs. */
@@ -313,8 +308,14 @@ public final class Api {
         .withServerTime(wait);
   }
 
-  private static String getJobPath(JobDefinition job) {
-    return getJobPath(Objects.requireNonNull(job.name(), "job.name is null"));
+  private static String getName(JobDefinition job) {
+    return Objects.requireNonNull(job.name(), "job.name is null");
+  }
+
+  private static ApiRequest<JobChange> createJobChange(
+      String method, String name, String pathSuffix, @Nullable Object body) {
+    return createWrite(method, getJobPath(name) + pathSuffix, body, JobChange.class)
+        .withChangedJob(name);
   }
 
   private static String getJobPath(String name) {
@@ -326,7 +327,7 @@ public final class Api {
   }
 
   private static <T> ApiRequest<T> createRead(String path, Function<HttpReply, T> decoder) {
-    return new ApiRequest<>("GET", path, null, decoder, false, Duration.ZERO, null);
+    return new ApiRequest<>("GET", path, null, decoder, false);
   }
 
   private static <T> ApiRequest<Page<T>> createList(String path, Class<T> itemType) {
@@ -338,8 +339,7 @@ public final class Api {
   private static <T> ApiRequest<T> createWrite(
       String method, String path, @Nullable Object body, Class<T> resultType) {
     byte[] content = body == null ? null : ApiJson.MAPPER.writeValueAsBytes(body);
-    return new ApiRequest<>(
-        method, path, content, createDecoder(resultType), true, Duration.ZERO, null);
+    return new ApiRequest<>(method, path, content, createDecoder(resultType), true);
   }
 
   private static <T> Function<HttpReply, T> createDecoder(Class<T> type) {

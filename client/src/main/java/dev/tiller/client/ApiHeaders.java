@@ -3,6 +3,7 @@ package dev.tiller.client;
 /** The names of the API's own HTTP headers. */
 public final class ApiHeaders {
   public static final String IDEMPOTENCY_KEY = "idempotency-key";
+  public static final String PREDECESSOR = "tiller-after";
   public static final String LOG_NEXT_OFFSET = "tiller-next-offset";
   public static final String LOG_COMPLETE = "tiller-complete";
 

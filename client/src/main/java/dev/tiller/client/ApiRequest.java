@@ -10,32 +10,42 @@ import org.jspecify.annotations.Nullable;
 
 /** An immutable request with a result of type {@code T}. {@link Api} creates them. */
 public final class ApiRequest<T> {
+  /** The optional parts of a request. {@code changedJob} names the one job that a write changes. */
+  private record Options(
+      Duration serverTime,
+      @Nullable String idempotencyKey,
+      @Nullable String predecessorKey,
+      @Nullable String changedJob) {}
+
   final String method;
   final String target;
   final byte @Nullable [] body;
   final Function<HttpReply, T> decoder;
   final boolean write;
-
-  /** How long the server may take by design. It delays hedging and extends the timeout. */
-  final Duration serverTime;
-
-  final @Nullable String idempotencyKey;
+  private final Options options;
 
   ApiRequest(
       String method,
       String target,
       byte @Nullable [] body,
       Function<HttpReply, T> decoder,
+      boolean write) {
+    this(method, target, body, decoder, write, new Options(Duration.ZERO, null, null, null));
+  }
+
+  private ApiRequest(
+      String method,
+      String target,
+      byte @Nullable [] body,
+      Function<HttpReply, T> decoder,
       boolean write,
-      Duration serverTime,
-      @Nullable String idempotencyKey) {
+      Options options) {
     this.method = method;
     this.target = target;
     this.body = body;
     this.decoder = decoder;
     this.write = write;
-    this.serverTime = serverTime;
-    this.idempotencyKey = idempotencyKey;
+    this.options = options;
   }
 
   /** Makes a write to a job conditional on its version; 0 means that it must not exist. */
@@ -45,7 +55,17 @@ public final class ApiRequest<T> {
 
   /** Replaces the random key, so that a write whose outcome is unknown can be repeated safely. */
   public ApiRequest<T> withIdempotencyKey(String key) {
-    return new ApiRequest<>(method, target, body, decoder, write, serverTime, key);
+    return withOptions(
+        new Options(options.serverTime, key, options.predecessorKey, options.changedJob));
+  }
+
+  /**
+   * Makes a write fail with status 424 unless the write with the idempotency key {@code key} is
+   * decided before it. A client orders its own changes of one job without this.
+   */
+  public ApiRequest<T> withPredecessor(String key) {
+    return withOptions(
+        new Options(options.serverTime, options.idempotencyKey, key, options.changedJob));
   }
 
   /** Selects a page of a list. A null {@code pageToken} selects the first. */
@@ -61,16 +81,43 @@ public final class ApiRequest<T> {
         value instanceof Enum<?> constant ? ApiJson.formatEnum(constant) : value.toString();
     String extended =
         target + (target.indexOf('?') < 0 ? '?' : '&') + name + '=' + encodeComponent(text);
-    return new ApiRequest<>(method, extended, body, decoder, write, serverTime, idempotencyKey);
+    return new ApiRequest<>(method, extended, body, decoder, write, options);
   }
 
   ApiRequest<HttpReply> withoutDecoder() {
-    return new ApiRequest<>(
-        method, target, body, Function.identity(), write, serverTime, idempotencyKey);
+    return new ApiRequest<>(method, target, body, Function.identity(), write, options);
   }
 
   ApiRequest<T> withServerTime(Duration time) {
-    return new ApiRequest<>(method, target, body, decoder, write, time, idempotencyKey);
+    return withOptions(
+        new Options(time, options.idempotencyKey, options.predecessorKey, options.changedJob));
+  }
+
+  ApiRequest<T> withChangedJob(String name) {
+    return withOptions(
+        new Options(options.serverTime, options.idempotencyKey, options.predecessorKey, name));
+  }
+
+  /** Returns how long the server may take by design. It delays hedging and extends the timeout. */
+  Duration getServerTime() {
+    return options.serverTime;
+  }
+
+  @Nullable String getIdempotencyKey() {
+    return options.idempotencyKey;
+  }
+
+  @Nullable String getPredecessorKey() {
+    return options.predecessorKey;
+  }
+
+  /** Requests with equal results take effect in the order of their submission. */
+  @Nullable String getOrderingKey() {
+    return options.changedJob;
+  }
+
+  private ApiRequest<T> withOptions(Options changed) {
+    return new ApiRequest<>(method, target, body, decoder, write, changed);
   }
 
   static String encodeComponent(String text) {

@@ -136,6 +136,10 @@ final class Http2Transport implements Transport {
     if (idempotencyKey != null) {
       headers.add(ApiHeaders.IDEMPOTENCY_KEY, idempotencyKey);
     }
+    String predecessorKey = request.getPredecessorKey();
+    if (predecessorKey != null) {
+      headers.add(ApiHeaders.PREDECESSOR, predecessorKey);
+    }
     return headers;
   }
 

@@ -3,8 +3,6 @@ package dev.tiller.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.time.Duration;
-
 /**
  * One server and whether the client avoids it. An avoided server gets requests again only after it
  * has answered a readiness probe, so that no request pays for finding out.
@@ -14,7 +12,7 @@ final class ServerRoute implements Transport.Listener {
   private static final long MAX_AVOIDANCE_NANOS = SECONDS.toNanos(5);
   private static final long PROBE_TIMEOUT_NANOS = SECONDS.toNanos(10);
   private static final ApiRequest<Integer> PROBE =
-      new ApiRequest<>("GET", "/health/ready", null, HttpReply::status, false, Duration.ZERO, null);
+      new ApiRequest<>("GET", "/health/ready", null, HttpReply::status, false);
 
   final String name;
   final Transport transport;

@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A thread-safe client of a cluster. It spreads requests over all servers, and retries and hedges
- * them under one idempotency key, so a write applies at most once.
+ * them under one idempotency key, so a write applies at most once. The changes of one job take
+ * effect in the order of their submission, although each is sent without waiting for the previous.
  *
  * {@snippet :
  * try (var client = new TillerClient(ClientConfig.of(addresses, token, caFile))) {
@@ -88,9 +89,9 @@ public final class TillerClient implements AutoCloseable {
    */
   public <T> CompletableFuture<T> executeAsync(ApiRequest<T> request) {
     String idempotencyKey =
-        request.write && request.idempotencyKey == null
+        request.write && request.getIdempotencyKey() == null
             ? keyPrefix + keyCounter.incrementAndGet()
-            : request.idempotencyKey;
+            : request.getIdempotencyKey();
     var result = new CompletableFuture<HttpReply>();
     try {
       eventLoop.execute(() -> startCall(request, idempotencyKey, result));

@@ -29,6 +29,8 @@ class DispatcherTest {
           () -> nowMillis * 1_000_000,
           new Random(1));
 
+  private int writeCount;
+
   private record Result(long latencyMillis, TillerException failure) {}
 
   private record Pending(long sentMillis, Transport.Listener listener) {}
@@ -316,7 +318,7 @@ class DispatcherTest {
     var _ =
         reply.whenComplete((_, failure) ->
             results.add(new Result(nowMillis - startMillis, (TillerException) failure)));
-    dispatcher.start(Api.scaleJob("job", 1), "key-" + startMillis, reply);
+    dispatcher.start(Api.scaleJob("job-" + writeCount++, 1), "key-" + startMillis, reply);
   }
 
   private long getMaxLatencyMillis() {

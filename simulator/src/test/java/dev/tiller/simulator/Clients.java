@@ -57,9 +57,23 @@ final class Clients {
     return writes.getLast();
   }
 
+  Write createWriteAfter(Write predecessor, Command.Builder command) {
+    return createWrite(
+        predecessor == null
+            ? command
+            : command.setPredecessorKey(predecessor.command.getIdempotencyKey()));
+  }
+
   /** Sends {@code command} to random servers until one gives a definite answer. */
   Write submitCommand(Command.Builder command) {
-    Write write = createWrite(command);
+    return submitAfter(null, command);
+  }
+
+  /**
+   * Like {@link #submitCommand}, for a command that names {@code predecessor} unless it is null.
+   */
+  Write submitAfter(Write predecessor, Command.Builder command) {
+    Write write = createWriteAfter(predecessor, command);
     retryingCount++;
     retryUntilAnswered(write);
     return write;
@@ -172,9 +186,26 @@ final class Clients {
           throw new Violation(
               "P1: key=%d was decided twice, or after its refusal", record.getKey().getHigh());
         }
+        checkOrder(write, record.getResult());
         write.committedResult = record.getResult();
         write.committedSequence = entry.getSequence();
       }
+    }
+  }
+
+  /** A write is decided only after every write of its chain of predecessors. */
+  private void checkOrder(Write write, CommandResult result) {
+    Write predecessor = findWrite(write.command.getPredecessorKey());
+    boolean ordered =
+        predecessor == null
+            || (predecessor.committedResult != null
+                && predecessor.committedResult.getCode() != Code.PREDECESSOR_UNKNOWN);
+    if (ordered == (result.getCode() == Code.PREDECESSOR_UNKNOWN)) {
+      throw new Violation(
+          "key=%d has the result {%s}, and its predecessor {%s}",
+          write.command.getIdempotencyKey().getHigh(),
+          result,
+          predecessor == null ? null : predecessor.committedResult);
     }
   }
 

@@ -11,6 +11,7 @@ import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.state.ClusterState;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -71,6 +72,69 @@ class ConsistencyTest extends DirectedTest {
     assertThat(awaitResult(write)).isEqualTo(first);
     cluster.runUntilSettled();
     assertThat(cluster.getState().getJobCount()).isEqualTo(3);
+  }
+
+  @Test
+  void writesThatArriveInReverseApplyInTheirOrder() {
+    List<Clients.Write> writes = createOrderedWrites(30);
+
+    for (int index = writes.size() - 1; index >= 0; index--) {
+      cluster.clients.sendWrite(writes.get(index), cluster.getServer(index % 3 + 1));
+      cluster.runFor(MILLISECOND);
+    }
+    cluster.runFor(10 * MILLISECOND);
+
+    assertVersionsAreConsecutive(writes);
+  }
+
+  @Test
+  void orderedWritesInFlightSurviveTheLeadersCrash() {
+    List<Clients.Write> writes = createOrderedWrites(30);
+    Server leader = cluster.findLeader();
+    List<Server> followers = cluster.getFollowers();
+
+    for (int index = 0; index < writes.size(); index++) {
+      cluster.clients.sendWrite(writes.get(index), followers.get(index % 2));
+      cluster.runFor(200 * MICROSECOND);
+      if (index == 15) {
+        leader.crashProcess(true);
+      }
+    }
+    awaitResult(writes.getLast());
+    leader.start();
+    cluster.runUntilSettled();
+
+    assertVersionsAreConsecutive(writes);
+  }
+
+  @Test
+  void successorsOfAMissingWriteAreRefusedAlsoAfterItArrives() {
+    List<Clients.Write> writes = createOrderedWrites(3);
+    cluster.clients.sendWrite(writes.get(1), getFollower());
+    assertThat(awaitResult(writes.get(1)).getCode()).isEqualTo(Code.PREDECESSOR_UNKNOWN);
+
+    writes.get(1).result = null;
+    writes.forEach(write -> cluster.clients.sendWrite(write, cluster.findLeader()));
+
+    assertThat(writes)
+        .extracting(write -> awaitResult(write).getCode())
+        .containsExactly(Code.APPLIED, Code.PREDECESSOR_UNKNOWN, Code.PREDECESSOR_UNKNOWN);
+  }
+
+  private List<Clients.Write> createOrderedWrites(int count) {
+    List<Clients.Write> writes = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      writes.add(
+          cluster.clients.createWriteAfter(
+              index == 0 ? null : writes.getLast(), Jobs.scaleJob("service", 1 + index % 3)));
+    }
+    return writes;
+  }
+
+  private static void assertVersionsAreConsecutive(List<Clients.Write> writes) {
+    for (int index = 0; index < writes.size(); index++) {
+      assertThat(writes.get(index).result.getJobVersion()).isEqualTo(index + 2);
+    }
   }
 
   @Test

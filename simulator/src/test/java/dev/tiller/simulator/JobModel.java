@@ -81,7 +81,7 @@ final class JobModel {
       }
       for (IdempotencyRecord record : transaction.getIdempotencyRecordsList()) {
         Clients.Write write = clients.findWrite(record.getKey());
-        if (write != null) {
+        if (write != null && record.getResult().getCode() != Code.PREDECESSOR_UNKNOWN) {
           changedNames.add(followCommand(write.command, record.getResult()));
         }
       }

@@ -26,6 +26,7 @@ final class RandomWorkload {
   private final SplittableRandom random;
   private final List<Integer> leaseChoicesMillis;
   private final Map<String, JobSpec> lastSpecs = new HashMap<>();
+  private final Map<String, Clients.Write> lastWrites = new HashMap<>();
 
   RandomWorkload(Cluster cluster, List<Integer> leaseChoicesMillis) {
     this.cluster = cluster;
@@ -41,11 +42,17 @@ final class RandomWorkload {
       String name = events.drawElement(JOB_NAMES);
       long startNanos = random.nextLong(durationNanos);
       do {
-        events.scheduleAction(startNanos, () -> cluster.clients.submitCommand(drawCommand(name)));
+        events.scheduleAction(startNanos, () -> submitChange(name));
         events.scheduleAction(startNanos + random.nextLong(20 * MILLISECOND), this::readState);
         startNanos += random.nextLong(1L << random.nextInt(18, 29));
       } while (events.drawPercent(35) && startNanos < durationNanos);
     }
+  }
+
+  /** Half of the changes name the job's previous change, which may still be in flight. */
+  private void submitChange(String name) {
+    Clients.Write predecessor = random.nextBoolean() ? lastWrites.get(name) : null;
+    lastWrites.put(name, cluster.clients.submitAfter(predecessor, drawCommand(name)));
   }
 
   private void readState() {

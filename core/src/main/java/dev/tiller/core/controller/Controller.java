@@ -25,10 +25,15 @@ import java.util.random.RandomGenerator;
  * proposes its entries. All memory here can be recovered from the state. Confined to one thread.
  */
 public final class Controller {
-  /** A key is kept for one to two generations. Each lasts this long, or until it is full. */
+  /** A key is kept for one to two generations. Each lasts this long unless it has many keys. */
   private static final long IDEMPOTENCY_GENERATION_NANOS = 300_000_000_000L;
 
-  private static final int MAX_IDEMPOTENCY_GENERATION_SIZE = 200_000;
+  private static final int LARGE_GENERATION_SIZE = 200_000;
+
+  /** Twice a client's default timeout. */
+  private static final long LARGE_GENERATION_NANOS = 30_000_000_000L;
+
+  private static final int MAX_GENERATION_SIZE = 1_000_000;
 
   private final Tip tip;
   private final JobQueue queue;
@@ -110,7 +115,8 @@ public final class Controller {
     if (!command.hasIdempotencyKey()) {
       return decideGuarded(command);
     }
-    long commandHash = Digests.hashRecord(0, command);
+    long commandHash =
+        command.hasRequestHash() ? command.getRequestHash() : Digests.hashRecord(0, command);
     IdempotencyRecord earlier = tip.getState().findIdempotencyRecord(command.getIdempotencyKey());
     if (earlier != null) {
       return earlier.getCommandHash() == commandHash
@@ -143,9 +149,9 @@ public final class Controller {
   }
 
   private CommandResult dispatchCommand(Command command) {
-    if (!command.getTokenHash().isEmpty()
-        && tip.getState().findToken(command.getTokenHash()) == null) {
-      return Results.createError(Code.UNAUTHORIZED, "the token is unknown or revoked");
+    CommandResult refusal = CommandConditions.findRefusal(tip.getState(), command);
+    if (refusal != null) {
+      return refusal;
     }
     return switch (command.getKindCase()) {
       case PUT_JOB -> jobCommands.putJob(command.getPutJob());
@@ -168,8 +174,17 @@ public final class Controller {
         yield Results.APPLIED;
       }
       case REPAIR_JOB -> repairJob(command.getRepairJob().getName());
+      case BEGIN_BATCH -> CommandResult.newBuilder().setCode(Code.BATCH_BEGUN).build();
       case READ_BARRIER -> Results.UNCHANGED;
-      case ADD_SERVER, REMOVE_SERVER, TRANSFER_LEADER, KIND_NOT_SET ->
+      case RECORD_AUDIT,
+          PUT_NAMESPACE,
+          DELETE_NAMESPACE,
+          RESTART_JOB,
+          STOP_TASK,
+          ADD_SERVER,
+          REMOVE_SERVER,
+          TRANSFER_LEADER,
+          KIND_NOT_SET ->
           Results.createError(
               Code.INVALID, "the leader does not know command=%s", command.getKindCase());
     };
@@ -240,8 +255,10 @@ public final class Controller {
           return true;
         });
     long keyCount = tip.getState().getCurrentGeneration().records().size();
-    if (keyCount >= MAX_IDEMPOTENCY_GENERATION_SIZE
-        || tip.getNowNanos() - generationStartNanos >= IDEMPOTENCY_GENERATION_NANOS) {
+    long lifetimeNanos =
+        keyCount < LARGE_GENERATION_SIZE ? IDEMPOTENCY_GENERATION_NANOS : LARGE_GENERATION_NANOS;
+    if (keyCount >= MAX_GENERATION_SIZE
+        || tip.getNowNanos() - generationStartNanos >= lifetimeNanos) {
       generationStartNanos = tip.getNowNanos();
       tip.commitTransaction(Transaction.newBuilder().setRotateIdempotencyRecords(true).build());
     }

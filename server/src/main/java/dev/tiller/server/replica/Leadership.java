@@ -243,7 +243,7 @@ final class Leadership {
   private void decideCommands(CommandQueue queue, int limit) {
     long nowNanos = context.readNanos();
     for (int count = 0; count < limit && !tip.isEntryFull(); count++) {
-      CommandQueue.Queued queued = queue.pollCommand(nowNanos);
+      CommandQueue.Queued queued = queue.pollCommand(tip.getState(), nowNanos);
       if (queued == null) {
         return;
       }

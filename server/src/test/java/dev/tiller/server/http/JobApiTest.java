@@ -134,6 +134,43 @@ class JobApiTest {
   }
 
   @Test
+  void repeatMayDifferInWhiteSpaceAndOrder() {
+    String first = "{\"command\":[\"run\"],\"count\":0,\"env\":{\"A\":\"1\",\"B\":\"2\"}}";
+    String repeat = "{\"env\": {\"B\": \"2\", \"A\": \"1\"}, \"count\": 0, \"command\": [\"run\"]}";
+
+    String result =
+        api.sendRequest("PUT", "/v1/jobs/canonical", first, "Idempotency-Key", "c").body();
+
+    assertThat(api.sendRequest("PUT", "/v1/jobs/canonical", repeat, "Idempotency-Key", "c").body())
+        .contains("created")
+        .isEqualTo(result);
+  }
+
+  @Test
+  void keyOfABatchCannotBeReused() {
+    JobDefinition invalid = defineJob("reused-0").lease("1s").build();
+    JobDefinition first = defineJob("reused-1").count(0).build();
+    JobDefinition second = defineJob("reused-2").count(0).build();
+    BatchResponse result =
+        execute(Api.putJobs(List.of(invalid, first)).withIdempotencyKey("batch"));
+
+    for (ApiRequest<?> other :
+        List.of(
+            Api.putJobs(List.of(invalid, first, second)),
+            Api.putJobs(List.of(second, first)),
+            Api.stopJobs(List.of("absent", "absent", "reused-1"), true),
+            Api.putJob(second))) {
+      assertThat(catchFailure(other.withIdempotencyKey("batch")).getStatus()).isEqualTo(400);
+    }
+
+    assertThat(execute(Api.putJobs(List.of(invalid, first)).withIdempotencyKey("batch")))
+        .isEqualTo(result);
+    assertThat(execute(Api.listJobs("reused-", null, null)).items())
+        .extracting(JobSummary::name)
+        .containsExactly("reused-1");
+  }
+
+  @Test
   void batchHasAResultForEachItem() {
     List<JobDefinition> jobs =
         new ArrayList<>(

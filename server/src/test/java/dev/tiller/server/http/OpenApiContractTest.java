@@ -163,7 +163,7 @@ class OpenApiContractTest {
           var client = new ApiClient().setRequestInterceptor(request -> request.header("Authorization", "Bearer " + arguments[1]));
           client.updateBaseUri(arguments[0]);
           var api = new DefaultApi(client);
-          var change = api.putJob("generated", new JobDefinition().command(List.of("run")).count(0), 0L, "key");
+          var change = api.putJob("generated", new JobDefinition().command(List.of("run")).count(0), 0L, "key", null);
           var job = api.listJobs("generated", null, null, 10L, null).getItems().getFirst();
           IO.println(change.getOutcome() + " " + job.getName() + " " + api.getJob("generated").getDefinition().getLease());
         }

@@ -2,6 +2,7 @@ package dev.tiller.server.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.core.state.ClusterState;
 import dev.tiller.protocol.wire.ForwardedCommand;
 import org.junit.jupiter.api.Test;
 
@@ -39,8 +40,10 @@ class OverloadControlTest {
           1, ForwardedCommand.newBuilder().setRequestId(requestId).build(), 2 * SECOND_NANOS);
     }
 
-    assertThat(queue.pollCommand(3 * SECOND_NANOS).message().getRequestId()).isEqualTo(1);
-    assertThat(queue.pollCommand(3 * SECOND_NANOS).message().getRequestId()).isEqualTo(3);
-    assertThat(queue.pollCommand(3 * SECOND_NANOS)).isNull();
+    assertThat(queue.pollCommand(ClusterState.EMPTY, 3 * SECOND_NANOS).message().getRequestId())
+        .isEqualTo(1);
+    assertThat(queue.pollCommand(ClusterState.EMPTY, 3 * SECOND_NANOS).message().getRequestId())
+        .isEqualTo(3);
+    assertThat(queue.pollCommand(ClusterState.EMPTY, 3 * SECOND_NANOS)).isNull();
   }
 }

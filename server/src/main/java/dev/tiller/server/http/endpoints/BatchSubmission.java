@@ -9,7 +9,9 @@ import dev.tiller.server.http.routing.Exchange;
 import dev.tiller.server.http.routing.ProblemException;
 import dev.tiller.server.jobspec.Fields;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +50,9 @@ final class BatchSubmission {
                 new PreparedItem(
                     getName.apply(item),
                     CompletableFuture.completedFuture(item).thenApply(createCommand)));
-    return new BatchSubmission(exchange, prepared).submitNextWindow();
+    return exchange
+        .beginBatch()
+        .thenCompose(_ -> new BatchSubmission(exchange, prepared).submitNextWindow());
   }
 
   private CompletableFuture<BatchResponse> submitNextWindow() {
@@ -56,7 +60,11 @@ final class BatchSubmission {
       return CompletableFuture.completedFuture(new BatchResponse(results));
     }
     List<CompletableFuture<Item>> window = new ArrayList<>();
-    for (int index = results.size(); index < items.size() && window.size() < WINDOW_SIZE; index++) {
+    // The items of a window may be decided in any order, so it has no two of one job.
+    Set<String> names = new HashSet<>();
+    for (int index = results.size();
+        index < items.size() && window.size() < WINDOW_SIZE && names.add(items.get(index).name());
+        index++) {
       window.add(submitItem(index));
     }
     return CompletableFuture.allOf(window.toArray(CompletableFuture[]::new))
@@ -72,7 +80,7 @@ final class BatchSubmission {
     return items
         .get(index)
         .command()
-        .thenCompose(command -> exchange.submitItem(command, index))
+        .thenCompose(command -> exchange.submitItem(command, index + 1))
         .handle((result, failure) ->
             failure == null
                 ? new Item(name, Results.renderJobChange(name, result), null)

@@ -178,6 +178,7 @@ public final class ClusterEndpoints {
   /** These commands bypass the controller, so a read checks the token first. */
   private static CompletableFuture<Acknowledgement> changeMembership(
       Exchange exchange, Command.Builder command) {
+    exchange.refusePredecessor();
     return exchange
         .readState(state -> state)
         .thenCompose(_ -> Results.submitAndAcknowledge(exchange, command));

@@ -91,12 +91,12 @@ public final class JobReadEndpoints {
   private static CompletableFuture<JobDetail> getJob(Exchange exchange) {
     return exchange.readState(
         state -> JobViews.estimateDetailCost(requireJob(state, exchange.getPathName())),
-        state ->
-            JobViews.renderDetail(
-                state,
-                requireJob(state, exchange.getPathName()),
-                exchange.getVisibility(),
-                System.currentTimeMillis()));
+        state -> {
+          JobState job = requireJob(state, exchange.getPathName());
+          exchange.setJobVersion(job.job().getVersion());
+          return JobViews.renderDetail(
+              state, job, exchange.getVisibility(), System.currentTimeMillis());
+        });
   }
 
   private static CompletableFuture<Page<JobRevision>> listVersions(Exchange exchange) {

@@ -68,6 +68,8 @@ public final class TokenEndpoints {
       throw new InvalidFieldException(
           "secret", "must be 32 to 128 random letters, digits, '_' or '-'");
     }
+    // A repeat must not return a secret other than that of the token that exists.
+    exchange.addToRequestHash(secret);
     Token.Builder token =
         Token.newBuilder()
             .setName(Fields.parseName("name", request.name()))

@@ -2,23 +2,20 @@ package dev.tiller.server.http.routing;
 
 import static dev.tiller.client.json.InvalidFieldException.findNearestName;
 import static dev.tiller.client.json.InvalidFieldException.quoteValue;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.hash.Hashing;
-import dev.tiller.client.ApiHeaders;
 import dev.tiller.client.json.InvalidFieldException;
+import dev.tiller.core.model.BeginBatch;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
-import dev.tiller.core.model.IdempotencyKey;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.server.http.views.Visibility;
 import dev.tiller.server.replica.ServerNode;
 import io.vertx.core.MultiMap;
 import io.vertx.core.http.HttpServerRequest;
-import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.UUID;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
@@ -29,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One authenticated request, and a handler's only way to read and change the cluster. */
 public final class Exchange {
-  private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 255;
 
   /** A read of up to this many records takes well under a millisecond. */
   private static final int MAX_INLINE_RECORD_COUNT = 256;
@@ -40,12 +36,13 @@ public final class Exchange {
   private final Route route;
   private final String pathVariable;
   private final MultiMap query;
-  private final @Nullable String idempotencyKey;
+  private final @Nullable WriteRequest write;
   private final Caller caller;
   private final RequestBody body;
   private final ServerNode node;
   private final Executor eventLoop;
   private final RequestExecutors executors;
+  private @Nullable Long jobVersion;
   private final AtomicReference<ReadLane.@Nullable Permit> permit = new AtomicReference<>();
 
   Exchange(
@@ -60,7 +57,6 @@ public final class Exchange {
     this.route = route;
     this.pathVariable = pathVariable;
     this.query = parseQuery(request);
-    this.idempotencyKey = request.getHeader(ApiHeaders.IDEMPOTENCY_KEY);
     this.caller = caller;
     this.body = body;
     this.node = node;
@@ -69,11 +65,14 @@ public final class Exchange {
     if (route.role != null) {
       query.names().forEach(this::checkParameterName);
     }
-    if (idempotencyKey != null
-        && (idempotencyKey.isEmpty() || idempotencyKey.length() > MAX_IDEMPOTENCY_KEY_LENGTH)) {
-      throw new InvalidFieldException(
-          "Idempotency-Key", "must have 1 to %d characters".formatted(MAX_IDEMPOTENCY_KEY_LENGTH));
-    }
+    write =
+        route.isWrite()
+            ? new WriteRequest(
+                caller, request.headers(), route.hasJobInPath() ? pathVariable : null)
+            : null;
+    Map<String, String> sortedQuery = new TreeMap<>();
+    query.forEach(parameter -> sortedQuery.put(parameter.getKey(), parameter.getValue()));
+    addToRequestHash(List.of(route.operationId, pathVariable, sortedQuery));
   }
 
   /** Returns the decoded "{name}" of the route's path. */
@@ -104,7 +103,25 @@ public final class Exchange {
 
   /** Parses the body as the route's type. Call it once, before the handler returns. */
   public <T> T parseBody(Class<T> type) {
-    return type.cast(body.parseValue(Objects.requireNonNull(route.bodyReader)));
+    Object value = body.parseValue(Objects.requireNonNull(route.bodyReader));
+    addToRequestHash(value);
+    return type.cast(value);
+  }
+
+  /** Makes {@code part} one of the values that a repeat of a write must have too. */
+  public void addToRequestHash(Object part) {
+    if (write != null) {
+      write.addToHash(part);
+    }
+  }
+
+  /** Gives the response an ETag. */
+  public void setJobVersion(long version) {
+    jobVersion = version;
+  }
+
+  @Nullable String findEntityTag() {
+    return jobVersion == null ? null : "\"" + jobVersion + '"';
   }
 
   /** Runs {@code reader}, which must be quick, on a state that reflects every earlier write. */
@@ -210,24 +227,28 @@ public final class Exchange {
     return submitItem(command, 0);
   }
 
-  /** Submits one of the request's commands, each of which has its own idempotency key. */
-  public CompletableFuture<CommandResult> submitItem(Command.Builder command, int itemIndex) {
-    command
-        .setTokenHash(caller.token().getHash())
-        .setIdempotencyKey(createIdempotencyKey(itemIndex));
-    return node.submitCommand(command.build())
+  /**
+   * Decides the key and the predecessor of a batch before any of its items, so that a key that was
+   * used for another request changes nothing.
+   */
+  public CompletableFuture<?> beginBatch() {
+    return Objects.requireNonNull(write).hasKeyOrPredecessor()
+        ? submitCommand(Command.newBuilder().setBeginBatch(BeginBatch.getDefaultInstance()))
+        : CompletableFuture.completedFuture(true);
+  }
+
+  /** Submits an item of a batch. {@code itemNumber} counts from 1, and gives it its own key. */
+  public CompletableFuture<CommandResult> submitItem(Command.Builder command, int itemNumber) {
+    return node.submitCommand(
+            Objects.requireNonNull(write).completeCommand(command, itemNumber).build())
         .thenApplyAsync(ProblemException::requireSuccess, eventLoop);
   }
 
-  /** Includes the token, so that one caller can neither replay nor block another's request. */
-  private IdempotencyKey createIdempotencyKey(int itemIndex) {
-    String key = idempotencyKey == null ? UUID.randomUUID().toString() : idempotencyKey;
-    ByteBuffer hash =
-        ByteBuffer.wrap(
-            Hashing.sha256()
-                .hashString(caller.token().getHash() + itemIndex + ':' + key, UTF_8)
-                .asBytes());
-    return IdempotencyKey.newBuilder().setHigh(hash.getLong()).setLow(hash.getLong()).build();
+  /** For a write that the controller does not decide, and so cannot order. */
+  public void refusePredecessor() {
+    if (Objects.requireNonNull(write).hasPredecessor()) {
+      throw new InvalidFieldException("Tiller-After", "does not apply to this request");
+    }
   }
 
   private static MultiMap parseQuery(HttpServerRequest request) {

@@ -94,9 +94,11 @@ public final class OpenApiDocument {
       addParameter(parameters, "query", parameter.name(), parameter.type())
           .put("description", parameter.description());
     }
-    if (!route.method.equals("GET")) {
+    if (route.isWrite()) {
       addParameter(parameters, "header", ApiHeaders.IDEMPOTENCY_KEY, String.class)
           .put("description", "Requests with equal keys take effect once.");
+      addParameter(parameters, "header", ApiHeaders.PREDECESSOR, String.class)
+          .put("description", "The idempotency key of a write that must be decided first.");
     }
   }
 

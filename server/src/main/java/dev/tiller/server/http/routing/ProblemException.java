@@ -41,7 +41,8 @@ public final class ProblemException extends RuntimeException {
   /** Returns {@code result} if its command succeeded, and otherwise throws. */
   public static CommandResult requireSuccess(CommandResult result) {
     if (result.getCode() != CommandResult.Code.APPLIED
-        && result.getCode() != CommandResult.Code.UNCHANGED) {
+        && result.getCode() != CommandResult.Code.UNCHANGED
+        && result.getCode() != CommandResult.Code.BATCH_BEGUN) {
       throw createRefusal(result);
     }
     return result;

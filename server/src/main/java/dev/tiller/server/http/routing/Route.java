@@ -44,6 +44,10 @@ public final class Route {
     this.handler = handler;
   }
 
+  boolean hasJobInPath() {
+    return path.startsWith("/v1/jobs/{name}");
+  }
+
   /** Returns whether the request may change the cluster. */
   boolean isWrite() {
     return !method.equals("GET") && role != Token.Role.READ;

@@ -211,6 +211,10 @@ public final class Router implements Handler<HttpServerRequest> {
 
     /** A read that holds a permit is streamed, and the future has the part that is not sent yet. */
     private CompletableFuture<Content> encodeResult(Exchange source, Object result) {
+      String entityTag = source.findEntityTag();
+      if (entityTag != null) {
+        eventLoop.execute(() -> request.response().putHeader(HttpHeaders.ETAG, entityTag));
+      }
       ReadLane.Permit permit = source.getPermit();
       if (result instanceof Content content) {
         return CompletableFuture.completedFuture(content);

@@ -1,0 +1,60 @@
+package dev.tiller.core.controller;
+
+import static dev.tiller.core.controller.ControllerFixture.createSpec;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.core.model.Command;
+import dev.tiller.core.model.CommandResult;
+import dev.tiller.core.model.CommandResult.Code;
+import dev.tiller.core.model.IdempotencyKey;
+import dev.tiller.core.model.IdempotencyRecord;
+import dev.tiller.core.model.PutJob;
+import dev.tiller.core.model.Transaction;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class IdempotencyTest {
+  private final ControllerFixture fixture = new ControllerFixture();
+
+  @Test
+  void repeatIsRecognizedByItsRequestAlthoughItsCommandDiffers() {
+    CommandResult first = fixture.decideCommand(createPut(1).setRequestHash(7));
+
+    assertThat(fixture.decideCommand(createPut(2).setRequestHash(7))).isEqualTo(first);
+    assertThat(fixture.decideCommand(createPut(1).setRequestHash(8)).getCode())
+        .isEqualTo(Code.INVALID);
+  }
+
+  @Test
+  void keyOutlastsAClientsTimeoutAt20000ChangesASecond() {
+    IdempotencyKey key = createPut(1).getIdempotencyKey();
+    long nowMillis = fixture.tip.getWallMillis();
+    int retainedSeconds = 0;
+    for (int second = 1; second <= 32; second++) {
+      Transaction.Builder transaction = Transaction.newBuilder();
+      for (int index = 0; index < 20_000; index++) {
+        transaction.addIdempotencyRecords(
+            IdempotencyRecord.newBuilder()
+                .setKey(IdempotencyKey.newBuilder().setLow(second * 20_000L + index)));
+      }
+      fixture.tip.commitTransaction(transaction.build());
+      if (second == 10) {
+        // The last key of a generation of 200,000 has the shortest life.
+        fixture.controller.decideCommand(createPut(1).build(), 1, fixture.tip.getSequence());
+      }
+      nowMillis += 1000;
+      fixture.tip.setTime(nowMillis * 1_000_000, nowMillis);
+      fixture.controller.handleTimers(List::of);
+      fixture.tip.sealEntry();
+      retainedSeconds += fixture.tip.getState().findIdempotencyRecord(key) == null ? 0 : 1;
+    }
+
+    assertThat(retainedSeconds).isGreaterThan(20);
+  }
+
+  private static Command.Builder createPut(int cpuMillis) {
+    return Command.newBuilder()
+        .setIdempotencyKey(IdempotencyKey.newBuilder().setHigh(1))
+        .setPutJob(PutJob.newBuilder().setSpec(createSpec("job", 0, cpuMillis)));
+  }
+}

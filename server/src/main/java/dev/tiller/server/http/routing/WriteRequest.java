@@ -1,0 +1,148 @@
+package dev.tiller.server.http.routing;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
+import dev.tiller.client.ApiHeaders;
+import dev.tiller.client.json.ApiJson;
+import dev.tiller.client.json.InvalidFieldException;
+import dev.tiller.core.model.Command;
+import dev.tiller.core.model.IdempotencyKey;
+import dev.tiller.core.model.Precondition;
+import io.vertx.core.MultiMap;
+import io.vertx.core.http.HttpHeaders;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.apache.commons.lang3.StringUtils;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.ObjectWriter;
+import tools.jackson.databind.SerializationFeature;
+
+/** What a write's headers ask of its commands: at most once, in order, and on a condition. */
+final class WriteRequest {
+  private static final int MAX_KEY_LENGTH = 255;
+  private static final Splitter TAG_SPLITTER = Splitter.on(',').trimResults().omitEmptyStrings();
+
+  /** A repeat may differ in white space and in the order of its fields. */
+  private static final ObjectWriter CANONICAL_WRITER =
+      ApiJson.MAPPER.writer().with(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS);
+
+  private final Caller caller;
+  private final @Nullable String idempotencyKey;
+  private final @Nullable String predecessorKey;
+  private final @Nullable Precondition precondition;
+  private final List<Object> hashedParts = new ArrayList<>();
+  private @Nullable Long requestHash;
+
+  /** {@code jobName} is that of the one job that the request changes, or null. */
+  WriteRequest(Caller caller, MultiMap headers, @Nullable String jobName) {
+    this.caller = caller;
+    this.idempotencyKey = parseKey(headers, ApiHeaders.IDEMPOTENCY_KEY, "Idempotency-Key");
+    this.predecessorKey = parseKey(headers, ApiHeaders.PREDECESSOR, "Tiller-After");
+    if (predecessorKey != null && predecessorKey.equals(idempotencyKey)) {
+      throw new InvalidFieldException("Tiller-After", "must differ from Idempotency-Key");
+    }
+    this.precondition = parsePrecondition(headers, jobName);
+    hashedParts.add(precondition == null ? "" : precondition.toByteArray());
+  }
+
+  boolean hasKeyOrPredecessor() {
+    return idempotencyKey != null || predecessorKey != null;
+  }
+
+  boolean hasPredecessor() {
+    return predecessorKey != null;
+  }
+
+  /** Makes {@code part} one of the values that a repeat of the request must have too. */
+  void addToHash(Object part) {
+    hashedParts.add(part);
+  }
+
+  /** {@code itemNumber} is 0 for the request's own command, and counts a batch's items from 1. */
+  Command.Builder completeCommand(Command.Builder command, int itemNumber) {
+    String key = idempotencyKey == null ? UUID.randomUUID().toString() : idempotencyKey;
+    command
+        .setTokenHash(caller.token().getHash())
+        .setIdempotencyKey(hashKey(key, itemNumber))
+        .setRequestHash(getRequestHash());
+    if (predecessorKey != null && itemNumber == 0) {
+      command.setPredecessorKey(hashKey(predecessorKey, 0));
+    }
+    return precondition == null ? command : command.setPrecondition(precondition);
+  }
+
+  /**
+   * The key of the hash is the token's secret, which the cluster does not store, so that a backup
+   * does not help to guess a value in a request.
+   */
+  private long getRequestHash() {
+    if (requestHash == null && idempotencyKey != null) {
+      Hasher hasher = Hashing.hmacSha256(caller.secret().getBytes(UTF_8)).newHasher();
+      requestHash =
+          hasher.putBytes(CANONICAL_WRITER.writeValueAsBytes(hashedParts)).hash().asLong();
+    }
+    hashedParts.clear();
+    return requestHash == null ? 0 : requestHash;
+  }
+
+  /** Includes the token, so that one caller can neither replay nor block another's request. */
+  private IdempotencyKey hashKey(String key, int itemNumber) {
+    String text = caller.token().getHash() + itemNumber + ':' + key;
+    ByteBuffer hash = ByteBuffer.wrap(Hashing.sha256().hashString(text, UTF_8).asBytes());
+    return IdempotencyKey.newBuilder().setHigh(hash.getLong()).setLow(hash.getLong()).build();
+  }
+
+  private static @Nullable String parseKey(MultiMap headers, String header, String field) {
+    List<String> values = headers.getAll(header);
+    if (values.size() > 1) {
+      throw new InvalidFieldException(field, "is given more than once");
+    }
+    String key = values.isEmpty() ? null : values.getFirst();
+    if (key != null && (key.isEmpty() || key.length() > MAX_KEY_LENGTH)) {
+      throw new InvalidFieldException(
+          field, "must have 1 to %d characters".formatted(MAX_KEY_LENGTH));
+    }
+    return key;
+  }
+
+  private static @Nullable Precondition parsePrecondition(
+      MultiMap headers, @Nullable String jobName) {
+    List<String> ifMatch = headers.getAll(HttpHeaders.IF_MATCH);
+    List<String> ifNoneMatch = headers.getAll(HttpHeaders.IF_NONE_MATCH);
+    if (ifMatch.isEmpty() && ifNoneMatch.isEmpty()) {
+      return null;
+    } else if (jobName == null) {
+      throw new ProblemException(
+          412, "If-Match and If-None-Match apply only to a change of one job");
+    }
+    Precondition.Builder precondition = Precondition.newBuilder().setJobName(jobName);
+    if (!ifMatch.isEmpty()) {
+      precondition.setIfMatch(parseTags(String.join(",", ifMatch)));
+    }
+    if (!ifNoneMatch.isEmpty()) {
+      // RFC 9110 compares these weakly, and those of If-Match strongly.
+      precondition.setIfNoneMatch(parseTags(String.join(",", ifNoneMatch).replace("W/", "")));
+    }
+    return precondition.build();
+  }
+
+  /** A tag that is not a version matches nothing. */
+  private static Precondition.Versions.Builder parseTags(String header) {
+    Precondition.Versions.Builder versions = Precondition.Versions.newBuilder();
+    for (String tag : TAG_SPLITTER.split(header)) {
+      Long version = Longs.tryParse(StringUtils.unwrap(tag, '"'));
+      if (version != null) {
+        versions.addVersions(version);
+      } else if (tag.equals("*")) {
+        versions.setAny(true);
+      }
+    }
+    return versions;
+  }
+}
