@@ -40,8 +40,14 @@ The first leader of a new epoch commits one transaction, which
 Each leader records a random id and its first sequence; the state keeps the last 64. Assignments and grants carry the
 position (generation, mark, sequence), and a worker returns the newest with each renewal. A gateway sends nothing from
 a state that does not contain that position. That costs no round trip at a failover: a gateway that is behind the
-position has nothing newer to send. Once the renewal has applied, the gateway's state is current, so a position that
-is still missing proves a fork, and the gateway refuses the worker and records an incident.
+position has nothing newer to send. It holds the renewal until its state contains the position. If that has not
+happened after 0.7 s of serving and applying entries, it refuses the worker and records an incident.
+
+The first design forwarded the renewal and checked afterwards, which proves a fork without a timeout. But every new
+connection then renewed once, so a worker that refused all assignments stayed `ready` and kept getting tasks.
+
+Reports are held in the same way. The first test with a real agent showed why: the fork had given a new task the id of
+one that the worker ran, took the worker's report as its start, and from then on the two agreed about the wrong task.
 
 A worker must still follow a real recovery, and return from a fork that it met first. The generation, which is the
 sequence of the last change of epoch or members, orders histories. A worker moves to another history only if that has

@@ -2,10 +2,12 @@ package dev.tiller.server.gateway;
 
 import dev.tiller.core.model.ContentCache;
 import dev.tiller.core.model.ContentId;
+import dev.tiller.core.model.HistoryPosition;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.Histories;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.protocol.wire.Assignment;
 import dev.tiller.protocol.wire.GatewayMessage;
@@ -43,6 +45,7 @@ final class AssignmentSender {
   private long launchBytes;
   private boolean launchesOmitted;
   private long sentVersion;
+  private HistoryPosition workerPosition = HistoryPosition.getDefaultInstance();
 
   /** What the last assignment was built from; null if the next must be a full one. */
   private @Nullable WorkerState sentWorker;
@@ -69,6 +72,7 @@ final class AssignmentSender {
    * @param promoted the connection was not the primary one before
    */
   void recordRenewal(Renew renew, boolean promoted) {
+    workerPosition = renew.getPosition();
     long appliedVersion = renew.getAssignmentVersion();
     if (appliedVersion >= awaitedVersion) {
       awaitedBytes = appliedVersion >= sentVersion ? 0 : laterBytes;
@@ -80,6 +84,11 @@ final class AssignmentSender {
       sentWorker = null;
       urgent |= renew.getNeedsFullAssignment();
     }
+  }
+
+  /** Returns false if the worker has seen something that {@code state} does not follow from. */
+  boolean isWorkerInHistory(ClusterState state) {
+    return Histories.containsPosition(state, workerPosition);
   }
 
   void recordGrant() {
@@ -121,7 +130,7 @@ final class AssignmentSender {
       urgent = false;
       return;
     }
-    if (awaitedBytes + laterBytes >= MAX_UNCONFIRMED_BYTES) {
+    if (awaitedBytes + laterBytes >= MAX_UNCONFIRMED_BYTES || !isWorkerInHistory(state)) {
       return;
     }
     boolean isDelta = acceptsDeltas && granted && sentWorker != null && !launchesOmitted;
@@ -137,7 +146,10 @@ final class AssignmentSender {
   /** Returns a delta from {@code base}, unless that is null or the launches exceed the window. */
   private Assignment.Builder createAssignment(
       ClusterState state, WorkerState worker, @Nullable WorkerState base) {
-    Assignment.Builder assignment = Assignment.newBuilder().setVersion(worker.assignmentVersion());
+    Assignment.Builder assignment =
+        Assignment.newBuilder()
+            .setVersion(worker.assignmentVersion())
+            .setPosition(Histories.getPosition(state));
     if (base == null) {
       launchBytesByTask.clear();
       launchBytes = 0;
@@ -175,7 +187,10 @@ final class AssignmentSender {
       String jobName,
       Slot slot,
       Task task) {
-    if (!Slots.isStopping(task) && !Slots.isStarted(task)) {
+    // Entries that were lost at the end of its epoch may have started the task, and replaced it.
+    boolean doubtful =
+        !Slots.isStarted(task) && task.getId() < state.getClusterInfo().getEpochSequence();
+    if (!Slots.isStopping(task) && !Slots.isStarted(task) && !doubtful) {
       if (launchBytesByTask.containsKey(task.getId())) {
         return;
       }
@@ -186,7 +201,7 @@ final class AssignmentSender {
       }
     }
     launchBytes -= launchBytesByTask.remove(task.getId());
-    if (mustStop(task)) {
+    if (mustStop(task) || doubtful) {
       assignment.addStoppingTaskIds(task.getId());
     } else if (task.getHealthy()) {
       assignment.addHealthyTaskIds(task.getId());

@@ -5,6 +5,7 @@ import dev.tiller.core.model.Registration;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskReport;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.Histories;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.protocol.wire.GatewayMessage;
 import dev.tiller.protocol.wire.GatewayStatus;
@@ -52,6 +53,7 @@ public final class Gateway {
   private final Executor executor;
   private final GatewayHost host;
   private final BatchSender batches;
+  private final HeldRenewals heldRenewals;
   private final CoalescedTask pushTask;
   private final CoalescedTask tickTask;
   private final CoalescedTask drainTask;
@@ -73,6 +75,7 @@ public final class Gateway {
     this.executor = executor;
     this.host = host;
     this.batches = new BatchSender(host, executor, () -> latestState, this::sendGrants);
+    this.heldRenewals = new HeldRenewals(host);
     this.pushTask = new CoalescedTask(executor, this::pushAssignments);
     this.tickTask = new CoalescedTask(executor, this::handleTick);
     this.drainTask = new CoalescedTask(executor, this::drainInbox);
@@ -183,6 +186,7 @@ public final class Gateway {
     if (session != null) {
       // No grant could be sent, and the renewal could register an incarnation that has ended.
       session.queuedRenewal = null;
+      heldRenewals.dropRenewal(session);
       if (session.primary && isIndexed(session) && view.serving()) {
         reportDisconnection(session);
       }
@@ -228,8 +232,7 @@ public final class Gateway {
         renew.hasObservedSequence()
             ? Math.min(renew.getObservedSequence(), session.sentSequence)
             : session.sentSequence;
-    session.queuedRenewal =
-        new Renewal(session, renew.getRequestId(), observedSequence, state.getSequence());
+    var renewal = new Renewal(session, renew.getRequestId(), observedSequence, state.getSequence());
     session.assignments.recordRenewal(renew, promoted);
     WorkerState worker = session.findWorker(state);
     if (worker != null) {
@@ -237,7 +240,20 @@ public final class Gateway {
       indexSession(session, worker);
       session.assignments.sendIfUrgent(state, worker, checked);
     }
-    batches.queueRenewal(session, promoted);
+    if (session.assignments.isWorkerInHistory(state)) {
+      heldRenewals.dropRenewal(session);
+      queueRenewal(renewal, promoted);
+    } else {
+      heldRenewals.holdRenewal(renewal, state);
+    }
+  }
+
+  private void queueRenewal(Renewal renewal, boolean urgent) {
+    renewal.session().queuedRenewal = renewal;
+    batches.queueRenewal(renewal.session(), urgent);
+    if (!renewal.session().reports.isEmpty()) {
+      batches.queueReports(renewal.session());
+    }
   }
 
   private void handleReports(Session session, List<TaskReport> reports) {
@@ -249,7 +265,10 @@ public final class Gateway {
         session.reports.put(report.getTaskId(), report);
       }
     }
-    batches.queueReports(session);
+    // Another history may have given the same ids to other tasks.
+    if (session.assignments.isWorkerInHistory(state)) {
+      batches.queueReports(session);
+    }
   }
 
   /** A grant names the assignment version of a state in which its renewal has applied. */
@@ -305,6 +324,7 @@ public final class Gateway {
                     .setRequestId(renewal.requestId())
                     .setAssignmentVersion(worker.assignmentVersion())
                     .setSequence(session.sentSequence)
+                    .setPosition(Histories.getPosition(state))
                     .addAllFailedServerIds(view.failedServerIds())));
   }
 
@@ -385,6 +405,7 @@ public final class Gateway {
     pushAssignments();
     drainInbox();
     long nowNanos = host.readNanos();
+    heldRenewals.checkRenewals(state, view.serving(), renewal -> queueRenewal(renewal, true));
     batches.handleTimers(nowNanos);
     primaryWorkerCount = primariesByWorkerId.size();
     ignoredRenewals.handleTimers(nowNanos);

@@ -1,5 +1,6 @@
 package dev.tiller.server.gateway;
 
+import dev.tiller.core.model.Incident;
 import dev.tiller.core.model.WorkerBatch;
 
 /** What a gateway needs from its server. */
@@ -22,6 +23,8 @@ public interface GatewayHost {
    * @param receivedSequence the gateway's sequence when it received the oldest renewal
    */
   void submitBatch(WorkerBatch batch, long receivedSequence, BatchListener listener);
+
+  void reportIncident(Incident.Kind kind, String subject, String detail);
 
   void recordAssignmentLatency(long nanos);
 }

@@ -274,6 +274,10 @@ final class Replica {
     }
   }
 
+  void reportIncident(Incident.Kind kind, String subject, String detail) {
+    incidents.reportIncident(kind, subject, detail);
+  }
+
   private void submitCommand(Command.Builder command) {
     forwarder.forwardCommand(command.build(), applied.getSequence(), (_, _) -> {});
   }

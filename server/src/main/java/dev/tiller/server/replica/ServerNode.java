@@ -5,6 +5,7 @@ import dev.tiller.core.controller.Results;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
+import dev.tiller.core.model.Incident;
 import dev.tiller.core.model.Member;
 import dev.tiller.core.model.PackedSpec;
 import dev.tiller.core.model.Transaction;
@@ -296,6 +297,11 @@ public final class ServerNode implements ReplicatedLog.Listener {
                 context.environment().recordLatency(Stage.WORKER_BATCH, elapsedNanos);
                 listener.onApplied(sequence, result.getCode() == Code.UNAVAILABLE);
               }));
+    }
+
+    @Override
+    public void reportIncident(Incident.Kind kind, String subject, String detail) {
+      context.runOnReplica(() -> replica.reportIncident(kind, subject, detail));
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.tiller.server.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.core.model.Incident;
 import dev.tiller.core.model.Registration;
 import dev.tiller.core.model.TaskReport;
 import dev.tiller.core.model.Transaction;
@@ -47,6 +48,9 @@ class GatewayTest implements GatewayHost {
     batches.add(batch);
     batchesInFlight.add(listener);
   }
+
+  @Override
+  public void reportIncident(Incident.Kind kind, String subject, String detail) {}
 
   @Override
   public void recordAssignmentLatency(long nanos) {}

@@ -5,7 +5,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.tiller.core.model.TaskReport;
 import dev.tiller.protocol.wire.Assignment;
 import dev.tiller.protocol.wire.GatewayMessage;
+import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.LogRequest;
+import dev.tiller.protocol.wire.Refusal;
 import dev.tiller.protocol.wire.Renew;
 import dev.tiller.protocol.wire.TaskReports;
 import dev.tiller.protocol.wire.WorkerMessage;
@@ -38,6 +40,7 @@ public final class Agent {
   private final GatewayLinks links;
   private final RenewalLog renewals;
   private final TaskTable tasks;
+  private final FollowedHistory history = new FollowedHistory();
 
   /** The version of the newest assignment received. */
   private long assignmentVersion;
@@ -127,7 +130,8 @@ public final class Agent {
   }
 
   private void recordAssignment(Assignment assignment) {
-    if (assignment.getVersion() <= assignmentVersion) {
+    if (!history.acceptPosition(assignment.getPosition())
+        || assignment.getVersion() <= assignmentVersion) {
       return;
     }
     if (assignment.getBaseVersion() != 0
@@ -232,6 +236,7 @@ public final class Agent {
         Renew.newBuilder()
             .setRequestId(requestId)
             .setAssignmentVersion(assignmentVersion)
+            .setPosition(history.getPosition())
             .setNeedsFullAssignment(needsFullAssignment));
     scheduleRenewal(0);
     if (grantTimer == null) {
@@ -314,15 +319,8 @@ public final class Agent {
     public void onMessage(GatewayMessage message, Consumer<WorkerMessage> replySender) {
       switch (message.getKindCase()) {
         case ASSIGNMENT -> recordAssignment(message.getAssignment());
-        case GRANT -> {
-          renewals.recordGrant(message.getGrant());
-          honorGrants();
-          if (links.suspectStandby(message.getGrant().getFailedServerIdsList())) {
-            // The pending renewal was scheduled for a worker that has a standby.
-            scheduleRenewal(loop.readNanos() - leaseStartNanos);
-          }
-        }
-        case REFUSAL -> logRefusal(message.getRefusal().getReason());
+        case GRANT -> recordGrant(message.getGrant());
+        case REFUSAL -> recordRefusal(message.getRefusal());
         case LOG_REQUEST -> readLog(message.getLogRequest(), replySender);
         // A newer server may send kinds that this agent does not know.
         case STATUS, TAKEOVER, KIND_NOT_SET -> {}
@@ -344,10 +342,29 @@ public final class Agent {
       return Agent.this.limitWaitNanos(waitNanos, floorNanos);
     }
 
-    private void logRefusal(String reason) {
-      if (!reason.equals(lastRefusal)) {
-        lastRefusal = reason;
-        logger.error("a gateway refused worker {}: {}", workerName, reason);
+    private void recordGrant(Grant grant) {
+      if (!history.acceptPosition(grant.getPosition())) {
+        return;
+      }
+      renewals.recordGrant(grant);
+      honorGrants();
+      if (links.suspectStandby(grant.getFailedServerIdsList())) {
+        // The pending renewal was scheduled for a worker that has a standby.
+        scheduleRenewal(loop.readNanos() - leaseStartNanos);
+      }
+    }
+
+    private void recordRefusal(Refusal refusal) {
+      if (history.tryMoveTo(refusal.getPosition(), loop.readNanos() - leaseStartNanos)) {
+        logger.warn("worker {} moves to a newer history, as its own has ended", workerName);
+        // Versions and grants of two histories cannot be compared.
+        assignmentVersion = 0;
+        unconfirmedAssignment = Assignment.getDefaultInstance();
+        renewals.discardGrants();
+        sendRenewal();
+      } else if (!refusal.getReason().equals(lastRefusal)) {
+        lastRefusal = refusal.getReason();
+        logger.error("a gateway refused worker {}: {}", workerName, lastRefusal);
       }
     }
 

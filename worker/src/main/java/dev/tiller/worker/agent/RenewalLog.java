@@ -51,6 +51,11 @@ final class RenewalLog {
     return NONE;
   }
 
+  /** No request so far can be honored any more. */
+  void discardGrants() {
+    lastHonoredRequestId = lastRequestId;
+  }
+
   long getSentNanos(long requestId) {
     return sentNanos[toIndex(requestId)];
   }

@@ -81,6 +81,12 @@ final class TaskTable {
       };
     }
 
+    boolean isLaunchedBy(TaskLaunch other) {
+      return launch.getJobName().equals(other.getJobName())
+          && launch.getSlotIndex() == other.getSlotIndex()
+          && launch.getJobVersion() == other.getJobVersion();
+    }
+
     boolean precedesTask(TrackedTask other) {
       return slotHash == other.slotHash
           && id < other.id
@@ -122,8 +128,12 @@ final class TaskTable {
     }
     for (int index = 0; index < assignment.getLaunchesCount(); index++) {
       TaskLaunch launch = assignment.getLaunches(index);
-      if (!tasksById.containsKey(launch.getTaskId())) {
+      TrackedTask known = tasksById.get(launch.getTaskId());
+      if (known == null) {
         waitingTasks.add(addTask(launch.getTaskId(), launch));
+      } else if (!known.isLaunchedBy(launch)) {
+        // A history that this worker has left gave the same id to another task.
+        stopTask(known, StopReason.WORKER_STOPPED);
       }
       recordListing(launch.getTaskId(), Listing.LAUNCH, version);
     }

@@ -5,8 +5,11 @@ import static dev.tiller.worker.Launches.createLaunch;
 import static dev.tiller.worker.Launches.setLease;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.core.model.HistoryPosition;
 import dev.tiller.protocol.wire.Assignment;
 import dev.tiller.protocol.wire.GatewayMessage;
+import dev.tiller.protocol.wire.Grant;
+import dev.tiller.protocol.wire.Refusal;
 import dev.tiller.protocol.wire.WorkerMessage;
 import dev.tiller.worker.ManualEventLoop;
 import dev.tiller.worker.RecordingObserver;
@@ -245,6 +248,51 @@ final class AgentTest {
     assertThat(observer.events).containsExactly("start 1");
     assertThat(getPrimary().received.getLast().getRenew().getNeedsFullAssignment()).isTrue();
     assertThat(getPrimary().received.getLast().getRenew().getAssignmentVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void workerLeavesItsHistoryOnlyForANewerOneAndOnlyWithoutGrants() {
+    sendAssignment(createAssignment(9).setPosition(createPosition(5)).addLaunches(createLaunch(1)));
+    gateways.grantVersion = 9;
+    loop.advanceMillis(6_000);
+    assertThat(refuseWorker(7)).as("while its own history grants").isEqualTo(5);
+
+    gateways.droppingServerIds.addAll(InMemoryGateways.SERVER_IDS);
+    loop.advanceMillis(6_000);
+    assertThat(refuseWorker(4)).as("for an older history").isEqualTo(5);
+    assertThat(refuseWorker(7)).isEqualTo(7);
+
+    sendAssignment(
+        createAssignment(20).setPosition(createPosition(5)).addLaunches(createLaunch(2)));
+    sendAssignment(createAssignment(3).setPosition(createPosition(7)));
+    getPrimary()
+        .deliverMessage(
+            GatewayMessage.newBuilder()
+                .setGrant(
+                    Grant.newBuilder()
+                        .setRequestId(getPrimary().listRequestIds().getLast())
+                        .setAssignmentVersion(3)
+                        .setPosition(createPosition(7))));
+    assertThat(observer.events).containsExactly("start 1", "stop 1 LOST");
+  }
+
+  private static HistoryPosition.Builder createPosition(long generation) {
+    return HistoryPosition.newBuilder().setGeneration(generation).setSequence(generation + 100);
+  }
+
+  /** Returns the generation that the worker follows afterwards. */
+  private long refuseWorker(long generation) {
+    getPrimary()
+        .deliverMessage(
+            GatewayMessage.newBuilder()
+                .setRefusal(Refusal.newBuilder().setPosition(createPosition(generation))));
+    return getPrimary().received.stream()
+        .filter(WorkerMessage::hasRenew)
+        .toList()
+        .getLast()
+        .getRenew()
+        .getPosition()
+        .getGeneration();
   }
 
   private void restartAgent() {
