@@ -70,6 +70,14 @@ groups:
         annotations:
           summary: A job has damage that could not be repaired. See `tiller cluster repairs`.
 
+      - alert: TillerJobCrashLooping
+        # A task may be healthy for a moment between two crashes.
+        expr: max(max_over_time(tiller_crash_looping_jobs[2m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The tasks of a job keep failing. `tiller job list` gives the reason.
+
       - alert: TillerCertificateNotRenewed
         expr: tiller_certificate_expiry_timestamp_seconds - time() < 90 * 86400
         labels: {severity: warning}

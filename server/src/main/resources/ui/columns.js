@@ -34,6 +34,7 @@ function describeJobCondition(job) {
   return (
     job.quarantine_reason ??
     job.blocked_reason ??
+    job.crash_loop_reason ??
     (isRolloutOpen && `Rollout ${formatEnum(rollout.status)}: ${describeRollout(rollout)}`)
   );
 }

@@ -8,7 +8,7 @@ const STATUSES_BY_TONE = {
   good: ["running", "ready", "serving", "succeeded", "completed", "healthy"],
   info: ["pending", "in_progress", "starting", "leader", "template", "waiting"],
   warning: ["blocked", "disconnected", "draining", "stopping", "awaiting_promotion", "not_serving"],
-  bad: ["failed", "down", "quarantined", "unreachable"],
+  bad: ["failed", "crash_looping", "down", "quarantined", "unreachable"],
 };
 
 export function createBadge(status) {

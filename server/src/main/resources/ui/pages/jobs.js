@@ -21,6 +21,7 @@ const JOB_STATUSES = [
   "pending",
   "blocked",
   "waiting",
+  "crash_looping",
   "failed",
   "quarantined",
   "completed",
@@ -103,6 +104,8 @@ function createJobSummary(detail) {
     ),
     job.quarantine_reason && createNotice("bad", "Quarantined:", job.quarantine_reason),
     job.blocked_reason && createNotice("warning", "Blocked:", job.blocked_reason),
+    job.crash_loop_reason && createNotice("bad", "Crash-looping:", job.crash_loop_reason),
+    rollout?.wait_reason && createNotice("warning", "The rollout waits:", rollout.wait_reason),
     rollout?.detail &&
       createNotice("bad", `The rollout of version ${failedVersion} failed:`, rollout.detail),
     createElement("section", { class: "card" }, properties),

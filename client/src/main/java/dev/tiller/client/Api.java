@@ -117,6 +117,10 @@ public final class Api {
     return createJobChange("POST", name, "/promote", null);
   }
 
+  public static ApiRequest<JobChange> rebalanceJob(String name) {
+    return createWrite("POST", getJobPath(name) + "/rebalance", null, JobChange.class);
+  }
+
   public static ApiRequest<JobChange> dispatchJob(String name, Map<String, String> parameters) {
     return createJobChange("POST", name, "/dispatch", new DispatchRequest(parameters));
   }

@@ -7,6 +7,7 @@ import dev.tiller.core.model.Constraint;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.Leases;
 import dev.tiller.core.model.RemoveWorker;
 import dev.tiller.core.model.Resources;
 import dev.tiller.core.model.TaskTemplate;
@@ -81,7 +82,7 @@ final class RandomWorkload {
       case 10, 11 ->
           job != null && JobSpecs.isTemplate(job.getSpec())
               ? Jobs.dispatchJob(name)
-              : Jobs.promoteJob(name);
+              : (events.drawPercent(70) ? Jobs.promoteJob(name) : Jobs.rebalanceJob(name));
       case 12 -> Jobs.drainWorker(workerName, true, random.nextInt(4_000));
       case 13 -> Jobs.drainWorker(workerName, false, 0);
       case 14 ->
@@ -116,10 +117,19 @@ final class RandomWorkload {
         .setAutoRevert(random.nextBoolean())
         .setMinHealthyMs(events.drawPercent(40) ? 300 : 0)
         .setProgressDeadlineMs(random.nextInt(2_000, 5_000));
+    drawAvailability(spec);
     drawPlacement(spec);
     drawTask(spec);
     lastSpecs.put(name, spec.build());
     return spec;
+  }
+
+  private void drawAvailability(JobSpec.Builder spec) {
+    spec.setShutdownDelayMs(events.drawPercent(25) ? random.nextInt(1, 1_500) : 0);
+    if (spec.getType() == JobType.SERVICE) {
+      spec.setSurgeAfterMs(events.drawPercent(35) ? Leases.MIN_LEASE_MILLIS : 0);
+      spec.getUpdateBuilder().setMaxSurge(events.drawPercent(40) ? random.nextInt(1, 3) : 0);
+    }
   }
 
   private JobSpec.Builder drawBatch(String name) {

@@ -212,6 +212,16 @@ public final class JobCommands {
     return changeJob(Api.promoteJob(name), wait, client, output);
   }
 
+  @Command(name = "rebalance", description = "Move a service's tasks until they are evenly spread.")
+  int rebalanceJob(
+      @Parameters(paramLabel = "JOB") String name,
+      @Mixin WaitOptions wait,
+      @Mixin ClientOptions client,
+      @Mixin Output output)
+      throws InterruptedException {
+    return changeJob(Api.rebalanceJob(name), wait, client, output);
+  }
+
   @Command(name = "dispatch", description = "Launch a child of a parameterized or scheduled job.")
   int dispatchJob(
       @Parameters(index = "0", paramLabel = "JOB") String name,

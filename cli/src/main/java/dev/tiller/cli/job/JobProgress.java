@@ -62,7 +62,7 @@ record JobProgress(Phase phase, String description) {
               startedPhase,
               Objects.requireNonNullElse(
                   job.blockedReason(), "waiting for the jobs in depends_on"));
-      case BLOCKED, PENDING, RUNNING ->
+      case BLOCKED, CRASH_LOOPING, PENDING, RUNNING ->
           evaluateActiveJob(job, job.type() == JobType.BATCH ? startedPhase : Phase.SUCCEEDED);
     };
   }
@@ -83,7 +83,21 @@ record JobProgress(Phase phase, String description) {
     }
     if (rollout != null && rollout.status() == RolloutStatus.RUNNING) {
       return new JobProgress(
-          Phase.IN_PROGRESS, "%s (%s)".formatted(describeRollout(rollout), describeTasks(job)));
+          Phase.IN_PROGRESS,
+          "%s (%s)%s"
+              .formatted(
+                  describeRollout(rollout),
+                  describeTasks(job),
+                  describeWait(rollout.waitReason())));
+    }
+    if (job.status() == JobStatus.CRASH_LOOPING) {
+      return new JobProgress(Phase.FAILED, "crash-looping: " + job.crashLoopReason());
+    }
+    if (job.rebalance() != null) {
+      return new JobProgress(
+          Phase.IN_PROGRESS,
+          "rebalancing (%s)%s"
+              .formatted(describeTasks(job), describeWait(job.rebalance().waitReason())));
     }
     boolean settled = job.status() == JobStatus.RUNNING && job.tasks().stopping() == 0;
     return new JobProgress(settled ? startedPhase : Phase.IN_PROGRESS, describeTasks(job));
@@ -94,6 +108,10 @@ record JobProgress(Phase phase, String description) {
     return rollout == null
         ? "the job failed: " + Objects.requireNonNullElse(job.blockedReason(), describeTasks(job))
         : "rollout of version %d failed: %s".formatted(rollout.version(), rollout.detail());
+  }
+
+  static String describeWait(@Nullable String reason) {
+    return reason == null ? "" : "; waiting: " + reason;
   }
 
   static String describeRollout(RolloutProgress rollout) {

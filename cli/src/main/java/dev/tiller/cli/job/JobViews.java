@@ -35,7 +35,11 @@ final class JobViews {
         .addColumn("Rollout", job -> job.rollout() == null ? null : job.rollout().status())
         .addColumn(
             "Reason",
-            job -> job.quarantineReason() != null ? job.quarantineReason() : job.blockedReason());
+            job -> job.quarantineReason() != null ? job.quarantineReason() : findReason(job));
+  }
+
+  private static @Nullable String findReason(JobSummary job) {
+    return job.blockedReason() != null ? job.blockedReason() : job.crashLoopReason();
   }
 
   static String renderJob(JobDetail detail) {
@@ -43,7 +47,7 @@ final class JobViews {
         .addColumn("Name", JobSummary::name)
         .addColumn("Type", JobSummary::type)
         .addColumn("Status", JobSummary::status)
-        .addColumn("Reason", JobSummary::blockedReason)
+        .addColumn("Reason", JobViews::findReason)
         .addColumn("Quarantined", JobSummary::quarantineReason)
         .addColumn("Version", JobSummary::version)
         .addColumn("Stable version", _ -> detail.stableVersion())
@@ -51,6 +55,14 @@ final class JobViews {
         .addColumn("Count", JobSummary::count)
         .addColumn("Tasks", JobProgress::describeTasks)
         .addColumn("Rollout", job -> describeRollout(job.rollout()))
+        .addColumn(
+            "Rollout waits", job -> job.rollout() == null ? null : job.rollout().waitReason())
+        .addColumn(
+            "Rebalance",
+            job ->
+                job.rebalance() == null
+                    ? null
+                    : "running" + JobProgress.describeWait(job.rebalance().waitReason()))
         .addColumn("Updated", JobSummary::updatedAt)
         .addColumn("Next launch", _ -> detail.nextLaunchAt())
         .addColumn("Last child", _ -> detail.lastChild())

@@ -54,9 +54,11 @@ class JobProgressTest {
         50,
         1,
         new JobSummary.TaskCounts(0, 1, 1, 0, 0, 0),
-        rollout == null ? null : new RolloutProgress(rollout, 2, 1, 1, 1, null, null),
+        rollout == null ? null : new RolloutProgress(rollout, 2, 1, 1, 1, null, null, null),
         null,
         null,
-        Instant.EPOCH);
+        Instant.EPOCH,
+        null,
+        null);
   }
 }

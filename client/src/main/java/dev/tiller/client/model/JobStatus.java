@@ -9,6 +9,8 @@ public enum JobStatus {
   /** The jobs in {@code depends_on} have not all completed. */
   WAITING,
   RUNNING,
+  /** Some slots' tasks keep failing; see {@link JobSummary#crashLoopReason}. */
+  CRASH_LOOPING,
   /** A scheduled or parameterized job, which has children and no tasks. */
   TEMPLATE,
   COMPLETED,

@@ -15,7 +15,9 @@ public record JobSummary(
     @Nullable RolloutProgress rollout,
     @Nullable String blockedReason,
     @Nullable String quarantineReason,
-    Instant updatedAt) {
+    Instant updatedAt,
+    @Nullable String crashLoopReason,
+    @Nullable RebalanceProgress rebalance) {
 
   /**
    * Counts of tasks by state. {@code healthy} is a subset of {@code running}. {@code completed} and

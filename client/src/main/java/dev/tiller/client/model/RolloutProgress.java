@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param healthyCount those of them whose task is healthy
  * @param failedVersion set on an automatic revert: the version whose rollout failed
  * @param detail why this rollout, or that of {@code failedVersion}, failed
+ * @param waitReason why the rollout stops no further healthy task for now
  */
 public record RolloutProgress(
     RolloutStatus status,
@@ -17,4 +18,5 @@ public record RolloutProgress(
     int updatedCount,
     int healthyCount,
     @Nullable Long failedVersion,
-    @Nullable String detail) {}
+    @Nullable String detail,
+    @Nullable String waitReason) {}

@@ -33,7 +33,9 @@ import dev.tiller.core.state.WorkerState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** A controller whose entries are applied, from their bytes, by a second replica. */
 public final class ControllerFixture {
@@ -93,10 +95,17 @@ public final class ControllerFixture {
           @Override
           public void sendEvaluations(int serverId, List<Evaluation> sent) {
             if (serverId == LOCAL_PLANNER_ID) {
-              super.sendEvaluations(serverId, sent);
+              OperationCounter.runUncounted(() -> super.sendEvaluations(serverId, sent));
             } else {
               evaluations.addAll(sent);
             }
+          }
+
+          @Override
+          public <T> void runLocally(Supplier<T> task, Consumer<T> onDone) {
+            List<T> results = new ArrayList<>();
+            OperationCounter.runUncounted(() -> results.add(task.get()));
+            onDone.accept(results.getFirst());
           }
         };
     controller = new Controller(tip, pool, new Random(term), new ControllerCounters(_ -> {}));

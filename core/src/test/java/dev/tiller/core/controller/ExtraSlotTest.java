@@ -264,6 +264,21 @@ class ExtraSlotTest {
   }
 
   @Test
+  void preemptedTaskGetsItsShutdownDelay() {
+    spec.setCount(WORKER_COUNT).setShutdownDelayMs(5_000).getUpdateBuilder().setMaxSurge(0);
+    spec.getTaskBuilder().getResourcesBuilder().setCpuMillis(1000);
+    fleet.runJob(spec);
+
+    fleet.runJob(createSpec("urgent", 1, 1000).setPriority(90));
+    assertThat(fleet.getHealthyIndexes("job")).hasSize(WORKER_COUNT - 1);
+    assertThat(fixture.getTasks("urgent")).isEmpty();
+
+    fixture.advanceBy(5_000);
+    fleet.reportUntilSettled();
+    assertThat(fleet.getHealthyIndexes("urgent")).hasSize(1);
+  }
+
+  @Test
   void taskThatIsNotInDiscoveryStopsWithoutTheShutdownDelay() {
     fixture.putJob(spec.setShutdownDelayMs(5_000));
 

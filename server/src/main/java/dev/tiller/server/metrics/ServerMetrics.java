@@ -2,6 +2,7 @@ package dev.tiller.server.metrics;
 
 import com.google.common.collect.Maps;
 import dev.tiller.core.controller.ControllerCounters;
+import dev.tiller.core.controller.StepKind;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.protocol.wire.PeerStatus;
@@ -66,6 +67,7 @@ public final class ServerMetrics implements AutoCloseable {
   private final LeaseHeadroom leaseHeadroom = new LeaseHeadroom();
   private final ServerNode node;
   private final Map<Stage, Timer> timersByStage;
+  private final Map<StepKind, Timer> timersByStepKind;
 
   // Replaced at the start of each scrape.
   private volatile StateCounts counts = new StateCounts(ClusterState.EMPTY);
@@ -79,6 +81,8 @@ public final class ServerMetrics implements AutoCloseable {
     this.node = node;
     this.timersByStage =
         Maps.immutableEnumMap(Maps.toMap(EnumSet.allOf(Stage.class), this::registerTimer));
+    this.timersByStepKind =
+        Maps.immutableEnumMap(Maps.toMap(EnumSet.allOf(StepKind.class), this::registerStepTimer));
     registerServerGauges();
     registerLogGauges(log);
     registerStateGauges();
@@ -102,6 +106,10 @@ public final class ServerMetrics implements AutoCloseable {
 
   public void recordLatency(Stage stage, long nanos) {
     Objects.requireNonNull(timersByStage.get(stage)).record(nanos, TimeUnit.NANOSECONDS);
+  }
+
+  public void recordStep(StepKind kind, long nanos) {
+    Objects.requireNonNull(timersByStepKind.get(kind)).record(nanos, TimeUnit.NANOSECONDS);
   }
 
   public void sampleState() {
@@ -193,6 +201,10 @@ public final class ServerMetrics implements AutoCloseable {
         "quarantined.jobs",
         "Jobs with damage that could not be repaired",
         () -> counts.quarantinedJobCount);
+    registerGauge(
+        "crash.looping.jobs",
+        "Services and system jobs with a slot whose tasks keep failing",
+        () -> counts.crashLoopingJobCount);
     registerGauge("tasks", "Live tasks", () -> counts.taskCount);
     registerGauge(
         "lease.headroom.seconds",
@@ -261,6 +273,14 @@ public final class ServerMetrics implements AutoCloseable {
                 .description("The stages of start latency")
                 .tag("stage", formatLabel(stage));
     return builder.serviceLevelObjectives(LATENCY_BUCKETS).register(registry);
+  }
+
+  private Timer registerStepTimer(StepKind kind) {
+    return Timer.builder("tiller.leader.step")
+        .description("The steps of the leader's thread")
+        .tag("kind", formatLabel(kind))
+        .serviceLevelObjectives(LATENCY_BUCKETS)
+        .register(registry);
   }
 
   private void registerGauge(String name, String description, Supplier<Number> value) {

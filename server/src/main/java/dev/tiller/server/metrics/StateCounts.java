@@ -2,6 +2,7 @@ package dev.tiller.server.metrics;
 
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
+import dev.tiller.core.controller.CrashLoops;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
@@ -13,6 +14,7 @@ final class StateCounts {
   int jobCount;
   int blockedJobCount;
   int quarantinedJobCount;
+  int crashLoopingJobCount;
   int taskCount;
 
   StateCounts(ClusterState state) {
@@ -21,6 +23,7 @@ final class StateCounts {
       jobCount += job.isVisible() ? 1 : 0;
       blockedJobCount += job.job().getBlockedReason().isEmpty() ? 0 : 1;
       quarantinedJobCount += job.job().getQuarantineReason().isEmpty() ? 0 : 1;
+      crashLoopingJobCount += CrashLoops.isCrashLooping(job) ? 1 : 0;
       JobSummary summary = job.getSummary();
       taskCount += summary.pendingCount() + summary.runningCount() + summary.stoppingCount();
     }

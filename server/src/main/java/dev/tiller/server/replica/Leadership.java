@@ -2,6 +2,7 @@ package dev.tiller.server.replica;
 
 import dev.tiller.core.controller.Controller;
 import dev.tiller.core.controller.Tip;
+import dev.tiller.core.controller.Work;
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.Entry;
@@ -39,13 +40,14 @@ final class Leadership {
   private static final int MAX_PARTIAL_ENTRIES_IN_FLIGHT = 8;
 
   private static final int MAX_ENTRIES_IN_FLIGHT = 16;
-  private static final int USER_COMMANDS_PER_STEP = 64;
 
-  /**
-   * Behind a backlog of dirty jobs, accepted work goes first; otherwise a steady load would starve
-   * the lowest priorities. A few commands still pass, so that a high priority can overtake.
-   */
-  private static final int USER_COMMANDS_PER_BACKLOG_STEP = 6;
+  /** A round takes workers' batches first, then users' commands, and then schedules. */
+  private static final int URGENT_WORK_PER_ROUND = Work.MILLISECOND;
+
+  private static final int USER_WORK_PER_ROUND = Work.MILLISECOND;
+
+  /** Behind a backlog of accepted changes, new ones mostly wait where admission can see them. */
+  private static final int USER_WORK_PER_BACKLOG_ROUND = Work.MILLISECOND / 10;
 
   private static final int BACKLOG_JOB_COUNT = 32;
 
@@ -73,7 +75,7 @@ final class Leadership {
   private final CaughtUpPlanners planners;
   private final Controller controller;
   private final MembershipChanges membershipChanges;
-  private final CoalescedTask stepTask;
+  private final CoalescedTask roundTask;
   private final Pacer entryPacer;
   private final CommandQueue urgentCommands = new CommandQueue();
   private final CommandQueue userCommands = new CommandQueue();
@@ -89,16 +91,16 @@ final class Leadership {
     this.peers = peers;
     this.tip = new Tip(applied, context.serverId(), term);
     setTime();
-    this.stepTask =
-        new CoalescedTask(context.environment().getExecutor(Component.REPLICA), this::runStep);
+    this.roundTask =
+        new CoalescedTask(context.environment().getExecutor(Component.REPLICA), this::runRound);
     this.planners =
-        new CaughtUpPlanners(context, peers, term, applied.getSequence(), stepTask::scheduleRun);
+        new CaughtUpPlanners(context, peers, term, applied.getSequence(), roundTask::scheduleRun);
     this.controller =
         new Controller(tip, planners, context.random().split(), context.counters().controller);
     recordHistory();
     this.membershipChanges = new MembershipChanges(context, peers);
     this.entryPacer = new Pacer(ENTRY_INTERVAL_NANOS, ENTRY_BURST_COUNT, context.readNanos());
-    stepTask.scheduleRun();
+    roundTask.scheduleRun();
   }
 
   long getTerm() {
@@ -127,19 +129,19 @@ final class Leadership {
         queue.addCommand(originId, message, nowNanos);
       }
     }
-    stepTask.scheduleRun();
+    roundTask.scheduleRun();
   }
 
   void acceptPlans(Plans plans) {
     if (plans.getTerm() == getTerm()) {
       plans.getPlansList().forEach(controller::addPlan);
-      stepTask.scheduleRun();
+      roundTask.scheduleRun();
     }
   }
 
   void commitTransaction(Function<ClusterState, Transaction> function) {
     tip.commitTransaction(function.apply(tip.getState()));
-    stepTask.scheduleRun();
+    roundTask.scheduleRun();
   }
 
   void handleTimers(Supplier<List<Attestation>> attestations) {
@@ -151,7 +153,7 @@ final class Leadership {
     if (!inFlight.isEmpty() && context.readNanos() - proposedNanos > PROPOSAL_TIMEOUT_NANOS) {
       proposeEntry();
     }
-    stepTask.scheduleRun();
+    roundTask.scheduleRun();
   }
 
   private int getCommonFeatureLevel() {
@@ -178,7 +180,7 @@ final class Leadership {
     long nowNanos = context.readNanos();
     context.environment().recordLatency(Stage.COMMIT, nowNanos - next.proposedNanos);
     planners.recordAppliedSequence(next.entry.getSequence(), nowNanos);
-    stepTask.scheduleRun();
+    roundTask.scheduleRun();
     return new EntryApplier.Applied(next.stateAfter, next.entry);
   }
 
@@ -206,17 +208,17 @@ final class Leadership {
     inFlight.clear();
     // Once a later entry applies, each server forwards the commands of the dropped ones again.
     mustPropose = true;
-    stepTask.scheduleRun();
+    roundTask.scheduleRun();
   }
 
   /** Applies a change that is outside the log to the tip and to every predicted state. */
   void transformStates(UnaryOperator<ClusterState> function) {
     tip.transformState(function);
     inFlight.forEach(proposal -> proposal.stateAfter = function.apply(proposal.stateAfter));
-    stepTask.scheduleRun();
+    roundTask.scheduleRun();
   }
 
-  private void runStep() {
+  private void runRound() {
     if (ended) {
       return;
     }
@@ -224,9 +226,8 @@ final class Leadership {
     boolean moreWork = true;
     if (!tip.isEntryFull()) {
       boolean backlog = controller.getDirtyJobCount() > BACKLOG_JOB_COUNT;
-      decideCommands(urgentCommands, Integer.MAX_VALUE);
-      decideCommands(
-          userCommands, backlog ? USER_COMMANDS_PER_BACKLOG_STEP : USER_COMMANDS_PER_STEP);
+      decideCommands(urgentCommands, URGENT_WORK_PER_ROUND);
+      decideCommands(userCommands, backlog ? USER_WORK_PER_BACKLOG_ROUND : USER_WORK_PER_ROUND);
       moreWork = controller.scheduleJobs() || !urgentCommands.isEmpty() || !userCommands.isEmpty();
     }
     int limit = tip.isEntryFull() ? MAX_ENTRIES_IN_FLIGHT : MAX_PARTIAL_ENTRIES_IN_FLIGHT;
@@ -234,15 +235,18 @@ final class Leadership {
         && (mustPropose || tip.hasTransactions() || !decisionsByOrigin.isEmpty())
         && (tip.isEntryFull() || entryPacer.tryAcquire(context.readNanos()))) {
       proposeEntry();
+      // Bulk work may have waited for the next entry.
+      moreWork = true;
     }
     if (moreWork && !tip.isEntryFull()) {
-      stepTask.scheduleRun();
+      roundTask.scheduleRun();
     }
   }
 
-  private void decideCommands(CommandQueue queue, int limit) {
+  private void decideCommands(CommandQueue queue, int workLimit) {
     long nowNanos = context.readNanos();
-    for (int count = 0; count < limit && !tip.isEntryFull(); count++) {
+    long startWork = tip.getWork();
+    while (tip.getWork() - startWork < workLimit && !tip.isEntryFull()) {
       CommandQueue.Queued queued = queue.pollCommand(tip.getState(), nowNanos);
       if (queued == null) {
         return;

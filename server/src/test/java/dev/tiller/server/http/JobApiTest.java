@@ -26,10 +26,12 @@ import dev.tiller.client.model.JobStatus;
 import dev.tiller.client.model.JobSummary;
 import dev.tiller.client.model.JobType;
 import dev.tiller.client.model.Page;
+import dev.tiller.client.model.RolloutStatus;
 import dev.tiller.client.model.TaskInfo;
 import dev.tiller.client.model.TaskState;
 import dev.tiller.client.model.WorkerDetail;
 import dev.tiller.server.http.routing.Router;
+import dev.tiller.worker.simulated.SimulatedRuntime;
 import java.io.ByteArrayOutputStream;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
@@ -219,6 +221,45 @@ class JobApiTest {
         .extracting(JobSummary::name)
         .containsExactly("page-2", "page-3", "page-4");
     assertThat(rest.nextPageToken()).isNull();
+  }
+
+  @Test
+  void serviceThatKeepsCrashingAfterItsRolloutIsListedAsCrashLooping() {
+    execute(
+        Api.putJob(
+            defineJob("crashing")
+                .env(Map.of(SimulatedRuntime.RUN_MS, "100", SimulatedRuntime.EXIT_CODE, "7"))
+                .restart(new JobDefinition.Restart(null, "100ms", null, null))
+                .build()));
+
+    JobSummary job = api.awaitJob("crashing", summary -> summary.crashLoopReason() != null);
+
+    assertThat(job.status()).isEqualTo(JobStatus.CRASH_LOOPING);
+    assertThat(job.rollout().status()).isEqualTo(RolloutStatus.SUCCEEDED);
+    assertThat(job.crashLoopReason()).contains("slot 0 has failed", "failed with exit code 7");
+    ApiFixture.awaitValue(
+        () -> api.sendRequest("GET", "/metrics", null).body(),
+        metrics -> metrics.contains("tiller_crash_looping_jobs 1.0"));
+    execute(Api.stopJob("crashing", true));
+  }
+
+  @Test
+  void rolloutThatWaitsSaysWhy() {
+    execute(Api.putJob(defineJob("waiting").count(2).build()));
+    api.awaitJob("waiting", job -> job.tasks().healthy() == 2);
+
+    execute(
+        Api.putJob(
+            defineJob("waiting")
+                .count(2)
+                .env(Map.of("A", "1"))
+                .update(new JobDefinition.Update(1, null, null, null, null, "5m", 1))
+                .build()));
+
+    JobSummary job = api.awaitJob("waiting", summary -> summary.tasks().running() == 3);
+    assertThat(job.rollout().waitReason())
+        .isEqualTo("0 of 1 extra slots are healthy, and max_surge is 1");
+    assertThat(job.rollout().updatedCount()).isZero();
   }
 
   @Test

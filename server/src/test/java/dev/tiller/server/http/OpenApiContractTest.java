@@ -70,6 +70,7 @@ class OpenApiContractTest {
     callOperation("putJob", "web", SERVICE.formatted(2), 200);
     api.awaitJob("web", job -> job.rollout().status() == RolloutStatus.AWAITING_PROMOTION);
     callOperation("promoteJob", "web", null, 200);
+    callOperation("rebalanceJob", "web", null, 200);
     callOperation("revertJob", "web", "{\"version\": 1}", 200);
     callOperation("scaleJob", "web", "{\"count\": 3}", 200);
     api.awaitJob(

@@ -15,6 +15,7 @@ import dev.tiller.core.model.Command;
 import dev.tiller.core.model.DispatchJob;
 import dev.tiller.core.model.PromoteJob;
 import dev.tiller.core.model.PutJob;
+import dev.tiller.core.model.RebalanceJob;
 import dev.tiller.core.model.RevertJob;
 import dev.tiller.core.model.ScaleJob;
 import dev.tiller.core.model.StopJob;
@@ -70,6 +71,13 @@ public final class JobWriteEndpoints {
                 "promoteJob",
                 "Continue a rollout past its canaries")
             .buildJson(JobChange.class, JobWriteEndpoints::promoteJob),
+        Route.defineRoute(
+                "POST",
+                "/v1/jobs/{name}/rebalance",
+                DEPLOY,
+                "rebalanceJob",
+                "Move a service's tasks until they are evenly spread")
+            .buildJson(JobChange.class, JobWriteEndpoints::rebalanceJob),
         Route.defineRoute(
                 "POST",
                 "/v1/jobs/{name}/dispatch",
@@ -142,6 +150,13 @@ public final class JobWriteEndpoints {
         exchange,
         Command.newBuilder()
             .setPromoteJob(PromoteJob.newBuilder().setName(exchange.getPathName())));
+  }
+
+  private static CompletableFuture<JobChange> rebalanceJob(Exchange exchange) {
+    return submitChange(
+        exchange,
+        Command.newBuilder()
+            .setRebalanceJob(RebalanceJob.newBuilder().setName(exchange.getPathName())));
   }
 
   private static CompletableFuture<JobChange> dispatchJob(Exchange exchange) {

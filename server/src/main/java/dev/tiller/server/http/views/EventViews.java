@@ -174,6 +174,9 @@ public final class EventViews {
         && job.getRollout().getStatus() != Rollout.Status.FAILED) {
       type = "job.blocked";
       detail = job.getBlockedReason();
+    } else if (job.getRebalanceSequence() != 0
+        && job.getRollout().getStatus() == Rollout.Status.SUCCEEDED) {
+      type = "job.rebalancing";
     } else if (job.hasRollout()) {
       type = "rollout." + formatEnum(job.getRollout().getStatus());
       detail = job.getRollout().getDetail();

@@ -10,9 +10,12 @@ import dev.tiller.client.model.JobRevision;
 import dev.tiller.client.model.JobStatus;
 import dev.tiller.client.model.JobSummary;
 import dev.tiller.client.model.JobSummary.TaskCounts;
+import dev.tiller.client.model.RebalanceProgress;
 import dev.tiller.client.model.RolloutProgress;
 import dev.tiller.client.model.RolloutStatus;
+import dev.tiller.core.controller.CrashLoops;
 import dev.tiller.core.controller.JobPreview;
+import dev.tiller.core.controller.WaitReasons;
 import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
@@ -56,6 +59,8 @@ public final class JobViews {
     } else if (record.getRollout().getStatus() == Rollout.Status.FAILED
         && counts.healthyCount() == 0) {
       return JobStatus.FAILED;
+    } else if (CrashLoops.isCrashLooping(job)) {
+      return JobStatus.CRASH_LOOPING;
     }
     int startedCount =
         counts.runningCount() + (spec.getType() == JobType.BATCH ? counts.completedCount() : 0);
@@ -80,12 +85,16 @@ public final class JobViews {
             counts.stoppingCount(),
             counts.completedCount(),
             counts.failedCount()),
-        job.job().hasRollout() && !job.job().getStopped() ? renderRollout(job) : null,
+        job.job().hasRollout() && !job.job().getStopped() ? renderRollout(state, job) : null,
         status == JobStatus.BLOCKED && isHeld(state, job)
             ? RESTORE_HOLD_REASON
             : emptyToNull(job.job().getBlockedReason()),
         emptyToNull(job.job().getQuarantineReason()),
-        Instant.ofEpochMilli(job.getCurrentVersion().getCreatedAtMs()));
+        Instant.ofEpochMilli(job.getCurrentVersion().getCreatedAtMs()),
+        CrashLoops.findReason(job),
+        job.job().getRebalanceSequence() != 0 && !job.job().getStopped()
+            ? renderRebalance(state, job)
+            : null);
   }
 
   /** Returns the cost of {@link #renderDetail}, in rendered records. */
@@ -163,15 +172,30 @@ public final class JobViews {
         : job.getSpec().getCount();
   }
 
-  private static RolloutProgress renderRollout(JobState job) {
+  private static RebalanceProgress renderRebalance(ClusterState state, JobState job) {
+    return new RebalanceProgress(
+        job.job().getRollout().getStatus() == Rollout.Status.RUNNING
+            ? "a rollout is running"
+            : WaitReasons.explainMove(state, job));
+  }
+
+  private static RolloutProgress renderRollout(ClusterState state, JobState job) {
     long revision = job.getCurrentVersion().getRevision();
     int updatedCount = 0;
     int healthyCount = 0;
+    boolean hasOutdatedTask = false;
+    int indexLimit =
+        job.getSpec().getType() == JobType.SYSTEM ? Integer.MAX_VALUE : job.getSpec().getCount();
     for (Slot slot : job.slots().toList()) {
       Task task = slot.getTask();
-      if (slot.hasTask() && task.getRevision() == revision && !Slots.isStopping(task)) {
+      if (!slot.hasTask() || Slots.isStopping(task) || slot.getIndex() >= indexLimit) {
+        continue;
+      }
+      if (task.getRevision() == revision) {
         updatedCount++;
         healthyCount += task.getHealthy() ? 1 : 0;
+      } else {
+        hasOutdatedTask = true;
       }
     }
     Rollout rollout = job.job().getRollout();
@@ -182,6 +206,9 @@ public final class JobViews {
         updatedCount,
         healthyCount,
         zeroToNull(rollout.getFailedVersion()),
-        emptyToNull(rollout.getDetail()));
+        emptyToNull(rollout.getDetail()),
+        hasOutdatedTask && rollout.getStatus() == Rollout.Status.RUNNING
+            ? WaitReasons.explainRollout(state, job)
+            : null);
   }
 }

@@ -5,14 +5,19 @@ import dev.tiller.client.model.WorkerDetail;
 import dev.tiller.client.model.WorkerDetail.BlockingTask;
 import dev.tiller.client.model.WorkerStatus;
 import dev.tiller.client.model.WorkerSummary;
+import dev.tiller.core.controller.WaitReasons;
 import dev.tiller.core.model.Slots;
+import dev.tiller.core.model.Worker;
 import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.server.jobspec.JobSpecFormatter;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /** Renders workers. */
 public final class WorkerViews {
@@ -51,6 +56,7 @@ public final class WorkerViews {
                     .map(task -> new TaskEntry.Live(assigned.jobName(), assigned.slot(), task)))
             .sorted(Comparator.comparingLong(TaskEntry::getId))
             .toList();
+    Map<String, String> reasonsByJob = new HashMap<>();
     List<BlockingTask> blockingTasks =
         worker.isDraining()
             ? tasks.stream()
@@ -59,7 +65,7 @@ public final class WorkerViews {
                         task.getId(),
                         task.jobName(),
                         task.slot().getIndex(),
-                        explainBlocking(state, task)))
+                        explainBlocking(state, worker, task, reasonsByJob)))
                 .toList()
             : List.of();
     return new WorkerDetail(
@@ -71,23 +77,24 @@ public final class WorkerViews {
         worker.isRevoked());
   }
 
-  private static String explainBlocking(ClusterState state, TaskEntry.Live task) {
+  private static String explainBlocking(
+      ClusterState state,
+      WorkerState worker,
+      TaskEntry.Live task,
+      Map<String, String> reasonsByJob) {
     JobState job = state.findVisibleJob(task.jobName());
     if (job == null || Slots.isStopping(task.task())) {
-      return "stopping";
+      return task.task().getShutdownDelayMs() > 0 ? "in its shutdown delay" : "stopping";
     }
     if (!job.job().getQuarantineReason().isEmpty()) {
       return "its job is quarantined";
     }
-    return switch (JobSpecFormatter.formatType(job.getSpec())) {
-      case BATCH -> "a batch task may run until the deadline";
-      case SYSTEM -> "a system task stops after the others";
-      case SERVICE ->
-          "max_unavailable is %d, and %d of %d tasks are healthy"
-              .formatted(
-                  job.getSpec().getMaxUnavailable(),
-                  job.getSummary().healthyCount(),
-                  job.getSpec().getCount());
-    };
+    if (task.task().getIncarnation() != worker.incarnation()
+        || worker.status() != Worker.Status.READY) {
+      return "the worker does not renew the task's lease";
+    }
+    return reasonsByJob.computeIfAbsent(
+        job.name(),
+        _ -> Objects.requireNonNullElse(WaitReasons.explainMove(state, job), "about to stop"));
   }
 }
