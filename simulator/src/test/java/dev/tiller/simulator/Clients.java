@@ -99,7 +99,7 @@ final class Clients {
     }
     events.traceLine(() ->
         "client sends to %s: %s".formatted(server, CommittedLog.formatMessage(write.command)));
-    Server.ServerProcess process = server.getProcess();
+    ServerProcess process = server.getProcess();
     process.ioThread.execute(() -> {
       var _ =
           process
@@ -133,7 +133,7 @@ final class Clients {
   CompletableFuture<ClusterState> readState(Server server) {
     var answer = new CompletableFuture<ClusterState>();
     long requiredSequence = observedSequence;
-    Server.ServerProcess process = server.getProcess();
+    ServerProcess process = server.getProcess();
     process.ioThread.execute(() -> {
       var _ =
           process

@@ -4,17 +4,23 @@ import static dev.tiller.simulator.EventQueue.MICROSECOND;
 import static dev.tiller.simulator.EventQueue.MILLISECOND;
 import static dev.tiller.simulator.EventQueue.SECOND;
 
+import dev.tiller.core.model.Leases;
 import dev.tiller.core.model.Member;
 import dev.tiller.core.model.Variable;
 import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.raft.RaftOptions;
+import dev.tiller.raft.model.Membership;
 import dev.tiller.server.config.Timeouts;
+import dev.tiller.server.consensus.CompactionPolicy;
+import dev.tiller.server.consensus.Peers;
 import dev.tiller.server.replica.ServerEnvironment;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
  * A simulated cluster. Its checkers throw {@link Violation} at the step that breaks a guarantee.
@@ -55,9 +61,20 @@ final class Cluster {
   final Clients clients;
   final JobModel jobs;
   final LogChecker logChecker;
-  final List<Member> members = new ArrayList<>();
+
+  /** The servers that are members, or are being added. */
   final List<Server> servers = new ArrayList<>();
+
+  /** The servers that were removed or replaced. They may still run. */
+  final List<Server> formerServers = new ArrayList<>();
+
   final List<Machine> machines = new ArrayList<>();
+
+  // These take effect when a server starts.
+  int maxLeaseMillis = Leases.DEFAULT_MAX_LEASE_MILLIS;
+  int segmentBytes = 64 << 10;
+  CompactionPolicy compaction = CompactionPolicy.DEFAULT;
+  RaftOptions.Limits raftLimits = RaftOptions.Limits.DEFAULT;
 
   Cluster(Options options) {
     this.options = options;
@@ -72,11 +89,9 @@ final class Cluster {
     committedLog.addObserver(jobs::checkEntry);
     committedLog.addObserver(logChecker::checkEntry);
     for (int id = 1; id <= options.serverCount(); id++) {
-      // A worker's connection finds its server by the port.
-      members.add(
-          Member.newBuilder().setId(id).setHost("server").setWorkerPort(id).setVoter(true).build());
-      servers.add(new Server(this, id));
+      servers.add(new Server(this, id, id, true));
     }
+    seedServers(ClusterState.EMPTY);
     for (int index = 0; index < options.workerCount(); index++) {
       addMachine(createWorkerInfo(index));
     }
@@ -114,8 +129,46 @@ final class Cluster {
         .build();
   }
 
+  /** Makes all servers the founders of a cluster that starts from {@code state}. */
+  void seedServers(ClusterState state) {
+    Membership founders =
+        Peers.toMembership(listMembers(), id -> getServer(id).peer.getIncarnation());
+    servers.forEach(server -> server.seedDirectory(founders, state));
+  }
+
+  List<Member> listMembers() {
+    return servers.stream()
+        .map(server -> server.member)
+        .sorted(Comparator.comparingInt(Member::getId))
+        .toList();
+  }
+
+  List<Server> listAllServers() {
+    return Stream.concat(servers.stream(), formerServers.reversed().stream()).toList();
+  }
+
   Server getServer(int id) {
-    return servers.get(id - 1);
+    return servers.stream().filter(server -> server.id == id).findFirst().orElseThrow();
+  }
+
+  /** Returns the newest directory on the machine. */
+  Server getServerOnHost(int hostId) {
+    return listAllServers().stream()
+        .filter(server -> server.hostId == hostId)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Returns the newest directory with {@code address}, or null. */
+  Server findServerAt(String address) {
+    for (List<Server> group : List.of(servers, formerServers.reversed())) {
+      for (Server server : group) {
+        if (server.peer.getAddress().equals(address)) {
+          return server;
+        }
+      }
+    }
+    return null;
   }
 
   /** Returns the running server that leads the highest term, or null. */

@@ -8,10 +8,14 @@ import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.EntryApplier;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 
 /** The committed records, and the reference state that an undamaged replica computes from them. */
 final class CommittedLog {
@@ -21,7 +25,8 @@ final class CommittedLog {
   }
 
   private final EventQueue events;
-  private final List<LogRecord> records = new ArrayList<>(List.of(LogRecord.ORIGIN));
+  private final NavigableMap<Long, byte[]> records = new TreeMap<>();
+  private final Set<Long> leaderTerms = new HashSet<>();
   private final List<Observer> observers = new ArrayList<>();
   private final Long2LongMap digestsBySequence = new Long2LongOpenHashMap();
   private final List<String> rejectionReasons = new ArrayList<>();
@@ -49,65 +54,74 @@ final class CommittedLog {
     return digestsBySequence.get(other.getSequence()) == other.getDigest();
   }
 
-  long allocateTerm() {
-    return ++lastTerm;
-  }
-
+  /** Returns the latest term that has had a leader. */
   long getLastTerm() {
     return lastTerm;
   }
 
-  int getLastIndex() {
-    return records.size() - 1;
+  int getLeaderCount() {
+    return leaderTerms.size();
   }
 
-  LogRecord getRecord(int index) {
+  int getLastIndex() {
+    return records.isEmpty() ? 0 : Math.toIntExact(records.lastKey());
+  }
+
+  /** Returns null for an index that holds one of the log's internal entries. */
+  byte[] findRecord(long index) {
     return records.get(index);
   }
 
-  /** Commits the log that ends with {@code tail} up to {@code commitIndex}. */
-  void commitRecords(LogRecord tail, int commitIndex) {
-    var added = new ArrayDeque<LogRecord>();
-    LogRecord record = tail;
-    for (; record.index >= records.size(); record = record.previous) {
-      if (record.index <= commitIndex) {
-        added.addFirst(record);
-      }
+  void recordLeader(Server server, long term) {
+    events.traceLine(() -> server + " leads term " + term);
+    if (server.hasLostHistory || !leaderTerms.add(term)) {
+      throw new Violation("P5: %s leads term=%d beside another leader", server, term);
     }
-    if (!added.isEmpty() && record.term != records.get(record.index).term) {
-      throw new Violation("the model log overwrote the committed index=%d", record.index);
+    lastTerm = Math.max(lastTerm, term);
+  }
+
+  /**
+   * Records that {@code server} applies an entry, and checks that all servers apply the same ones.
+   *
+   * @param previousIndex the last entry that it applied, or 0 if it has since loaded a snapshot
+   */
+  void recordCommit(Server server, long previousIndex, long index, byte[] bytes) {
+    if (previousIndex != 0 && !Objects.equals(records.lowerKey(index), previousIndex)) {
+      throw new Violation(
+          "P1: %s applies index=%d after index=%d, but another applied index=%d",
+          server, index, previousIndex, records.lowerKey(index));
     }
-    for (LogRecord next : added) {
-      records.add(next);
-      if (next.bytes != null) {
-        applyRecord(next);
-      }
+    if (index > getLastIndex()) {
+      records.put(index, bytes);
+      applyRecord(index, bytes);
+    } else if (!Arrays.equals(records.get(index), bytes)) {
+      throw new Violation(
+          "P1: %s applies another entry than was committed at index=%d", server, index);
     }
   }
 
-  private void applyRecord(LogRecord record) {
+  private void applyRecord(long index, byte[] bytes) {
     ClusterState before = state;
-    EntryApplier.Outcome outcome = EntryApplier.applyEntry(state, record.bytes);
+    EntryApplier.Outcome outcome = EntryApplier.applyEntry(state, bytes);
     state = outcome.state();
-    events.recordHistory(Arrays.hashCode(record.bytes));
+    events.recordHistory(Arrays.hashCode(bytes));
     switch (outcome) {
       case EntryApplier.Applied(ClusterState after, Entry entry) -> {
         digestsBySequence.put(after.getSequence(), after.getDigest());
         for (Transaction transaction : entry.getTransactionsList()) {
           events.traceLine(() ->
               "index %d sequence %d: %s"
-                  .formatted(record.index, entry.getSequence(), formatMessage(transaction)));
+                  .formatted(index, entry.getSequence(), formatMessage(transaction)));
         }
         observers.forEach(observer -> observer.onApplied(entry, before, after));
       }
       case EntryApplier.Rejected rejected -> {
-        events.traceLine(
-            () -> "index %d is rejected: %s".formatted(record.index, rejected.reason()));
+        events.traceLine(() -> "index %d is rejected: %s".formatted(index, rejected.reason()));
         rejectionReasons.add(rejected.reason());
       }
       case EntryApplier.Skipped skipped ->
           events.traceLine(
-              () -> "index %d sequence %d is skipped".formatted(record.index, skipped.sequence()));
+              () -> "index %d sequence %d is skipped".formatted(index, skipped.sequence()));
     }
   }
 

@@ -29,7 +29,7 @@ class ConsistencyTest extends DirectedTest {
   @Test
   void laggingFollowerAnswersAReadOnlyWithTheLatestWrite() {
     Server follower = getFollower();
-    Runnable endStall = follower.getLog().stallDisk();
+    Runnable endStall = follower.getLog().withholdEntries();
     executeOn(cluster.findLeader(), Jobs.scaleJob("service", 5));
 
     CompletableFuture<ClusterState> read = cluster.clients.readState(follower);
@@ -174,6 +174,6 @@ class ConsistencyTest extends DirectedTest {
 
     assertThat(cluster.clients.getAnswerCount(Code.OVERLOADED)).isGreaterThan(15_000);
     assertThat(cluster.clients.getAnswerCount(Code.APPLIED)).isGreaterThan(1_000);
-    assertThat(cluster.committedLog.getLastTerm()).isEqualTo(1);
+    assertThat(cluster.committedLog.getLeaderCount()).isEqualTo(1);
   }
 }

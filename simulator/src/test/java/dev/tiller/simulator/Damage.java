@@ -186,7 +186,7 @@ final class Damage {
   }
 
   void commitEntryAgain(Server leader, int index) {
-    byte[] bytes = cluster.committedLog.getRecord(index).bytes;
+    byte[] bytes = cluster.committedLog.findRecord(index);
     if (bytes != null) {
       proposeBytes(leader, bytes);
     }

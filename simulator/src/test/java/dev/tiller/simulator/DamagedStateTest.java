@@ -203,12 +203,13 @@ class DamagedStateTest extends DirectedTest {
   @Test
   void recordsCommittedTwiceAreSkipped() {
     int lastIndex = cluster.committedLog.getLastIndex();
-    for (int index = 2; index <= lastIndex; index++) {
+    // The founding snapshot and the leader's no-op precede the first record.
+    for (int index = 3; index <= lastIndex; index++) {
       damage.commitEntryAgain(cluster.findLeader(), index);
     }
 
     assertJobScales("damaged");
-    assertThat(getFollower().getNode().getCounters().skippedEntries.sum()).isEqualTo(lastIndex - 1);
+    assertThat(getFollower().getNode().getCounters().skippedEntries.sum()).isEqualTo(lastIndex - 2);
     assertThat(getRuns("other")).hasSize(2);
   }
 

@@ -33,7 +33,7 @@ class FaultyServerTest extends DirectedTest {
   void lyingFollowerRemovesNeitherWorkersNorTheLeader() {
     runWithFault(faults.sendFalseReports(getFollower()));
 
-    assertThat(cluster.committedLog.getLastTerm()).isEqualTo(1);
+    assertThat(cluster.committedLog.getLeaderCount()).isEqualTo(1);
   }
 
   @Test
@@ -142,7 +142,7 @@ class FaultyServerTest extends DirectedTest {
   void followerThatCannotReceiveDisturbsNoOne() {
     runWithFault(faults.blockTraffic(faults.getHostIds(), List.of(getFollower().id)));
 
-    assertThat(cluster.committedLog.getLastTerm()).isEqualTo(1);
+    assertThat(cluster.committedLog.getLeaderCount()).isEqualTo(1);
   }
 
   @Test
@@ -168,7 +168,7 @@ class FaultyServerTest extends DirectedTest {
     cluster.runFor(10 * SECOND);
 
     assertThat(cluster.servers.stream().filter(Server::isServing)).hasSize(4);
-    assertThat(cluster.committedLog.getLastTerm()).isEqualTo(1);
+    assertThat(cluster.committedLog.getLeaderCount()).isEqualTo(1);
     follower.crashProcess(true);
     follower.start();
   }

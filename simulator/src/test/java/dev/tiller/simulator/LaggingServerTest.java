@@ -27,7 +27,8 @@ class LaggingServerTest extends DirectedTest {
     follower.crashProcess(true);
     commitEntries(5_000);
     follower.start();
-    Runnable restoreSpeed = faults.slowThread(follower, Component.REPLICA, MILLISECOND / 2);
+    // A task applies 16 entries of a backlog, so each takes half a millisecond.
+    Runnable restoreSpeed = faults.slowThread(follower, Component.REPLICA, 8 * MILLISECOND);
 
     while (cluster.getState().getSequence() - follower.getNode().getLocalState().getSequence()
         > 100) {
@@ -50,7 +51,7 @@ class LaggingServerTest extends DirectedTest {
   void followerThatIsFarBehindFetchesTheStateInsteadOfReplaying() {
     Server follower = getFollower();
     long stalledSequence = follower.getNode().getLocalState().getSequence();
-    Runnable endStall = follower.getLog().stallDisk();
+    Runnable endStall = follower.getLog().withholdEntries();
     commitEntries(8_000);
     assertThat(follower.getNode().getLocalState().getSequence())
         .isGreaterThan(stalledSequence + 5_000);
@@ -77,7 +78,7 @@ class LaggingServerTest extends DirectedTest {
     cluster.runFor(200 * MILLISECOND);
 
     lagging.start();
-    Runnable endStall = lagging.getLog().stallDisk();
+    Runnable endStall = lagging.getLog().withholdEntries();
     cluster.runFor(SECOND);
     endStall.run();
     cluster.runUntilSettled();
@@ -94,7 +95,7 @@ class LaggingServerTest extends DirectedTest {
     startCluster(3, 2);
     runJob(Jobs.createService("damaged", 0));
     Server reloading = cluster.getFollowers().getLast();
-    Runnable endStall = cluster.getFollowers().getFirst().getLog().stallDisk();
+    Runnable endStall = cluster.getFollowers().getFirst().getLog().withholdEntries();
     new Damage(cluster).corruptRecord(reloading, "damaged");
     execute(Jobs.putJob(Jobs.createService("other", 0)));
     cluster.runUntil("the reload begins", 150 * SECOND, () -> !reloading.isServing());
@@ -108,7 +109,7 @@ class LaggingServerTest extends DirectedTest {
   @Test
   void followerWithAStalledDiskGetsNoEvaluations() {
     Server follower = getFollower();
-    Runnable endStall = follower.getLog().stallDisk();
+    Runnable endStall = follower.getLog().withholdEntries();
     commitEntries(20);
 
     for (int count = 0; count < 10; count++) {
@@ -151,7 +152,7 @@ class LaggingServerTest extends DirectedTest {
     }
 
     assertThat(follower.isServing()).isTrue();
-    assertThat(follower.getLog().getInstalledSnapshotCount()).isEqualTo(1);
+    assertThat(follower.getLog().getLoadedSnapshotCount()).isEqualTo(1);
   }
 
   private long startNextJob() {

@@ -163,7 +163,7 @@ class LeaderChangeTest extends DirectedTest {
 
     execute(Jobs.drainWorker("w0", true, 5_000));
     changeLeader();
-    cluster.runFor(3 * SECOND);
+    cluster.runFor(3 * SECOND + 2 * SECOND / 5);
     assertThat(cluster.getState().findWorker("w0").slots())
         .extracting(AssignedSlot::jobName)
         .containsExactly("batch");

@@ -10,6 +10,7 @@ import dev.tiller.worker.agent.LogReader;
 import dev.tiller.worker.driver.EventLoop;
 import dev.tiller.worker.driver.TaskSupervisor;
 import dev.tiller.worker.simulated.SimulatedRuntime;
+import io.micrometer.core.instrument.Timer;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
@@ -55,7 +56,7 @@ final class Machine {
       events.traceLine(() -> this + " starts an agent of incarnation " + incarnation);
       var thread = new SimulatedThread(events, this + "/agent");
       List<GatewayAddress> seeds =
-          cluster.members.stream()
+          cluster.listMembers().stream()
               .map(member -> new GatewayAddress(member.getHost(), member.getWorkerPort()))
               .toList();
       agentThread = thread;
@@ -66,7 +67,11 @@ final class Machine {
               events.random.split(),
               (address, listener) ->
                   new WorkerSocket(
-                      cluster.network, this, cluster.getServer(address.port()), thread, listener),
+                      cluster.network,
+                      this,
+                      cluster.getServerOnHost(address.port()),
+                      thread,
+                      listener),
               supervisor,
               LogReader.EMPTY);
       agent.start();

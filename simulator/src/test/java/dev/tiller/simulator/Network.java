@@ -5,7 +5,6 @@ import static dev.tiller.simulator.EventQueue.MILLISECOND;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
-import java.util.List;
 
 /** The delay, loss and partitions between hosts. Servers and worker machines share the ids. */
 final class Network {
@@ -60,17 +59,6 @@ final class Network {
       link.lastArrivalNanos = arrivalNanos;
     }
     events.scheduleAction(arrivalNanos - events.getNowNanos(), delivery);
-  }
-
-  /** Draws whether {@code count} consecutive round trips overcome the jitter in time. */
-  boolean completesRoundTrips(int sourceId, int targetId, int count, long timeoutNanos) {
-    long delayNanos = 0;
-    for (Link link : List.of(getLink(sourceId, targetId), getLink(targetId, sourceId))) {
-      for (int index = 0; index < count && link.jitterNanos > 0; index++) {
-        delayNanos += drawDelayNanos(link);
-      }
-    }
-    return delayNanos < timeoutNanos;
   }
 
   private long drawDelayNanos(Link link) {

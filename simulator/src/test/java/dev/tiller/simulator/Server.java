@@ -1,28 +1,41 @@
 package dev.tiller.simulator;
 
-import static dev.tiller.simulator.EventQueue.MILLISECOND;
-
-import dev.tiller.core.model.Leases;
+import dev.tiller.core.model.Member;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.Snapshot;
 import dev.tiller.protocol.wire.PeerMessage;
-import dev.tiller.server.replica.ServerEnvironment;
+import dev.tiller.raft.StoredState;
+import dev.tiller.raft.model.Membership;
+import dev.tiller.raft.model.Peer;
+import dev.tiller.server.consensus.Peers;
+import dev.tiller.server.consensus.RaftAdmin;
+import dev.tiller.server.consensus.RaftLogOptions;
+import dev.tiller.server.consensus.storage.DataDirectory;
+import dev.tiller.server.consensus.storage.DiskHook;
 import dev.tiller.server.replica.ServerEnvironment.Component;
 import dev.tiller.server.replica.ServerNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.Executor;
+import java.util.Random;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 
-/** A server machine, which runs a production {@link ServerNode} on simulated threads. */
+/** A server directory on its machine: an identity, a disk, and at most one process. */
 final class Server {
   /** Collects the deliveries of the selected messages, instead of sending them. */
   record MessageDelay(Predicate<PeerMessage> selector, List<Runnable> deliveries) {}
 
   final int id;
+
+  /** Names the machine in the {@link Network}. It equals {@link #id} for a founding server. */
+  final int hostId;
+
+  final Member member;
+  final Peer peer;
   final Clock clock;
+  final SimulatedDisk disk;
 
   /** Each filter changes a message, or drops it by returning null. */
   final List<UnaryOperator<PeerMessage>> outboundFilters = new ArrayList<>();
@@ -37,50 +50,130 @@ final class Server {
   /** Limits the rate of the proposals that this server writes as leader; 0 is unlimited. */
   long diskBytesPerSecond;
 
+  byte[] timelineBytes = {};
+
+  /** The cluster has continued from a cut history without this server. */
+  boolean hasLostHistory;
+
   private final Cluster cluster;
   private final EventQueue events;
-  private ModelLog.Disk disk = new ModelLog.Disk();
-  private byte[] timelineBytes = {};
+  private Membership contacts;
   private ServerProcess process;
 
-  Server(Cluster cluster, int id) {
+  /** The mark's creation count at the last loss of data. */
+  private int lossMarkCount;
+
+  /** Does what {@code tiller cluster init-server} does. */
+  Server(Cluster cluster, int id, int hostId, boolean isVoter) {
     this.cluster = cluster;
     this.events = cluster.events;
     this.id = id;
-    this.clock = new Clock(events, cluster.options.wallOriginMillis());
+    this.hostId = hostId;
+    // A worker's connection finds its server by the port.
+    member =
+        Member.newBuilder()
+            .setId(id)
+            .setHost("server")
+            .setWorkerPort(hostId)
+            .setVoter(isVoter)
+            .build();
+    peer = Peers.toPeer(member, events.random.nextLong(1, Long.MAX_VALUE));
+    clock = new Clock(events, cluster.options.wallOriginMillis());
+    disk = new SimulatedDisk(events, clock);
+    contacts = Peers.toMembership(cluster.listMembers(), _ -> 0);
   }
 
+  /** Does what {@code tiller cluster init} does for each founder. */
+  void seedDirectory(Membership founders, ClusterState state) {
+    contacts = founders;
+    runOffline(options ->
+        RaftAdmin.seedSnapshot(
+            options, founders, new Snapshot(state, StoredState.FOUNDING_INDEX)::writeTo));
+    disk.tokenHash = peer.getIncarnation();
+  }
+
+  /** A command on the files of a stopped server. */
+  interface OfflineCommand {
+    void run(DataDirectory.Options options) throws IOException;
+  }
+
+  void runOffline(OfflineCommand command) {
+    crashProcess(true);
+    try {
+      command.run(
+          new DataDirectory.Options(
+              disk.mount(),
+              id,
+              DiskHook.NONE,
+              cluster.segmentBytes,
+              new Random(events.random.nextLong()),
+              Runnable::run));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Has no effect once another directory has taken this one's address. */
   void start() {
-    if (process == null) {
+    if (process == null && equals(cluster.findServerAt(peer.getAddress()))) {
       events.traceLine(() -> this + " starts");
-      process = new ServerProcess();
-      process.log.open();
-      process.node.start(process.log);
-      process.scheduleTick();
+      process =
+          new ServerProcess(
+              cluster,
+              this,
+              new RaftLogOptions(
+                  peer,
+                  contacts,
+                  disk.mount(),
+                  DiskHook.NONE,
+                  cluster.segmentBytes,
+                  cluster.compaction,
+                  cluster.raftLimits,
+                  new Random(events.random.nextLong())));
+      process.start();
     }
   }
 
-  /** {@code resetsConnections} is false if the machine dies with the process. */
+  /** Keeps the page cache and the mark. The peers notice only if {@code resetsConnections}. */
   void crashProcess(boolean resetsConnections) {
-    if (process != null) {
-      events.traceLine(() -> this + " crashes");
-      process.getAllThreads().forEach(SimulatedThread::killThread);
-      if (resetsConnections) {
-        process.sockets.forEach(WorkerSocket::resetConnection);
-      }
-      process = null;
+    if (process == null) {
+      return;
     }
+    events.traceLine(() -> this + " crashes");
+    process.getAllThreads().forEach(SimulatedThread::killThread);
+    disk.unmount();
+    if (resetsConnections) {
+      process.sockets.forEach(WorkerSocket::resetConnection);
+      cluster.listAllServers().forEach(this::closeConnection);
+    }
+    process = null;
+  }
+
+  void losePower() {
+    crashProcess(false);
+    events.traceLine(() -> this + " loses power");
+    disk.losePower();
   }
 
   void wipeDisk() {
     crashProcess(true);
-    disk = new ModelLog.Disk();
-    disk.recovering = true;
-    timelineBytes = new byte[0];
+    restoreImage(SimulatedDisk.Image.EMPTY, new byte[0]);
   }
 
+  void restoreImage(SimulatedDisk.Image image, byte[] imageTimelineBytes) {
+    crashProcess(true);
+    disk.restoreImage(image);
+    timelineBytes = imageTimelineBytes;
+    recordDataLoss();
+  }
+
+  void recordDataLoss() {
+    lossMarkCount = disk.getMarkCreationCount();
+  }
+
+  /** Returns whether the disk is new or has lost data, and no recovery has completed since. */
   boolean isRecovering() {
-    return disk.recovering;
+    return lossMarkCount == disk.getMarkCreationCount();
   }
 
   boolean isUp() {
@@ -99,133 +192,26 @@ final class Server {
     return process.node;
   }
 
-  ModelLog getLog() {
+  ServerLog getLog() {
     return process.log;
   }
 
   SimulatedThread getThread(Component component) {
-    return process.threads.get(component);
+    return process.getThread(component);
   }
 
   @Override
   public String toString() {
-    return "server " + id;
+    return "server " + id + (hostId == id ? "" : "@" + hostId);
   }
 
-  private static PeerMessage applyFilters(
-      List<UnaryOperator<PeerMessage>> filters, PeerMessage original) {
-    PeerMessage message = original;
-    for (int index = 0; index < filters.size() && message != null; index++) {
-      message = filters.get(index).apply(message);
-    }
-    return message;
-  }
-
-  /** One life of the server's process. */
-  final class ServerProcess implements ServerEnvironment {
-    /** Stands for the threads of the network, the log and the timer. */
-    final SimulatedThread ioThread = new SimulatedThread(events, id + "/io");
-
-    final List<WorkerSocket> sockets = new ArrayList<>();
-    final ServerNode node;
-    private final Map<Component, SimulatedThread> threads = new EnumMap<>(Component.class);
-    private final ModelLog log;
-
-    private String unavailableReason = "";
-
-    private ServerProcess() {
-      for (Component component : Component.values()) {
-        threads.put(component, new SimulatedThread(events, id + "/" + component));
-      }
-      node = new ServerNode(id, this, events.random.nextLong());
-      log =
-          new ModelLog(cluster, Server.this, disk, node, ioThread, threads.get(Component.REPLICA));
-    }
-
-    List<SimulatedThread> getAllThreads() {
-      return Stream.concat(threads.values().stream(), Stream.of(ioThread)).toList();
-    }
-
-    private void scheduleTick() {
-      events.scheduleAction(
-          clock.toTrueNanos(cluster.options.tickMillis() * MILLISECOND),
-          () -> ioThread.deliverTask(this::handleTick));
-    }
-
-    private void handleTick() {
-      node.handleTimers();
-      scheduleTick();
-      if (!node.getStatus().unavailableReason().equals(unavailableReason)) {
-        unavailableReason = node.getStatus().unavailableReason();
-        events.traceLine(() ->
-            Server.this + (unavailableReason.isEmpty() ? " serves" : ": " + unavailableReason));
-      }
-    }
-
-    @Override
-    public long readNanos() {
-      return clock.readNanos();
-    }
-
-    @Override
-    public long readWallMillis() {
-      return clock.readWallMillis();
-    }
-
-    @Override
-    public Executor getExecutor(Component component) {
-      return threads.get(component);
-    }
-
-    @Override
-    public void sendToPeer(int serverId, PeerMessage original) {
-      Server target = cluster.getServer(serverId);
-      ServerProcess receiver = target.process;
-      PeerMessage sent = applyFilters(outboundFilters, original);
-      PeerMessage message = applyFilters(target.inboundFilters, sent);
-      if (receiver != null && message != null) {
-        Runnable delivery =
-            () -> receiver.ioThread.deliverTask(() -> receiver.node.onPeerMessage(id, message));
-        messageDelays.stream()
-            .filter(delay -> delay.selector().test(message))
-            .findFirst()
-            .ifPresentOrElse(
-                delay -> delay.deliveries().add(delivery),
-                () -> cluster.network.sendDatagram(id, serverId, delivery));
-      }
-    }
-
-    @Override
-    public void recordLatency(Stage stage, long nanos) {}
-
-    @Override
-    public int getMinFetchLagEntryCount() {
-      return cluster.options.minFetchLagEntryCount();
-    }
-
-    @Override
-    public int getMaxLeaseMillis() {
-      return Leases.DEFAULT_MAX_LEASE_MILLIS;
-    }
-
-    @Override
-    public byte[] readTimeline() {
-      return timelineBytes;
-    }
-
-    @Override
-    public void writeTimeline(byte[] bytes) {
-      timelineBytes = bytes;
-    }
-
-    @Override
-    public long getHeapBytes() {
-      return heapBytes;
-    }
-
-    @Override
-    public void failServer(String reason) {
-      throw new Violation("serverId=%d failed: %s", id, reason);
+  private void closeConnection(Server other) {
+    ServerProcess receiver = other.process;
+    if (receiver != null && !equals(other)) {
+      cluster.network.sendDatagram(
+          hostId,
+          other.hostId,
+          () -> receiver.ioThread.deliverTask(() -> receiver.handleDisconnection(peer)));
     }
   }
 }

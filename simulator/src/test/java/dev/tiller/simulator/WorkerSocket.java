@@ -17,7 +17,7 @@ final class WorkerSocket implements GatewayConnector.Connection {
   private final Network.ByteStream toServer;
   private final Network.ByteStream toWorker;
   private final WorkerConnection serverEnd = new ServerEnd();
-  private Server.ServerProcess process;
+  private ServerProcess process;
 
   WorkerSocket(
       Network network,
@@ -29,8 +29,8 @@ final class WorkerSocket implements GatewayConnector.Connection {
     this.server = server;
     this.agentThread = agentThread;
     this.listener = listener;
-    this.toServer = network.new ByteStream(machine.hostId, server.id);
-    this.toWorker = network.new ByteStream(server.id, machine.hostId);
+    this.toServer = network.new ByteStream(machine.hostId, server.hostId);
+    this.toWorker = network.new ByteStream(server.hostId, machine.hostId);
     toServer.sendPacket(this::acceptConnection);
   }
 

@@ -1,0 +1,184 @@
+package dev.tiller.simulator;
+
+import static dev.tiller.simulator.EventQueue.SECOND;
+
+import dev.tiller.core.model.Member;
+import dev.tiller.raft.Action.OperationFinished;
+import dev.tiller.raft.Operation;
+import dev.tiller.server.consensus.LogEnvironment.LogThread;
+import dev.tiller.server.consensus.RaftLog;
+import dev.tiller.server.consensus.RaftLogOptions;
+import dev.tiller.server.consensus.ReplicatedLog;
+import dev.tiller.server.consensus.model.PeerFrame;
+import dev.tiller.server.consensus.storage.FileContent;
+import dev.tiller.server.replica.ServerNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Stands between one process's {@link ServerNode} and its production {@link RaftLog}. It reports
+ * what commits to the {@link CommittedLog}, and injects faults into the calls in both directions.
+ */
+final class ServerLog implements ReplicatedLog, ReplicatedLog.Listener {
+  final RaftLog raftLog;
+
+  private final Cluster cluster;
+  private final Server server;
+  private final ServerNode node;
+  private final ServerProcess process;
+  private long leadingTerm;
+  private List<Member> members = List.of();
+
+  /** The index of the last entry that was delivered, or 0 after a snapshot. */
+  private long deliveredIndex;
+
+  private int loadedSnapshotCount;
+  private long diskIdleNanos;
+  private boolean skipsNextEntry;
+  private byte[] nextProposalReplacement;
+
+  ServerLog(Cluster cluster, Server server, ServerProcess process, RaftLogOptions options) {
+    this.cluster = cluster;
+    this.server = server;
+    this.process = process;
+    node = process.node;
+    raftLog = new RaftLog(options, process, this);
+  }
+
+  boolean isLeading() {
+    return leadingTerm != 0 && leadingTerm >= getStatus().term();
+  }
+
+  List<Member> getMembers() {
+    return members;
+  }
+
+  /** Counts the snapshot from the server's own disk too. */
+  int getLoadedSnapshotCount() {
+    return loadedSnapshotCount;
+  }
+
+  /** Blocks writes. Returns the action that ends the stall. */
+  Runnable stallDisk() {
+    return process.getThread(LogThread.WRITER).pauseThread();
+  }
+
+  /** Drops the entries that the leader sends, but not its heartbeats. Returns the undo. */
+  Runnable withholdEntries() {
+    return process.dropFrames(frame -> frame.getRaft().getAppendRequest().getEntriesCount() > 0);
+  }
+
+  /** Returns the action that lets fetched snapshots arrive again. */
+  Runnable blockFetches() {
+    return process.dropFrames(PeerFrame::hasSnapshotChunk);
+  }
+
+  /** Breaks the contract once, by withholding a committed entry from the listener. */
+  void skipNextEntry() {
+    skipsNextEntry = true;
+  }
+
+  void replaceNextProposal(byte[] bytes) {
+    nextProposalReplacement = bytes;
+  }
+
+  @Override
+  public void proposeEntry(long term, byte[] entry) {
+    if (cluster.events.drawPercent(server.proposalLossPercent)) {
+      return;
+    }
+    byte[] bytes = nextProposalReplacement == null ? entry : nextProposalReplacement;
+    nextProposalReplacement = null;
+    if (server.diskBytesPerSecond == 0) {
+      raftLog.proposeEntry(term, bytes);
+    } else {
+      long nowNanos = cluster.events.getNowNanos();
+      diskIdleNanos =
+          Math.max(diskIdleNanos, nowNanos) + bytes.length * SECOND / server.diskBytesPerSecond;
+      cluster.events.scheduleAction(
+          diskIdleNanos - nowNanos, () -> raftLog.proposeEntry(term, bytes));
+    }
+  }
+
+  @Override
+  public CompletableFuture<OperationFinished> submitOperation(Operation operation) {
+    return raftLog.submitOperation(operation);
+  }
+
+  @Override
+  public void replaceLeader(long term) {
+    raftLog.replaceLeader(term);
+  }
+
+  @Override
+  public void requestSnapshot() {
+    raftLog.requestSnapshot();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> fetchSnapshot(int serverId, long minIndex) {
+    return raftLog.fetchSnapshot(serverId, minIndex);
+  }
+
+  @Override
+  public void suspendDelivery() {
+    raftLog.suspendDelivery();
+  }
+
+  @Override
+  public LogStatus getStatus() {
+    return raftLog.getStatus();
+  }
+
+  @Override
+  public void onCommitted(long index, byte[] entry) {
+    if (!server.hasLostHistory) {
+      cluster.committedLog.recordCommit(server, deliveredIndex, index, entry);
+    }
+    deliveredIndex = index;
+    if (skipsNextEntry) {
+      skipsNextEntry = false;
+    } else {
+      node.onCommitted(index, entry);
+    }
+  }
+
+  @Override
+  public void onLeadershipAcquired(long term, long epoch) {
+    cluster.committedLog.recordLeader(server, term);
+    leadingTerm = term;
+    node.onLeadershipAcquired(term, epoch);
+  }
+
+  @Override
+  public void onLeadershipLost(long term) {
+    cluster.events.traceLine(() -> server + " no longer leads term " + term);
+    leadingTerm = 0;
+    node.onLeadershipLost(term);
+  }
+
+  @Override
+  public void onMembersChanged(List<Member> newMembers) {
+    members = newMembers;
+    node.onMembersChanged(newMembers);
+  }
+
+  @Override
+  public CompletableFuture<FileContent> captureSnapshot(long index) {
+    cluster.events.traceLine(() -> server + " captures a snapshot at index " + index);
+    return node.captureSnapshot(index);
+  }
+
+  @Override
+  public Runnable readSnapshot(InputStream input) throws IOException {
+    Runnable installation = node.readSnapshot(input);
+    return () -> {
+      cluster.events.traceLine(() -> server + " loads a snapshot");
+      loadedSnapshotCount++;
+      deliveredIndex = 0;
+      installation.run();
+    };
+  }
+}

@@ -1,0 +1,211 @@
+package dev.tiller.simulator;
+
+import static dev.tiller.simulator.EventQueue.MILLISECOND;
+
+import dev.tiller.protocol.wire.PeerMessage;
+import dev.tiller.raft.model.Peer;
+import dev.tiller.server.consensus.LogEnvironment;
+import dev.tiller.server.consensus.RaftLogOptions;
+import dev.tiller.server.consensus.model.PeerFrame;
+import dev.tiller.server.consensus.storage.IncompatibleDataException;
+import dev.tiller.server.replica.ServerEnvironment;
+import dev.tiller.server.replica.ServerNode;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** One life of a server's process: a production {@link ServerNode} and log on simulated threads. */
+final class ServerProcess implements ServerEnvironment, LogEnvironment {
+  /** Stands for the event loop, which runs the network, the timers and the consensus core. */
+  final SimulatedThread ioThread;
+
+  final List<WorkerSocket> sockets = new ArrayList<>();
+  final ServerNode node;
+  final ServerLog log;
+
+  private final Cluster cluster;
+  private final EventQueue events;
+  private final Server server;
+  private final Map<Component, SimulatedThread> threads = new EnumMap<>(Component.class);
+  private final Map<LogThread, SimulatedThread> logThreads = new EnumMap<>(LogThread.class);
+  private final List<Predicate<PeerFrame>> droppedFrames = new ArrayList<>();
+  private String tracedStatus = "";
+
+  ServerProcess(Cluster cluster, Server server, RaftLogOptions options) {
+    this.cluster = cluster;
+    this.events = cluster.events;
+    this.server = server;
+    for (Component component : Component.values()) {
+      threads.put(component, new SimulatedThread(events, server + "/" + component));
+    }
+    for (LogThread thread : LogThread.values()) {
+      logThreads.put(thread, new SimulatedThread(events, server + "/" + thread));
+    }
+    logThreads.put(LogThread.APPLY, threads.get(Component.REPLICA));
+    ioThread = logThreads.get(LogThread.CONSENSUS);
+    node = new ServerNode(server.id, this, events.random.nextLong());
+    log = new ServerLog(cluster, server, this, options);
+  }
+
+  void start() {
+    node.start(log);
+    try {
+      log.raftLog.start();
+    } catch (IncompatibleDataException e) {
+      failServer(e.getMessage());
+    }
+    scheduleTick();
+  }
+
+  SimulatedThread getThread(Component component) {
+    return threads.get(component);
+  }
+
+  SimulatedThread getThread(LogThread thread) {
+    return logThreads.get(thread);
+  }
+
+  List<SimulatedThread> getAllThreads() {
+    return Stream.concat(threads.values().stream(), logThreads.values().stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Drops the selected inbound frames. Returns the undo. */
+  Runnable dropFrames(Predicate<PeerFrame> selector) {
+    droppedFrames.add(selector);
+    return () -> droppedFrames.remove(selector);
+  }
+
+  void handleDisconnection(Peer peer) {
+    if (log.raftLog.handleDisconnection(peer)) {
+      node.onPeerDisconnected(peer.getId());
+    }
+  }
+
+  private void scheduleTick() {
+    events.scheduleAction(
+        server.clock.toTrueNanos(cluster.options.tickMillis() * MILLISECOND),
+        () -> ioThread.deliverTask(this::handleTick));
+  }
+
+  private void handleTick() {
+    log.raftLog.handleTick();
+    node.handleTimers();
+    scheduleTick();
+    String status = node.getStatus().unavailableReason();
+    if (!status.equals(tracedStatus)) {
+      tracedStatus = status;
+      events.traceLine(() -> server + (status.isEmpty() ? " serves" : ": " + status));
+    }
+  }
+
+  @Override
+  public long readNanos() {
+    return server.clock.readNanos();
+  }
+
+  @Override
+  public long readWallMillis() {
+    return server.clock.readWallMillis();
+  }
+
+  @Override
+  public Executor getExecutor(Component component) {
+    return threads.get(component);
+  }
+
+  @Override
+  public Executor getExecutor(LogThread thread) {
+    return logThreads.get(thread);
+  }
+
+  @Override
+  public void sendToPeer(int serverId, PeerMessage original) {
+    PeerMessage message = applyFilters(server.outboundFilters, original);
+    if (message != null) {
+      log.raftLog.sendMessage(serverId, message);
+    }
+  }
+
+  @Override
+  public void sendFrame(Peer receiver, PeerFrame frame) {
+    Server target = cluster.findServerAt(receiver.getAddress());
+    if (target == null || !target.isUp() || !equals(server.getProcess())) {
+      return;
+    }
+    ServerProcess process = target.getProcess();
+    Runnable delivery =
+        () -> process.ioThread.deliverTask(() -> process.receiveFrame(server.peer, frame));
+    for (Server.MessageDelay delay : server.messageDelays) {
+      if (frame.hasMessage() && delay.selector().test(frame.getMessage())) {
+        delay.deliveries().add(delivery);
+        return;
+      }
+    }
+    cluster.network.sendDatagram(server.hostId, target.hostId, delivery);
+  }
+
+  @Override
+  public void recordLatency(Stage stage, long nanos) {}
+
+  @Override
+  public int getMinFetchLagEntryCount() {
+    return cluster.options.minFetchLagEntryCount();
+  }
+
+  @Override
+  public int getMaxLeaseMillis() {
+    return cluster.maxLeaseMillis;
+  }
+
+  @Override
+  public byte[] readTimeline() {
+    return server.timelineBytes;
+  }
+
+  @Override
+  public void writeTimeline(byte[] bytes) {
+    server.timelineBytes = bytes;
+  }
+
+  @Override
+  public long getHeapBytes() {
+    return server.heapBytes;
+  }
+
+  @Override
+  public void failServer(String reason) {
+    if (!server.hasLostHistory) {
+      throw new Violation("%s failed: %s", server, reason);
+    }
+    server.crashProcess(true);
+  }
+
+  private void receiveFrame(Peer sender, PeerFrame frame) {
+    for (Predicate<PeerFrame> selector : droppedFrames) {
+      if (selector.test(frame)) {
+        return;
+      }
+    }
+    PeerMessage message =
+        applyFilters(server.inboundFilters, log.raftLog.receiveFrame(sender, frame));
+    if (message != null) {
+      node.onPeerMessage(sender.getId(), message);
+    }
+  }
+
+  private static PeerMessage applyFilters(
+      List<UnaryOperator<PeerMessage>> filters, PeerMessage original) {
+    PeerMessage message = original;
+    for (int index = 0; index < filters.size() && message != null; index++) {
+      message = filters.get(index).apply(message);
+    }
+    return message;
+  }
+}
