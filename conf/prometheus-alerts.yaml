@@ -64,6 +64,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found damaged state. See `tiller cluster repairs`."
 
+      - alert: TillerWorkerFaulty
+        expr: max(max_over_time(tiller_faulty_workers[5m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Tasks fail on a worker and succeed on others. See `tiller worker list`.
+
       - alert: TillerJobQuarantined
         expr: max(tiller_quarantined_jobs) > 0
         labels: {severity: critical}

@@ -7,7 +7,7 @@ import { formatEnum } from "./format.js";
 const STATUSES_BY_TONE = {
   good: ["running", "ready", "serving", "succeeded", "completed", "healthy"],
   info: ["pending", "in_progress", "starting", "leader", "template", "waiting"],
-  warning: ["blocked", "disconnected", "draining", "stopping", "awaiting_promotion", "not_serving"],
+  warning: ["blocked", "disconnected", "draining", "faulty", "stopping", "awaiting_promotion", "not_serving"],
   bad: ["failed", "crash_looping", "down", "quarantined", "unreachable"],
 };
 

@@ -27,6 +27,8 @@ const createStatusBadges = (worker) => [
   createBadge(worker.status),
   " ",
   worker.drain !== "none" && createBadge(worker.drain),
+  " ",
+  worker.faulty && createBadge("faulty"),
 ];
 
 function createAllocation(used, total, formatAmount) {
@@ -93,6 +95,8 @@ export function createWorkerPage(_context, name) {
       CPU: createCpuAllocation(worker),
       Memory: createMemoryAllocation(worker),
       "Drain deadline": formatDateTime(detail.drain_deadline),
+      Fault: detail.fault?.reason,
+      "Avoided until": formatDateTime(detail.fault?.retry_at),
     });
     const taskColumns = TASK_COLUMNS.filter((column) => column.title !== "Worker");
     patchChildren(

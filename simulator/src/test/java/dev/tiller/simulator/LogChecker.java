@@ -30,6 +30,8 @@ import java.util.Set;
 final class LogChecker {
   private record Completion(int slotIndex, long revision) {}
 
+  final FairnessChecker fairness = new FairnessChecker();
+
   private final CommittedLog log;
   private final TaskChecker tasks;
   private final AvailabilityChecker availability;
@@ -64,6 +66,7 @@ final class LogChecker {
           "P4: an entry before sequence=%d was rejected without damage", entry.getSequence());
     }
     ClusterState state = before;
+    fairness.beginEntry(entry, before);
     for (Transaction transaction : entry.getTransactionsList()) {
       transaction.getIncidentsList().forEach(this::checkIncident);
       ClusterState next =
@@ -75,8 +78,14 @@ final class LogChecker {
           checkWrite(write, state, next);
           availability.checkWrite(write, state, entry.getProposedAtMs());
         }
+        if (!damageInjected) {
+          fairness.checkWrite(write, state, next, entry.getSequence());
+        }
       }
       state = next;
+    }
+    if (!damageInjected) {
+      fairness.endEntry(before, after);
     }
   }
 

@@ -5,6 +5,7 @@ import dev.tiller.cli.support.Formats;
 import dev.tiller.cli.support.Table;
 import dev.tiller.client.model.DrainState;
 import dev.tiller.client.model.WorkerDetail;
+import dev.tiller.client.model.WorkerFault;
 import dev.tiller.client.model.WorkerSummary;
 import java.util.TreeMap;
 
@@ -19,6 +20,7 @@ final class WorkerViews {
         .addColumn("Address", WorkerSummary::address)
         .addColumn("Status", WorkerSummary::status)
         .addColumn("Drain", worker -> worker.drain() == DrainState.NONE ? null : worker.drain())
+        .addColumn("Fault", worker -> worker.faulty() ? "faulty" : null)
         .addColumn("CPU", worker -> worker.usedCpuMillis() + "/" + worker.cpuMillis() + "m")
         .addColumn("Memory", worker -> worker.usedMemoryMib() + "/" + worker.memoryMib() + "MiB")
         .addColumn("Tasks", WorkerSummary::taskCount);
@@ -29,6 +31,12 @@ final class WorkerViews {
         createWorkerTable()
             .addColumn("Drain deadline", _ -> worker.drainDeadline())
             .addColumn("Key", _ -> worker.keyRevoked() ? "revoked" : null);
+    WorkerFault fault = worker.fault();
+    if (fault != null) {
+      fields
+          .addColumn("Fault reason", _ -> fault.reason())
+          .addColumn("Avoided until", _ -> fault.retryAt());
+    }
     new TreeMap<>(worker.attributes())
         .forEach(
             (name, value) -> fields.addColumn(Formats.escapeControlCharacters(name), _ -> value));

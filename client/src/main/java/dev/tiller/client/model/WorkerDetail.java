@@ -15,6 +15,7 @@ public record WorkerDetail(
     List<TaskInfo> tasks,
     @Nullable Instant drainDeadline,
     List<BlockingTask> blockingTasks,
+    @Nullable WorkerFault fault,
     boolean keyRevoked) {
 
   /** A task that a drain is waiting for, and why it has not exited yet. */

@@ -1,12 +1,13 @@
 package dev.tiller.client.model;
 
-/** A worker and its load. */
+/** A worker and its load. It is {@code faulty} while new tasks avoid it. */
 public record WorkerSummary(
     String name,
     String datacenter,
     String address,
     WorkerStatus status,
     DrainState drain,
+    boolean faulty,
     int cpuMillis,
     int memoryMib,
     long usedCpuMillis,

@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -148,10 +149,11 @@ final class BlockedJobs {
   }
 
   /**
-   * Returns the first job that can use the worker's free capacity, among those whose rank is
-   * between {@code afterRank} and {@code beforeRank}, exclusive.
+   * Returns the first job of the worker's classes that fits its free capacity, ranks before {@code
+   * beforeRank} and passes {@code filter}.
    */
-  @Nullable WaitingJob findFirstFit(WorkerState worker, long afterRank, long beforeRank) {
+  @Nullable WaitingJob findFirstFit(
+      WorkerState worker, long beforeRank, Predicate<WaitingJob> filter) {
     var query = new FitTree.Query(Fit.getFreeResources(worker), beforeRank);
     var search =
         new Object() {
@@ -162,7 +164,7 @@ final class BlockedJobs {
           }
 
           void visitJob(WaitingJob job) {
-            if (job.rank > afterRank && job.acceptsWorker(tip.getState(), worker)) {
+            if (filter.test(job)) {
               first = job;
               query.rankBound = job.rank;
             }

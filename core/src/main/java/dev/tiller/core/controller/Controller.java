@@ -65,7 +65,10 @@ public final class Controller {
     this.placer = scheduler.getPlacer();
     this.jobCommands = new JobCommands(tip, queue);
     this.workerCommands =
-        new WorkerCommands(tip, new TaskReports(tip, queue, scheduler.getTrackedJobs(), counters));
+        new WorkerCommands(
+            tip,
+            new TaskReports(
+                tip, queue, scheduler.getTrackedJobs(), placer.getFaultyWorkers(), counters));
     this.leaseMonitor = new LeaseMonitor(tip, queue, counters);
     this.termMarkId = random.nextLong() | 1;
     this.generationStartNanos = tip.getNowNanos();

@@ -111,10 +111,27 @@ final class Holds {
     return holdsByJob.getOrDefault(jobName, NO_HOLDS).awaitedTaskCount;
   }
 
+  /**
+   * Returns whether the worker is being freed for another job, and enough victims of {@code job}
+   * are exiting elsewhere. If it took this capacity, the other would stop further tasks.
+   */
+  boolean hasOwnVictims(WaitingJob job, WorkerState worker) {
+    Hold hold = worker.worker().getHold();
+    return hold.getAwaitedTaskCount() > 0
+        && !hold.getJobName().equals(job.name)
+        && getAwaitedTaskCount(job.name) >= Math.max(1, job.getTaskCount());
+  }
+
   /** Queues the job's holds for {@link #checkHold}. */
   void requestChecks(String jobName) {
     if (!holdsByJob.isEmpty()) {
       uncheckedWorkerIds.addAll(holdsByJob.getOrDefault(jobName, NO_HOLDS).workerIds);
+    }
+  }
+
+  void requestCheck(@Nullable WorkerState worker) {
+    if (worker != null && !holdsByJob.isEmpty() && worker.worker().hasHold()) {
+      uncheckedWorkerIds.add(worker.id());
     }
   }
 
@@ -138,7 +155,7 @@ final class Holds {
         || job.getTaskCount() == 0
         || job.rank != hold.getRank()
         || !Fit.isPlaceable(worker)
-        || (Fit.isFaulty(worker) && !job.usesLastResort)) {
+        || (Fit.isFaulty(worker) && !job.usesFaultyWorkers)) {
       writeHold(worker.id(), null);
       return;
     }
@@ -179,6 +196,7 @@ final class Holds {
       tip.commitTransaction(
           Transaction.newBuilder()
               .addPutWorkers(hold == null ? record.clearHold() : record.setHold(hold))
+              .setWorkerChange(Transaction.WorkerChange.HOLD)
               .build());
     }
   }

@@ -32,7 +32,9 @@ class InlinePlanners implements PlannerPool {
 
   @Override
   public void sendEvaluations(int serverId, List<Evaluation> evaluations) {
-    for (Evaluation evaluation : evaluations) {
+    for (Evaluation sent : evaluations) {
+      // The tip already has them, although its sequence is that of the last sealed entry.
+      Evaluation evaluation = sent.toBuilder().clearRecentPlacements().build();
       planReceiver.accept(
           Objects.requireNonNull(
               planner.createPlan(tip.getState(), evaluation, tip.getNowNanos())));

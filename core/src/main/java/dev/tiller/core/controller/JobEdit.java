@@ -97,6 +97,7 @@ final class JobEdit {
     Task current = slot.getTask();
     WorkerState worker = findWorker(current.getWorkerId(), false);
     if (worker == null
+        || mustLeave(worker.id())
         || liveTasks.size() >= MAX_LIVE_TASKS_PER_SLOT
         || !isOnCurrentIncarnation(liveTasks, worker)) {
       return false;
@@ -107,6 +108,12 @@ final class JobEdit {
             : TaskEnds.orderStop(job, slot, StopReason.UPDATED, tip.getWallMillis());
     return placeTask(
         slot, stopped.toBuilder().addPredecessors(stopped.getTask()), version, worker.id());
+  }
+
+  /** Returns whether a slot on the worker must ask for another. The placer may still choose it. */
+  boolean mustLeave(int workerId) {
+    WorkerState worker = tip.getState().findWorker(workerId);
+    return worker != null && Fit.isFaulty(worker) && !goal.strategy().hasSlotPerWorker();
   }
 
   /** Adds a task to a slot that has no live task. Returns false if it does not fit the worker. */

@@ -4,6 +4,7 @@ import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobVersion;
+import dev.tiller.core.model.RestartPolicy;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.StopReason;
@@ -86,6 +87,16 @@ record JobGoal(
   boolean isAvoidingWorker(Slot slot) {
     return slot.getLastEnd().getReason() == StopReason.WORKER_STOPPED
         || slot.getWorkerFailureCount()
-            >= Math.max(1, getSpec().getRestart().getAttemptsPerWorker());
+            >= Math.max(1, getSpec().getRestart().getAttemptsPerWorker())
+        || isOnLastAttempt(slot);
+  }
+
+  /** One faulty worker must not use up all attempts, unless the job asks for all on one worker. */
+  boolean isOnLastAttempt(Slot slot) {
+    RestartPolicy restart = getSpec().getRestart();
+    return !strategy.hasSlotPerWorker()
+        && slot.getWorkerFailureCount() > 0
+        && slot.getFailureCount() == restart.getMaxAttempts() - 1
+        && restart.getAttemptsPerWorker() <= restart.getMaxAttempts();
   }
 }

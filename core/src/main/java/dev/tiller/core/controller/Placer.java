@@ -67,6 +67,7 @@ final class Placer {
   private final WorkerClassifier classifier;
   private final WaitingJobs waitingJobs;
   private final Holds holds;
+  private final FaultyWorkers faultyWorkers;
   private final WakeUps wakeUps;
   private final Shortages shortages;
   private final MoveSearches moveSearches;
@@ -84,16 +85,16 @@ final class Placer {
     timers = new SearchTimers(tip);
     classifier = new WorkerClassifier(tip, pool);
     BlockedJobs blockedJobs = new BlockedJobs(tip, classifier);
+    faultyWorkers = new FaultyWorkers(tip);
     holds = new Holds(tip, this::requestSearch);
     waitingJobs = new WaitingJobs(tip, dispatcher, timers, blockedJobs, holds);
-    wakeUps = new WakeUps(tip, blockedJobs, classifier, holds);
+    wakeUps = new WakeUps(tip, blockedJobs, classifier, holds, faultyWorkers);
     Preemptions preemptions = new Preemptions(tip, holds, client::markDirty);
     shortages = new Shortages(tip, blockedJobs, wakeUps, holds, preemptions, timers);
     moveSearches = new MoveSearches(tip, dispatcher, client::markDirty);
     smallWork =
         new Rotation(
-            wakeUps::applyNextMatch,
-            () -> offerNextWorker(false),
+            () -> wakeUps.applyNextMatch() || offerNextWorker(false),
             () -> applyNextPlan(smallPlans),
             () -> startNextSearch(false),
             this::checkNextHold);
@@ -103,6 +104,10 @@ final class Placer {
             () -> applyNextPlan(largePlans),
             () -> applyNextPlan(backgroundPlans),
             () -> startNextSearch(true));
+  }
+
+  FaultyWorkers getFaultyWorkers() {
+    return faultyWorkers;
   }
 
   int getPlanningJobCount() {
@@ -183,6 +188,7 @@ final class Placer {
 
   void handleTimers() {
     dispatcher.expireEvaluations();
+    faultyWorkers.retryWorkers();
   }
 
   /** Does one unit of small work or of bulk work. Returns false if there was none. */
@@ -211,7 +217,7 @@ final class Placer {
     job.needsAnotherSearch = false;
     job.isRecovered = false;
     Evaluation.Builder evaluation =
-        job.createEvaluation(tip)
+        job.createEvaluation(tip, faultyWorkers.getSuspectIds())
             .setBackground(background)
             .setAwaitedTaskCount(holds.getAwaitedTaskCount(job.name))
             .setReservationCount(holds.countAllowedReservations(job));
@@ -344,7 +350,10 @@ final class Placer {
       // A new leader may not have reconciled the job yet.
       client.runGuarded(jobName, () -> resumeJob(jobName));
     }
-    holds.checkHold(held, waitingJobs.findJob(jobName));
+    // The job gets its offer first, after which the worker is checked again.
+    if (!wakeUps.isQueued(held.id())) {
+      holds.checkHold(held, waitingJobs.findJob(jobName));
+    }
     return true;
   }
 

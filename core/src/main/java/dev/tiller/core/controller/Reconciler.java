@@ -341,11 +341,13 @@ final class Reconciler {
     }
     SlotFlag flag = table.getFirstVacancyFlag();
     List<Integer> avoidedWorkerIds = new ArrayList<>();
+    List<Integer> failedWorkerIds = new ArrayList<>();
     int index = table.findNext(flag, 0);
     for (int count = 0; index >= 0 && count < JobEdit.MAX_SLOT_COUNT; count++) {
       Slot slot = goal.job().slots().get(index);
       if (slot != null && goal.isAvoidingWorker(slot)) {
-        avoidedWorkerIds.add(slot.getLastEnd().getWorkerId());
+        (goal.isOnLastAttempt(slot) ? failedWorkerIds : avoidedWorkerIds)
+            .add(slot.getLastEnd().getWorkerId());
       }
       index = table.findNext(flag, index + 1);
     }
@@ -354,6 +356,7 @@ final class Reconciler {
         (flag == STABLE_VACANCY ? goal.fallback() : goal.target()).getSpec(),
         table.getCount(flag),
         avoidedWorkerIds,
+        failedWorkerIds,
         goal.strategy().hasSlotPerWorker() ? workerId -> table.hasFlag(workerId, flag) : _ -> true);
   }
 

@@ -9,7 +9,9 @@ import dev.tiller.core.model.Rollout.Status;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.model.UpdatePolicy;
+import dev.tiller.core.scheduler.Fit;
 import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.WorkerState;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when a job's move to a new revision is promoted, has succeeded or has failed. */
@@ -61,6 +63,9 @@ final class Rollouts {
       return false;
     }
     TaskEnd failure = findRepeatedFailure(job, table);
+    if (failure != null && exemptFailingWorker(goal, table, failure.getWorkerId())) {
+      return true;
+    }
     if (failure != null) {
       return failRollout(
           job,
@@ -103,6 +108,29 @@ final class Rollouts {
             : SlotFlag.FAILING;
     Slot slot = job.slots().get(table.findNext(flag, 0));
     return slot == null ? null : slot.getLastEnd();
+  }
+
+  /**
+   * A system task cannot leave a worker on which it fails. If the worker is known to be faulty, or
+   * the revision is healthy on others, the slot counts as unavailable from before the rollout.
+   */
+  private boolean exemptFailingWorker(JobGoal goal, SlotTable table, int workerId) {
+    Slot slot = goal.job().slots().get(workerId);
+    WorkerState worker = tip.getState().findWorker(workerId);
+    if (!goal.strategy().hasSlotPerWorker()
+        || slot == null
+        || worker == null
+        || goal.strategy().isExempt(goal.job(), slot)
+        || (table.getCount(SlotFlag.UPDATED) == 0 && !Fit.isFaulty(worker))
+        || table.getCount(SlotFlag.FAILING_EXEMPT)
+            >= FaultyWorkers.getLimit(table.getCount(SlotFlag.REGULAR))) {
+      return false;
+    }
+    tip.commitTransaction(
+        JobWrite.newBuilder()
+            .setName(goal.job().name())
+            .addPutSlots(slot.toBuilder().clearInterruptedVersion()));
+    return true;
   }
 
   private boolean checkDeadline(JobState job, TrackedJob tracked, UpdatePolicy policy) {

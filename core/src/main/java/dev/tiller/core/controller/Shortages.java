@@ -51,7 +51,10 @@ final class Shortages {
   void blockJob(WaitingJob job, Plan plan) {
     Shortage shortage = plan.getShortage();
     boolean wasBlocked = job.position != null;
-    job.usesLastResort = shortage.getLastResort();
+    job.usesFaultyWorkers = shortage.getUsesFaultyWorkers();
+    if (shortage.getUsesFailedWorkers()) {
+      job.failedWorkerIds.clear();
+    }
     job.isUnsatisfiable = shortage.getUnsatisfiable();
     WorkerClass workerClass =
         blockedJobs.addJob(job, BitSet.valueOf(shortage.getMatchingWorkers().toByteArray()));

@@ -167,7 +167,7 @@ final class SlotDecisions {
 
   private boolean startOnOwnWorker(int index) {
     int workerId = goal.findOwnWorkerId(index, goal.job().slots().get(index));
-    if (edit.startTask(index, getVacancyVersion(index), workerId)) {
+    if (!edit.mustLeave(workerId) && edit.startTask(index, getVacancyVersion(index), workerId)) {
       return true;
     }
     table.clearFlag(index, SlotFlag.LOCAL_VACANCY);

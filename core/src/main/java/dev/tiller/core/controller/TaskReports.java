@@ -35,13 +35,20 @@ final class TaskReports {
   private final Tip tip;
   private final JobQueue queue;
   private final TrackedJobs trackedJobs;
+  private final FaultyWorkers faultyWorkers;
   private final ControllerCounters counters;
 
-  TaskReports(Tip tip, JobQueue queue, TrackedJobs trackedJobs, ControllerCounters counters) {
+  TaskReports(
+      Tip tip,
+      JobQueue queue,
+      TrackedJobs trackedJobs,
+      FaultyWorkers faultyWorkers,
+      ControllerCounters counters) {
     this.counters = counters;
     this.tip = tip;
     this.queue = queue;
     this.trackedJobs = trackedJobs;
+    this.faultyWorkers = faultyWorkers;
   }
 
   void recordReports(List<WorkerReports> batch) {
@@ -86,7 +93,8 @@ final class TaskReports {
               .setExitCode(report.getExitCode())
               .setDetail(detail.substring(0, Math.min(detail.length(), MAX_DETAIL_LENGTH)))
               .build();
-      changes.slots.put(slot.getIndex(), TaskEnds.endTask(changes.job, slot, end, changes.write));
+      Slot ended = TaskEnds.endTask(changes.job, slot, end, changes.write);
+      changes.slots.put(slot.getIndex(), faultyWorkers.recordEnd(changes.job, slot, ended));
     } else if (task.getId() == slot.getTask().getId()
         && (!Slots.isStarted(task) || report.getReportNumber() > task.getReportNumber())) {
       if (!Slots.isStarted(task)) {
@@ -102,6 +110,8 @@ final class TaskReports {
       Slot.Builder updated = slot.toBuilder().setTask(started);
       if (!report.getHealthy()) {
         TaskEnds.recordInterruption(changes.job, task, updated);
+      } else if (!task.getHealthy()) {
+        faultyWorkers.recordHealthy(changes.job, slot);
       }
       changes.slots.put(slot.getIndex(), updated.build());
     }

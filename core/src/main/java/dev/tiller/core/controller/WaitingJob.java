@@ -44,6 +44,9 @@ final class WaitingJob {
   /** The workers that the controller has refused since the job was last found to fit nowhere. */
   final IntSet conflictingWorkerIds = new IntLinkedOpenHashSet(0);
 
+  /** The workers that the job's last search was to leave out, unless it could not. */
+  final IntSet failedWorkerIds = new IntLinkedOpenHashSet(0);
+
   WorkerRequest request;
 
   /** Set while the job is in {@link BlockedJobs}. */
@@ -59,8 +62,13 @@ final class WaitingJob {
   boolean isRecovered;
 
   SearchTimers.@Nullable Timer timer;
-  boolean usesLastResort;
+  boolean usesFaultyWorkers;
   boolean isUnsatisfiable;
+
+  /** How many tasks each worker gets in this round of offers, and how many offers remain of it. */
+  int offerShare;
+
+  int remainingOfferCount;
   long reasonWrittenAtNanos;
   long reservationAllowedAtNanos;
 
@@ -105,13 +113,17 @@ final class WaitingJob {
   boolean acceptsWorker(ClusterState state, WorkerState worker) {
     if (!Fit.isPlaceable(worker)
         || Fit.isHeldAgainst(worker, name, rank)
-        || (!usesLastResort && Fit.isFaulty(worker))) {
+        || failedWorkerIds.contains(worker.id())
+        || (!usesFaultyWorkers && Fit.isFaulty(worker))) {
       return false;
     }
     if (isSystemJob) {
       JobState job = state.findJob(name);
       Slot slot = job == null ? null : job.slots().get(worker.id());
-      return slot == null || !slot.hasTask();
+      // The reconciler must see a failure before the slot starts again.
+      return slot == null
+          || (!slot.hasTask()
+              && (slot.getFailureCount() == 0 || request.mayUseWorker().test(worker.id())));
     }
     return !isOnePerWorker || !Fit.hasOtherSlot(worker, name, -1);
   }
@@ -139,13 +151,23 @@ final class WaitingJob {
     }
   }
 
-  Evaluation.Builder createEvaluation(Tip tip) {
+  /** A task that leaves a worker because it failed there also avoids {@code suspectIds}. */
+  Evaluation.Builder createEvaluation(Tip tip, IntSet suspectIds) {
+    failedWorkerIds.clear();
+    if (!request.failedWorkerIds().isEmpty()) {
+      failedWorkerIds.addAll(request.failedWorkerIds());
+      failedWorkerIds.addAll(suspectIds);
+    }
     Evaluation.Builder evaluation =
         createEvaluation(tip, name, request.spec(), rank)
             .setKind(isSystemJob ? Evaluation.Kind.SYSTEM_TASKS : Evaluation.Kind.TASKS)
             .setTaskCount(Math.min(getTaskCount(), MAX_TASKS_PER_EVALUATION))
             .addAllAvoidedWorkerIds(request.avoidedWorkerIds())
+            .addAllFailedWorkerIds(failedWorkerIds)
             .addAllConflictingWorkerIds(conflictingWorkerIds);
+    if (!request.avoidedWorkerIds().isEmpty()) {
+      evaluation.addAllAvoidedWorkerIds(suspectIds);
+    }
     if (!evaluation.hasOccupancy()) {
       evaluation.addAllRecentPlacements(recentPlacements);
     }

@@ -100,7 +100,9 @@ final class WaitingJobs {
   /** A system job wants every worker that joins, even while none of its slots waits. */
   private @Nullable WorkerRequest findStandingRequest(String jobName) {
     JobSpec spec = systemSpecsByName.get(jobName);
-    return spec == null ? null : new WorkerRequest(jobName, spec, 0, List.of(), _ -> false);
+    return spec == null
+        ? null
+        : new WorkerRequest(jobName, spec, 0, List.of(), List.of(), _ -> false);
   }
 
   private WaitingJob createJob(WorkerRequest request, boolean isNew) {
@@ -120,6 +122,10 @@ final class WaitingJobs {
 
   private void changeRequest(WaitingJob job, WorkerRequest request) {
     int oldTaskCount = job.getTaskCount();
+    if (!request.failedWorkerIds().equals(job.request.failedWorkerIds())) {
+      job.failedWorkerIds.addAll(request.failedWorkerIds());
+      job.needsAnotherSearch = true;
+    }
     job.request = request;
     updateBlockedCount(job);
     if (request.taskCount() == 0) {

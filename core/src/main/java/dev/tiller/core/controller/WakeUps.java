@@ -28,6 +28,7 @@ final class WakeUps {
   private final BlockedJobs blockedJobs;
   private final WorkerClassifier classifier;
   private final Holds holds;
+  private final FaultyWorkers faultyWorkers;
   private final long firstSequence;
 
   // The workers to offer, each with the rank of the last job that has declined it.
@@ -40,14 +41,23 @@ final class WakeUps {
 
   private IntTrie<WorkerState> seenWorkers;
 
-  WakeUps(Tip tip, BlockedJobs blockedJobs, WorkerClassifier classifier, Holds holds) {
+  WakeUps(
+      Tip tip,
+      BlockedJobs blockedJobs,
+      WorkerClassifier classifier,
+      Holds holds,
+      FaultyWorkers faultyWorkers) {
     this.tip = tip;
     this.blockedJobs = blockedJobs;
     this.classifier = classifier;
     this.holds = holds;
+    this.faultyWorkers = faultyWorkers;
     this.firstSequence = tip.getState().getSequence();
     this.seenWorkers = tip.getState().getWorkers();
-    seenWorkers.forEach(worker -> holds.recordChange(worker.id(), null, worker, false));
+    seenWorkers.forEach(worker -> {
+      holds.recordChange(worker.id(), null, worker, false);
+      faultyWorkers.recordChange(worker.id(), worker);
+    });
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -66,7 +76,11 @@ final class WakeUps {
     tip.addWork(2);
     boolean hasFreed = old != null && worker != null && hasFreedCapacity(old, worker);
     holds.recordChange(workerId, old, worker, hasFreed);
-    if (worker == null || (old != null && old.worker() == worker.worker() && !hasFreed)) {
+    boolean hasNewRecord = old == null || worker == null || old.worker() != worker.worker();
+    if (hasNewRecord) {
+      faultyWorkers.recordChange(workerId, worker);
+    }
+    if (worker == null || !(hasNewRecord || hasFreed)) {
       return;
     }
     improvementSequences.putAndMoveToLast(workerId, tip.getSequence());
@@ -108,7 +122,17 @@ final class WakeUps {
     }
     Int2LongLinkedOpenHashMap queue = bulkQueue.containsKey(worker.id()) ? bulkQueue : smallQueue;
     return queue.containsKey(worker.id())
-        && blockedJobs.findFirstFit(worker, queue.get(worker.id()), rank) != null;
+        && findFirstFit(worker, queue.get(worker.id()), rank) != null;
+  }
+
+  private @Nullable WaitingJob findFirstFit(WorkerState worker, long afterRank, long beforeRank) {
+    return blockedJobs.findFirstFit(
+        worker,
+        beforeRank,
+        job ->
+            job.rank > afterRank
+                && job.acceptsWorker(tip.getState(), worker)
+                && !holds.hasOwnVictims(job, worker));
   }
 
   /**
@@ -186,6 +210,10 @@ final class WakeUps {
     return match != null;
   }
 
+  boolean isQueued(int workerId) {
+    return smallQueue.containsKey(workerId) || bulkQueue.containsKey(workerId);
+  }
+
   boolean hasQueuedWorkers(boolean bulk) {
     return !(bulk ? bulkQueue : smallQueue).isEmpty();
   }
@@ -204,8 +232,9 @@ final class WakeUps {
       WaitingJob job =
           worker == null || !Fit.isPlaceable(worker) || classifier.isAwaitingMatch(workerId)
               ? null
-              : blockedJobs.findFirstFit(worker, declinedRank, Long.MAX_VALUE);
+              : findFirstFit(worker, declinedRank, Long.MAX_VALUE);
       if (worker == null || job == null) {
+        holds.requestCheck(worker);
         continue;
       }
       if (!bulk && job.isBulk() && !job.isSystemJob) {
@@ -213,9 +242,11 @@ final class WakeUps {
         continue;
       }
       queue.put(workerId, declinedRank);
-      int share =
-          Math.clamp(Math.ceilDiv(job.getTaskCount(), queue.size()), 1, MAX_TASKS_PER_OFFER);
-      return new Offer(job, worker, Math.min(share, job.countFits(worker)));
+      if (job.remainingOfferCount-- <= 0) {
+        job.offerShare = Math.clamp(job.getTaskCount() / queue.size(), 1, MAX_TASKS_PER_OFFER);
+        job.remainingOfferCount = Math.min(queue.size(), job.getTaskCount()) - 1;
+      }
+      return new Offer(job, worker, Math.min(job.offerShare, job.countFits(worker)));
     }
     return null;
   }

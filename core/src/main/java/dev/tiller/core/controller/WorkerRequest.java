@@ -10,6 +10,7 @@ import java.util.function.IntPredicate;
  * @param spec the spec that those slots are to run, with the job's current priority
  * @param taskCount all such slots, however many
  * @param avoidedWorkerIds used only if a task fits nowhere else
+ * @param failedWorkerIds where slots have failed that have one attempt left
  * @param mayUseWorker for a system job, accepts only the workers of those slots
  */
 record WorkerRequest(
@@ -17,4 +18,5 @@ record WorkerRequest(
     JobSpec spec,
     int taskCount,
     List<Integer> avoidedWorkerIds,
+    List<Integer> failedWorkerIds,
     IntPredicate mayUseWorker) {}

@@ -130,8 +130,12 @@ final class Candidates implements AutoCloseable {
     ignoredFlags |= AVOIDED;
   }
 
-  void allowLastResort() {
-    ignoredFlags |= FAULTY | FAILED;
+  void allowFailedWorkers() {
+    ignoredFlags |= FAILED;
+  }
+
+  void allowFaultyWorkers() {
+    ignoredFlags |= FAULTY;
   }
 
   /** Returns the flags that keep the job off the worker. */

@@ -12,6 +12,7 @@ final class PlanSearch {
   private final Candidates candidates;
   private final Evaluation evaluation;
   private final PreemptibleCapacities preemptibleCapacities;
+  private final Shortage.Builder shortage = Shortage.newBuilder();
 
   PlanSearch(Candidates candidates, PreemptibleCapacities preemptibleCapacities) {
     this.candidates = candidates;
@@ -25,12 +26,12 @@ final class PlanSearch {
       placeSystemTasks();
       // The planner does not know which of the workers' slots wait, so the controller chooses.
       int taskCount = evaluation.getTaskCount() == 0 ? 0 : VictimSearch.MAX_WORKER_COUNT;
-      plan.setShortage(describeShortage(new WorkerSurvey(candidates), taskCount, true));
+      plan.setShortage(describeShortage(new WorkerSurvey(candidates), taskCount));
     } else if (candidates.getMissingTaskCount() > 0) {
       WorkerSurvey survey = new WorkerSurvey(candidates);
-      boolean lastResort = survey.needsLastResort();
-      if (lastResort) {
-        candidates.allowLastResort();
+      boolean needsFaultyWorkers = survey.needsFaultyWorkers();
+      if (needsFaultyWorkers || survey.needsFailedWorkers()) {
+        relaxExclusions(needsFaultyWorkers);
         placeTasks();
         survey = new WorkerSurvey(candidates);
       }
@@ -41,7 +42,7 @@ final class PlanSearch {
             candidates.getMissingTaskCount()
                 - evaluation.getAwaitedTaskCount()
                 - survey.getDisconnectedFitCount();
-        plan.setShortage(describeShortage(survey, taskCount, lastResort));
+        plan.setShortage(describeShortage(survey, taskCount));
       }
     }
     IntList workerIds = candidates.getChosenWorkerIds();
@@ -51,9 +52,17 @@ final class PlanSearch {
     return plan;
   }
 
+  private void relaxExclusions(boolean usesFaultyWorkers) {
+    shortage.setUsesFailedWorkers(true).setUsesFaultyWorkers(usesFaultyWorkers);
+    candidates.allowFailedWorkers();
+    if (usesFaultyWorkers) {
+      candidates.allowFaultyWorkers();
+    }
+  }
+
   private void placeSystemTasks() {
     candidates.allowAvoidedWorkers();
-    candidates.allowLastResort();
+    relaxExclusions(true);
     IntArrayList workerIds = candidates.listWorkers();
     for (int i = 0; i < workerIds.size() && evaluation.getTaskCount() > 0; i++) {
       if (candidates.isEligible(workerIds.getInt(i))) {
@@ -79,13 +88,11 @@ final class PlanSearch {
     return true;
   }
 
-  private Shortage describeShortage(WorkerSurvey survey, int victimTaskCount, boolean lastResort) {
-    Shortage.Builder shortage =
-        Shortage.newBuilder()
-            .setReason(survey.formatReason())
-            .setMatchingWorkers(ByteString.copyFrom(survey.getMatchingWorkers().toByteArray()))
-            .setUnsatisfiable(survey.isUnsatisfiable())
-            .setLastResort(lastResort);
+  private Shortage describeShortage(WorkerSurvey survey, int victimTaskCount) {
+    shortage
+        .setReason(survey.formatReason())
+        .setMatchingWorkers(ByteString.copyFrom(survey.getMatchingWorkers().toByteArray()))
+        .setUnsatisfiable(survey.isUnsatisfiable());
     if (victimTaskCount > 0) {
       var search = new VictimSearch(candidates, preemptibleCapacities);
       shortage.addAllPreemptions(search.findPreemptions(survey.getHostIds(), victimTaskCount));

@@ -2,7 +2,6 @@ package dev.tiller.core.scheduler;
 
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Slots;
-import dev.tiller.core.model.Task;
 import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
@@ -11,6 +10,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Finds workers to reserve for a job that later, smaller jobs keep overtaking. A worker qualifies
@@ -42,31 +42,48 @@ final class ReservationSearch {
         .toList();
   }
 
+  /**
+   * Returns whether the task will fit a worker of a random sample once its batch tasks have ended.
+   */
+  static boolean expectsCapacity(Candidates candidates, IntArrayList hostIds) {
+    for (int i = 0; i < Math.min(SAMPLE_SIZE, hostIds.size()); i++) {
+      WorkerState worker = candidates.getWorker(candidates.drawElement(hostIds, i));
+      if (fitsBesideServices(candidates, worker, _ -> false)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private static boolean isOvertaken(Candidates candidates, WorkerState worker) {
-    candidates.meter.addUnits((long) PreemptibleCapacities.UNITS_PER_SLOT * worker.getSlotCount());
     long rank = candidates.evaluation.getRank();
-    int priority = Ranks.getPriority(rank);
-    long waitingSinceMillis = Ranks.getWaitingSinceMicros(rank) / 1000;
+    Predicate<AssignedSlot> isLater =
+        assigned ->
+            assigned.slot().getTask().getRequestedAtMs() > Ranks.getWaitingSinceMicros(rank) / 1000
+                && !assigned.jobName().equals(candidates.evaluation.getJobName())
+                && PreemptibleCapacities.getVictimPriority(candidates.state, assigned.jobName())
+                    <= Ranks.getPriority(rank);
+    return fitsBesideServices(candidates, worker, isLater)
+        && worker.slots().stream().anyMatch(isLater);
+  }
+
+  /** Leaves out the tasks that will end, that the job can preempt, or that are {@code ignored}. */
+  private static boolean fitsBesideServices(
+      Candidates candidates, WorkerState worker, Predicate<AssignedSlot> ignored) {
+    candidates.meter.addUnits((long) PreemptibleCapacities.UNITS_PER_SLOT * worker.getSlotCount());
+    int priority = Ranks.getPriority(candidates.evaluation.getRank());
     WorkerUsage attainable = worker.capacity();
-    boolean overtaken = false;
     for (AssignedSlot assigned : worker.slots()) {
-      Task task = assigned.slot().getTask();
       JobState job = candidates.state.findVisibleJob(assigned.jobName());
-      int taskPriority =
-          PreemptibleCapacities.getVictimPriority(candidates.state, assigned.jobName());
-      boolean isLater =
-          taskPriority <= priority
-              && task.getRequestedAtMs() >= waitingSinceMillis
-              && !assigned.jobName().equals(candidates.evaluation.getJobName());
-      overtaken |= isLater;
-      if (!isLater
-          && taskPriority >= priority
-          && !Slots.isStopping(task)
-          && (job == null || job.getSpec().getType() != JobType.BATCH)) {
+      if (!Slots.isStopping(assigned.slot().getTask())
+          && (job == null || job.getSpec().getType() != JobType.BATCH)
+          && PreemptibleCapacities.getVictimPriority(candidates.state, assigned.jobName())
+              >= priority
+          && !ignored.test(assigned)) {
         attainable = attainable.minus(WorkerUsage.ofSlot(assigned.slot()));
       }
     }
-    return overtaken && Fit.coversDemand(attainable, candidates.demand);
+    return Fit.coversDemand(attainable, candidates.demand);
   }
 
   /** Returns the fraction of the task's scarcer resource that is not free yet. */

@@ -40,7 +40,8 @@ final class WorkerSurvey {
   private final IntArrayList hostIds = new IntArrayList();
   private final IntArrayList contendedIds = new IntArrayList();
   private boolean hasLargeEnoughWorker;
-  private boolean hasLastResort;
+  private boolean hasFailedHost;
+  private boolean hasFaultyHost;
   private long disconnectedFitCount;
 
   WorkerSurvey(Candidates candidates) {
@@ -73,7 +74,8 @@ final class WorkerSurvey {
     } else if ((obstacles & ~(HELD | CONFLICTING)) == 0) {
       contendedIds.add(workerId);
     } else if ((obstacles & ~(HELD | CONFLICTING | FAULTY | FAILED)) == 0) {
-      hasLastResort = true;
+      hasFaultyHost |= (obstacles & FAULTY) != 0;
+      hasFailedHost |= (obstacles & FAULTY) == 0;
     } else if (obstacles == (UNPLACEABLE | DISCONNECTED)) {
       int fitCount = Fit.countFits(free, candidates.demand);
       disconnectedFitCount += candidates.isOnePerWorker ? Math.min(1, fitCount) : fitCount;
@@ -118,9 +120,18 @@ final class WorkerSurvey {
     return !hasLargeEnoughWorker;
   }
 
-  /** Returns whether only faulty workers, or those where the task has failed, could run it. */
-  boolean needsLastResort() {
-    return hasLastResort && hostIds.isEmpty() && contendedIds.isEmpty();
+  /** Returns whether only faulty workers could run the task. */
+  boolean needsFaultyWorkers() {
+    return hasFaultyHost && !hasFailedHost && hostIds.isEmpty() && contendedIds.isEmpty();
+  }
+
+  /**
+   * Returns whether a worker would be a host but for earlier failures, and no other is in sight.
+   */
+  boolean needsFailedWorkers() {
+    return hasFailedHost
+        && contendedIds.isEmpty()
+        && !ReservationSearch.expectsCapacity(candidates, hostIds);
   }
 
   int getDisconnectedFitCount() {

@@ -198,6 +198,10 @@ public final class ServerMetrics implements AutoCloseable {
     registerGauge(
         "blocked.jobs", "Jobs with a slot that cannot be filled", () -> counts.blockedJobCount);
     registerGauge(
+        "faulty.workers",
+        "Workers that are avoided because tasks fail on them that succeed elsewhere",
+        () -> counts.faultyWorkerCount);
+    registerGauge(
         "quarantined.jobs",
         "Jobs with damage that could not be repaired",
         () -> counts.quarantinedJobCount);

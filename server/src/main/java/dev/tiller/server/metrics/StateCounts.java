@@ -4,6 +4,7 @@ import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
 import dev.tiller.core.controller.CrashLoops;
 import dev.tiller.core.model.Worker;
+import dev.tiller.core.scheduler.Fit;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.JobSummary;
@@ -11,6 +12,7 @@ import dev.tiller.core.state.JobSummary;
 /** Counts the records of one state. */
 final class StateCounts {
   final Multiset<Worker.Status> workersByStatus = EnumMultiset.create(Worker.Status.class);
+  int faultyWorkerCount;
   int jobCount;
   int blockedJobCount;
   int quarantinedJobCount;
@@ -18,7 +20,12 @@ final class StateCounts {
   int taskCount;
 
   StateCounts(ClusterState state) {
-    state.getWorkers().forEach(worker -> workersByStatus.add(worker.worker().getStatus()));
+    state
+        .getWorkers()
+        .forEach(worker -> {
+          workersByStatus.add(worker.worker().getStatus());
+          faultyWorkerCount += Fit.isFaulty(worker) ? 1 : 0;
+        });
     for (JobState job : state.getJobs()) {
       jobCount += job.isVisible() ? 1 : 0;
       blockedJobCount += job.job().getBlockedReason().isEmpty() ? 0 : 1;

@@ -51,7 +51,13 @@ public final class EventViews {
   }
 
   private void addTransaction(Transaction transaction) {
-    transaction.getPutWorkersList().forEach(this::addWorker);
+    for (Worker worker : transaction.getPutWorkersList()) {
+      switch (transaction.getWorkerChange()) {
+        case STATUS -> addWorker(worker);
+        case FAULT -> addFault(worker);
+        case HOLD, UNRECOGNIZED -> {}
+      }
+    }
     transaction.getJobWritesList().forEach(this::addJobWrite);
     for (int workerId : transaction.getDeletedWorkerIdsList()) {
       addEvent("worker.removed", null, null, null, "worker id " + workerId);
@@ -80,6 +86,17 @@ public final class EventViews {
         draining
             ? status + ", drain deadline " + Instant.ofEpochMilli(worker.getDrainDeadlineAtMs())
             : status);
+  }
+
+  private void addFault(Worker worker) {
+    String name = worker.getInfo().getName();
+    if (!worker.hasFault()) {
+      addEvent("worker.recovered", null, null, name, "a task has succeeded on it");
+    } else if (worker.getFault().getRetryAtMs() == 0) {
+      addEvent("worker.retried", null, null, name, "it takes tasks again");
+    } else {
+      addEvent("worker.faulty", null, null, name, worker.getFault().getReason());
+    }
   }
 
   private void addIncident(Incident incident) {

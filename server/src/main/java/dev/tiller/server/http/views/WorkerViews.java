@@ -3,12 +3,14 @@ package dev.tiller.server.http.views;
 import dev.tiller.client.model.DrainState;
 import dev.tiller.client.model.WorkerDetail;
 import dev.tiller.client.model.WorkerDetail.BlockingTask;
+import dev.tiller.client.model.WorkerFault;
 import dev.tiller.client.model.WorkerStatus;
 import dev.tiller.client.model.WorkerSummary;
 import dev.tiller.core.controller.WaitReasons;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.model.WorkerInfo;
+import dev.tiller.core.scheduler.Fit;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
@@ -18,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Renders workers. */
 public final class WorkerViews {
@@ -40,6 +43,7 @@ public final class WorkerViews {
         info.getAddress(),
         getStatus(worker),
         drain,
+        Fit.isFaulty(worker),
         info.getCpuMillis(),
         info.getMemoryMib(),
         worker.usage().cpuMillis(),
@@ -74,7 +78,18 @@ public final class WorkerViews {
         tasks.stream().map(task -> task.renderTask(state, visibility)).toList(),
         Values.toInstantOrNull(worker.worker().getDrainDeadlineAtMs()),
         blockingTasks,
+        renderFault(worker),
         worker.isRevoked());
+  }
+
+  private static @Nullable WorkerFault renderFault(WorkerState worker) {
+    var fault = worker.worker().getFault();
+    return worker.worker().hasFault()
+        ? new WorkerFault(
+            fault.getReason(),
+            Values.toInstantOrNull(fault.getRetryAtMs()),
+            fault.getAvoidanceCount())
+        : null;
   }
 
   private static String explainBlocking(
