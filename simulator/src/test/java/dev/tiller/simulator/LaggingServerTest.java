@@ -27,8 +27,7 @@ class LaggingServerTest extends DirectedTest {
     follower.crashProcess(true);
     commitEntries(5_000);
     follower.start();
-    // A task applies 16 entries of a backlog, so each takes half a millisecond.
-    Runnable restoreSpeed = faults.slowThread(follower, Component.REPLICA, 8 * MILLISECOND);
+    Runnable restoreSpeed = faults.slowThread(follower, Component.REPLICA, MILLISECOND / 2);
 
     while (cluster.getState().getSequence() - follower.getNode().getLocalState().getSequence()
         > 100) {

@@ -138,6 +138,7 @@ final class ServerLog implements ReplicatedLog, ReplicatedLog.Listener {
       cluster.committedLog.recordCommit(server, deliveredIndex, index, entry);
     }
     deliveredIndex = index;
+    process.getThread(LogThread.APPLY).countStep();
     if (skipsNextEntry) {
       skipsNextEntry = false;
     } else {

@@ -20,6 +20,7 @@ final class SimulatedThread implements Executor {
   private int pauseCount;
   private int busyTaskCount;
   private long taskCostNanos;
+  private int stepCount;
 
   SimulatedThread(EventQueue events, String name) {
     this.events = events;
@@ -60,6 +61,11 @@ final class SimulatedThread implements Executor {
     taskCostNanos = costNanos;
   }
 
+  /** Records a step of the running task. On a slowed thread, each step costs as much as a task. */
+  void countStep() {
+    stepCount++;
+  }
+
   void killThread() {
     killed = true;
     tasks.clear();
@@ -69,11 +75,12 @@ final class SimulatedThread implements Executor {
     if (!scheduled && isRunning() && !tasks.isEmpty()) {
       scheduled = true;
       long jitterNanos = events.drawPercent(15) ? events.random.nextLong(300 * MICROSECOND) : 0;
-      events.scheduleAction(taskCostNanos + jitterNanos, runner);
+      events.scheduleAction(taskCostNanos * Math.max(1, stepCount) + jitterNanos, runner);
     }
   }
 
   private void runTasks() {
+    stepCount = 0;
     int limit = taskCostNanos == 0 ? 16 : 1;
     for (int count = 0; count < limit && isRunning() && !tasks.isEmpty(); count++) {
       busyTaskCount++;
@@ -86,5 +93,6 @@ final class SimulatedThread implements Executor {
     }
     scheduled = false;
     scheduleRun();
+    stepCount = 0;
   }
 }
