@@ -5,14 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tiller.cli.dev.FreePorts;
 import dev.tiller.client.model.TaskAddress;
 import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.net.ConnectException;
 import org.awaitility.Awaitility;
 
 /** An HAProxy process that never retries a request, and whose backends change at run time. */

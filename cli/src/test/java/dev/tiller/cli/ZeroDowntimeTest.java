@@ -61,7 +61,10 @@ class ZeroDowntimeTest {
   void singleTaskIsUpdatedAndDrainedWithoutAFailedRequest() throws Exception {
     try (var cluster =
             new DevCluster(
-                directory, "--servers=1", "--workers=2", "--base-port=" + FreePorts.findBasePort(300));
+                directory,
+                "--servers=1",
+                "--workers=2",
+                "--base-port=" + FreePorts.findBasePort(300));
         var client = createClient(cluster);
         var proxy = new HaProxy(directory);
         HttpClient http = HttpClient.newHttpClient();
@@ -77,8 +80,9 @@ class ZeroDowntimeTest {
       try {
         cli.runSuccessfully("job", "run", cli.writeFile("v2.yaml", JOB.formatted("v2")));
         cli.runSuccessfully("worker", "drain", oldWorker);
-        waitUntil(() -> cli.readJson("task", "list", "--job=web", "--state=stopping").isEmpty()
-            && responses.contains("200 v2 0 " + newWorker));
+        waitUntil(() ->
+            cli.readJson("task", "list", "--job=web", "--state=stopping").isEmpty()
+                && responses.contains("200 v2 0 " + newWorker));
       } finally {
         finished.set(true);
       }

@@ -1,6 +1,7 @@
 package dev.tiller.server;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tiller.core.controller.StepKind;
 import dev.tiller.core.model.Member;
 import dev.tiller.protocol.transport.ServerAddresses;
 import dev.tiller.protocol.wire.PeerMessage;
@@ -340,6 +341,11 @@ public final class TillerServer implements AutoCloseable {
     @Override
     public void recordLatency(Stage stage, long nanos) {
       metrics.recordLatency(stage, nanos);
+    }
+
+    @Override
+    public void recordStep(StepKind kind, long nanos) {
+      metrics.recordStep(kind, nanos);
     }
 
     @Override

@@ -96,7 +96,12 @@ final class Leadership {
     this.planners =
         new CaughtUpPlanners(context, peers, term, applied.getSequence(), roundTask::scheduleRun);
     this.controller =
-        new Controller(tip, planners, context.random().split(), context.counters().controller);
+        new Controller(
+            tip,
+            planners,
+            context.random().split(),
+            context.counters().controller,
+            new StepTimer(context.environment()));
     recordHistory();
     this.membershipChanges = new MembershipChanges(context, peers);
     this.entryPacer = new Pacer(ENTRY_INTERVAL_NANOS, ENTRY_BURST_COUNT, context.readNanos());

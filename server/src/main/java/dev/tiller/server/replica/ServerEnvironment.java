@@ -1,5 +1,6 @@
 package dev.tiller.server.replica;
 
+import dev.tiller.core.controller.StepKind;
 import dev.tiller.protocol.wire.PeerMessage;
 import java.util.concurrent.Executor;
 
@@ -58,6 +59,9 @@ public interface ServerEnvironment {
   void sendToPeer(int serverId, PeerMessage message);
 
   void recordLatency(Stage stage, long nanos);
+
+  /** Records how long one step of this server's controller took. */
+  default void recordStep(StepKind kind, long nanos) {}
 
   /** Returns the least lag at which a server fetches a peer's state instead of replaying. */
   default int getMinFetchLagEntryCount() {
