@@ -42,6 +42,15 @@ public final class Expectation {
   /** No worker is eligible or, once the history is checked, has capacity even by preemption. */
   public boolean blocked;
 
+  /** No change asked for it: it stands for one task in an extra slot. */
+  public boolean extra;
+
+  /** An empty slot of the job holds back the stop of its task, or of the task that it replaces. */
+  public boolean deferred;
+
+  /** Its task ended with its worker, and the lease had not run out when the run ended. */
+  public boolean leased;
+
   /** An identical task of an earlier expectation was never stopped, and fulfils this one. */
   public boolean inherited;
 
@@ -65,6 +74,9 @@ public final class Expectation {
   public boolean lacksTask() {
     return !isSuperseded()
         && !awaitsDependency()
+        && !extra
+        && !deferred
+        && !leased
         && (tasks.isEmpty() || !(tasks.getLast().isRunning() || tasks.getLast().hasExited()));
   }
 
@@ -74,11 +86,22 @@ public final class Expectation {
 
   /** Whether a task is running although a later change has removed or replaced it. */
   public boolean hasObsoleteTask() {
-    return isSuperseded() && !tasks.isEmpty() && tasks.getLast().isRunning();
+    return isSuperseded() && !deferred && hasRunningTask();
+  }
+
+  public boolean hasExtraTask() {
+    return extra && hasRunningTask();
+  }
+
+  boolean hasRunningTask() {
+    return !tasks.isEmpty() && tasks.getLast().isRunning();
   }
 
   /** Whether the slot needed a task and had none at some time in the interval. */
   boolean wasWaiting(long fromUs, long toUs) {
+    if (extra) {
+      return false;
+    }
     long sinceUs = Math.max(change.sendUs, dependenciesMetUs);
     for (TaskRecord task : tasks) {
       if (sinceUs <= toUs && task.startUs >= fromUs) {

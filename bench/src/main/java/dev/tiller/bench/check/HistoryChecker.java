@@ -34,6 +34,10 @@ public final class HistoryChecker {
     jobs.forEach(slotCheck::checkJob);
     jobs.forEach(workerCheck::addJob);
     workerCheck.checkAll();
+    jobs.forEach(
+        new BudgetCheck(history, stopCauses, workerCheck::wasPreempted, checker::addViolation)
+            ::checkJob);
+    jobs.forEach(new ExtraSlotCheck(history, stopCauses, checker::addViolation)::checkJob);
     new RequestCheck(history, checker::addViolation).checkAll();
     checker.checkServers(history);
     return new Result(checker.counts, checker.examples, workerCheck.getPreemptedCount());

@@ -8,6 +8,7 @@ import dev.tiller.bench.trace.TraceJob;
 import dev.tiller.core.model.JobType;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A job's tasks, each attributed to the change that caused it.
  *
- * @param expectations in the order of the changes
+ * @param expectations in the order of the changes, and then those of extra slots
  * @param unexpectedTasks tasks that no change explains
  */
 public record MatchedJob(
@@ -33,7 +34,9 @@ public record MatchedJob(
   }
 
   private static MatchedJob matchJob(History history, Completions completions, JobHistory job) {
-    List<Expectation> expectations = listExpectations(history, completions, job);
+    List<JobHistory.State> states = job.listStates();
+    var extraSlots = new ExtraSlots(states);
+    List<Expectation> expectations = listExpectations(history, completions, states);
     Map<Integer, List<Expectation>> bySlot = new HashMap<>();
     for (Expectation expectation : expectations) {
       bySlot.computeIfAbsent(expectation.slot, _ -> new ArrayList<>()).add(expectation);
@@ -42,20 +45,29 @@ public record MatchedJob(
         Comparator.<TaskRecord>comparingLong(task -> task.startUs).thenComparingLong(t -> t.id));
     List<TaskRecord> unexpectedTasks = new ArrayList<>(0);
     for (TaskRecord task : job.tasks) {
-      Expectation cause =
-          findCause(bySlot.getOrDefault(task.slot, List.of()), task, history.clockErrorUs);
+      List<Expectation> ofSlot = bySlot.getOrDefault(task.slot, List.of());
+      Expectation cause = extraSlots.findCause(task, ofSlot, history.clockErrorUs);
+      if (cause == null) {
+        cause = findCause(ofSlot, task, history.clockErrorUs);
+      } else if (cause.extra) {
+        expectations.add(cause);
+      }
       (cause == null ? unexpectedTasks : cause.tasks).add(task);
     }
     bySlot.values().forEach(MatchedJob::inheritRunningTask);
+    TraceJob finalJob = states.isEmpty() ? null : states.getLast().findActiveJob();
+    if (finalJob != null && finalJob.type() == JobType.SERVICE) {
+      deferStops(finalJob, bySlot.values());
+    }
     return new MatchedJob(job, expectations, unexpectedTasks);
   }
 
   private static List<Expectation> listExpectations(
-      History history, Completions completions, JobHistory jobHistory) {
+      History history, Completions completions, List<JobHistory.State> states) {
     List<Expectation> expectations = new ArrayList<>();
     Map<Integer, Expectation> current = new HashMap<>();
     int deletionCount = 0;
-    for (JobHistory.State state : jobHistory.listStates()) {
+    for (JobHistory.State state : states) {
       if (state.job() == null) {
         deletionCount++;
       }
@@ -141,6 +153,25 @@ public record MatchedJob(
       }
     }
     return low;
+  }
+
+  /** Empty slots use up a rollout's budget, and keep a scale-down from stopping healthy tasks. */
+  private static void deferStops(TraceJob job, Collection<List<Expectation>> slots) {
+    long emptyCount =
+        slots.stream()
+            .filter(slot ->
+                !slot.getLast().isSuperseded()
+                    && slot.stream().noneMatch(Expectation::hasRunningTask))
+            .count();
+    for (List<Expectation> slot : slots) {
+      boolean waits =
+          slot.getLast().isSuperseded()
+              ? emptyCount > 0
+              : job.maxParallel() > 0 && emptyCount >= job.maxParallel();
+      if (waits && slot.stream().anyMatch(Expectation::hasObsoleteTask)) {
+        slot.forEach(expectation -> expectation.deferred = true);
+      }
+    }
   }
 
   /** A controller may skip a state that was superseded before it acted, and keep the old task. */

@@ -81,6 +81,9 @@ final class SlotCheck {
     if (expectation.hasObsoleteTask()) {
       reportViolation(TASK_NOT_STOPPED, expectation.tasks.getLast().toString());
     }
+    if (expectation.lacksTask() && !expectation.tasks.isEmpty()) {
+      expectation.leased = stopCauses.isLeasedAtEnd(expectation.tasks.getLast(), expectation.job);
+    }
     TaskRecord previous = null;
     for (TaskRecord task : expectation.tasks) {
       if (task.startUs + 2 * history.clockErrorUs < expectation.dependenciesMetUs) {
@@ -92,7 +95,7 @@ final class SlotCheck {
       if (previous != null
           && expectation.isBatch()
           && previous.reason == StopReason.COMPLETED
-          && !stopCauses.explainsLostResult(previous)) {
+          && !stopCauses.explainsLostResult(previous, expectation.job)) {
         reportViolation(COMPLETED_SLOT_RESTARTED, "(%s) after (%s)".formatted(task, previous));
       }
       previous = task;

@@ -8,6 +8,7 @@ import dev.tiller.bench.history.History;
 import dev.tiller.bench.history.TaskRecord;
 import dev.tiller.bench.history.WorkerRecord;
 import dev.tiller.bench.trace.FaultKind;
+import dev.tiller.bench.trace.TraceJob;
 import dev.tiller.core.model.Leases;
 import dev.tiller.core.model.StopReason;
 
@@ -16,10 +17,10 @@ final class StopCauses {
   private static final long LEASE_US = Leases.DEFAULT_LEASE_MILLIS * 1_000L;
 
   /** A lease may have aged by a renewal interval, and a task is signalled before its deadline. */
-  private static final long MIN_LEASE_ENDING_OUTAGE_US = LEASE_US * 7 / 10;
+  private static final long MAX_LEASE_MARGIN_US = 6_000_000;
 
   /** The time to reconnect and renew, or to act on an order, after a fault has ended. */
-  private static final long REACTION_US = 5_000_000;
+  static final long REACTION_US = 5_000_000;
 
   private final History history;
   private final RangeSet<Long> outages;
@@ -34,8 +35,8 @@ final class StopCauses {
     return REACTION_US + (fault.event.kind().endsProcess() ? LEASE_US : 0);
   }
 
-  boolean explainsStop(TaskRecord task) {
-    if (isLeaseAtRisk(task.worker, task.stopUs)) {
+  boolean explainsStop(TaskRecord task, TraceJob job) {
+    if (isLeaseAtRisk(task.worker, task.stopUs, job)) {
       return true;
     }
     long deliveryUs = task.stopUs - findEarliestOrderUs(task, REACTION_US);
@@ -64,9 +65,9 @@ final class StopCauses {
   }
 
   /** Whether the worker may have been unable to report that the task had ended. */
-  boolean explainsLostResult(TaskRecord task) {
-    return isLeaseAtRisk(task.worker, task.stopUs)
-        || isLeaseAtRisk(task.worker, task.stopUs + LEASE_US)
+  boolean explainsLostResult(TaskRecord task, TraceJob job) {
+    return isLeaseAtRisk(task.worker, task.stopUs, job)
+        || isLeaseAtRisk(task.worker, task.stopUs + job.resolveLeaseMs() * 1_000L, job)
         || history.faults.stream()
             .anyMatch(fault ->
                 fault.event.kind().endsProcess()
@@ -75,10 +76,37 @@ final class StopCauses {
   }
 
   /** Whether the worker was without a quorum for most of the lease that ends at {@code timeUs}. */
-  private boolean isLeaseAtRisk(WorkerRecord worker, long timeUs) {
+  private boolean isLeaseAtRisk(WorkerRecord worker, long timeUs, TraceJob job) {
+    long leaseUs = job.resolveLeaseMs() * 1_000L;
     long unreachableUs =
-        Outages.measureUs(findUnreachable(worker), timeUs - LEASE_US - REACTION_US, timeUs);
-    return unreachableUs >= MIN_LEASE_ENDING_OUTAGE_US;
+        Outages.measureUs(findUnreachable(worker), timeUs - leaseUs - REACTION_US, timeUs);
+    return unreachableUs >= leaseUs - Math.min(MAX_LEASE_MARGIN_US, leaseUs * 3 / 10);
+  }
+
+  /** Whether the servers must still have held the slot for the ended task when the run ended. */
+  boolean isLeasedAtEnd(TaskRecord task, TraceJob job) {
+    return task.reason == StopReason.WORKER_STOPPED
+        && history.endUs - task.stopUs < job.resolveLeaseMs() * 1_000L;
+  }
+
+  /** Whether the servers may have had the task's worker as not ready when they ordered its stop. */
+  boolean wasWorkerInDoubt(TaskRecord task) {
+    long fromUs = findEarliestOrderUs(task, REACTION_US) - REACTION_US;
+    return outages.intersects(Range.closed(fromUs, task.stopUs))
+        || history.faults.stream()
+            .anyMatch(fault ->
+                fault.workers.get(task.worker.index())
+                    && fault.event.kind() != FaultKind.DRAIN
+                    && fault.startUs <= task.stopUs
+                    && fault.endUs >= fromUs);
+  }
+
+  boolean wasDraining(WorkerRecord worker, long timeUs) {
+    return history.faults.stream()
+        .anyMatch(fault ->
+            fault.event.kind() == FaultKind.DRAIN
+                && fault.workers.get(worker.index())
+                && fault.coversTime(timeUs, REACTION_US));
   }
 
   private RangeSet<Long> findUnreachable(WorkerRecord worker) {

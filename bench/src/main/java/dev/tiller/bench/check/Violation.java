@@ -20,6 +20,9 @@ public record Violation(Kind kind, String detail) {
     CONSTRAINT_VIOLATED,
     DEPENDENCY_VIOLATED,
     HEALTHY_TASK_STOPPED,
+    BUDGET_EXCEEDED,
+    NEEDLESS_EXTRA_SLOT,
+    TASK_STARVED,
     DIGESTS_DIFFER,
     NOT_RECOVERED
   }

@@ -69,6 +69,8 @@ final class WorkerCheck {
       runs.forEach(this::checkStop);
     }
     checkMissingTasks();
+    new StarvationCheck(history, stopCauses, runsByWorker, violations)
+        .checkExpectations(expectations);
   }
 
   long getPreemptedCount() {
@@ -98,8 +100,10 @@ final class WorkerCheck {
     boolean expired = task.reason == StopReason.LEASE_EXPIRED;
     if (task.isRunning()
         || task.hasExited()
-        || (!expired && run.cause().supersededUs <= task.stopUs + history.clockErrorUs)
-        || stopCauses.explainsStop(task)) {
+        || (!expired
+            && (run.cause().extra
+                || run.cause().supersededUs <= task.stopUs + history.clockErrorUs))
+        || stopCauses.explainsStop(task, run.cause().job)) {
       return;
     }
     if (!expired && wasPreempted(run)) {
@@ -113,7 +117,7 @@ final class WorkerCheck {
    * Whether a task of higher priority fitted nowhere, and could free capacity on the victim's
    * worker. Each such task explains the stops of one worker.
    */
-  private boolean wasPreempted(Run victim) {
+  boolean wasPreempted(Run victim) {
     TaskRecord task = victim.task();
     var window =
         new PreemptionWindow(

@@ -34,6 +34,9 @@ public final class History {
   public final int voterCount;
   public volatile long measureStartUs = NEVER;
 
+  /** When the last task event was fetched. */
+  public long endUs = NEVER;
+
   /** Bounds the error of a task's times on this clock; 0 if all fleets share this host. */
   public long clockErrorUs;
 

@@ -113,6 +113,7 @@ final class Fleets implements AutoCloseable {
   void finishRecording() throws IOException, InterruptedException {
     fetcher.interrupt();
     fetcher.join();
+    history.endUs = clock.readMicros();
     fetchEvents();
     history.clockErrorUs =
         Math.ceilDiv(

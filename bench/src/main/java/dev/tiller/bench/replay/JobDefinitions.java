@@ -78,7 +78,17 @@ final class JobDefinitions {
         .update(
             type == JobType.BATCH
                 ? null
-                : new JobDefinition.Update(job.maxParallel(), null, null, false, null, "0s"))
+                : new JobDefinition.Update(
+                    job.maxParallel(),
+                    null,
+                    null,
+                    false,
+                    null,
+                    "0s",
+                    job.maxSurge() == 0 ? null : job.maxSurge()))
+        .lease(job.leaseMs() == 0 ? null : job.leaseMs() + "ms")
+        .surgeAfter(job.surgeAfterMs() == 0 ? null : job.surgeAfterMs() + "ms")
+        .maxUnavailable(job.maxUnavailable() == 0 ? null : job.maxUnavailable())
         .build();
   }
 

@@ -218,6 +218,7 @@ final class Replayer implements AutoCloseable {
               .filter(expectation ->
                   (expectation.lacksTask() && !expectation.blocked)
                       || expectation.hasObsoleteTask()
+                      || expectation.hasExtraTask()
                       || (awaitBatchTasks && isFinishingSoon(expectation)))
               .toList();
       long idleUs = clock.readMicros() - Math.max(startUs, fleets.getLastEventUs());

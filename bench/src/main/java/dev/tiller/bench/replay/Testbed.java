@@ -18,6 +18,7 @@ import dev.tiller.cli.dev.ServerCache;
 import dev.tiller.cli.support.ServerPorts;
 import dev.tiller.client.ClientConfig;
 import dev.tiller.client.model.ClusterStatus;
+import dev.tiller.core.model.Leases;
 import dev.tiller.core.model.Member;
 import dev.tiller.protocol.transport.ServerAddresses;
 import dev.tiller.server.admin.ClusterFiles;
@@ -77,7 +78,11 @@ record Testbed(
             : ClusterInitializer.initializeCluster(
                 directory.resolve("cluster"),
                 listLocalMembers(
-                    VOTER_COUNT + trace.getConfiguration().nonVoters(), options.basePort));
+                    VOTER_COUNT + trace.getConfiguration().nonVoters(), options.basePort),
+                trace
+                    .selectEvents(TraceEvent.Submit.class)
+                    .mapToInt(submit -> submit.job().leaseMs())
+                    .reduce(Leases.DEFAULT_MAX_LEASE_MILLIS, Math::max));
     List<Member> members = ServerConfig.loadConfig(files.getConfigFile(1)).members();
     var control = new ControlClient(files.readCertificateAuthority());
     closer.register(control::close);

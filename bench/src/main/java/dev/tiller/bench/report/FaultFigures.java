@@ -66,6 +66,12 @@ final class FaultFigures {
             .flatMapToLong(this::listReplacementTimes));
     putMax(
         result,
+        "full_count_recovery_ms",
+        history.faults.stream()
+            .filter(fault -> !fault.workers.isEmpty() && fault.event.kind().disablesNode())
+            .flatMapToLong(this::listFullCountTimes));
+    putMax(
+        result,
         "quorum_loss_recovery_ms",
         Outages.findCertain(history).asRanges().stream().flatMapToLong(this::listRestartTimes));
     putMax(
@@ -133,6 +139,7 @@ final class FaultFigures {
   /** From the fault until each task that it stopped ran again. */
   private LongStream listReplacementTimes(FaultRecord fault) {
     return listExpectations()
+        .filter(expectation -> expectation.job.surgeAfterMs() == 0)
         .flatMapToLong(expectation ->
             listRestarts(
                 expectation,
@@ -141,6 +148,49 @@ final class FaultFigures {
                         && task.startUs <= fault.startUs
                         && fault.coversTime(task.stopUs, 0)))
         .map(startUs -> computeDuration(startUs, fault.startUs));
+  }
+
+  /**
+   * From the fault until each job with {@code surge_after} ran its count on workers without one.
+   */
+  private LongStream listFullCountTimes(FaultRecord fault) {
+    LongStream.Builder durationsUs = LongStream.builder();
+    for (MatchedJob job : jobs) {
+      List<Expectation> slots =
+          job.expectations().stream()
+              .filter(slot ->
+                  !slot.extra
+                      && slot.job.surgeAfterMs() > 0
+                      && slot.scheduledUs <= fault.startUs
+                      && !slot.isSuperseded())
+              .toList();
+      if (slots.stream()
+          .flatMap(slot -> slot.tasks.stream())
+          .anyMatch(task -> fault.workers.get(task.worker.index()))) {
+        List<TaskRecord> tasks = job.job().tasks;
+        durationsUs.add(
+            tasks.stream()
+                .mapToLong(task -> Math.max(task.startUs, fault.startUs))
+                .distinct()
+                .filter(timeUs ->
+                    tasks.stream().filter(task -> isReachableAt(task, timeUs)).count()
+                        >= slots.size())
+                .map(timeUs -> timeUs - fault.startUs)
+                .findFirst()
+                .orElse(History.NEVER));
+      }
+    }
+    return durationsUs.build();
+  }
+
+  private boolean isReachableAt(TaskRecord task, long timeUs) {
+    return task.startUs <= timeUs
+        && task.stopUs > timeUs
+        && history.faults.stream()
+            .noneMatch(fault ->
+                fault.workers.get(task.worker.index())
+                    && fault.event.kind().disablesNode()
+                    && fault.coversTime(timeUs, 0));
   }
 
   /** From the restart of the servers until each task that was stopped ran again. */

@@ -51,6 +51,13 @@ final class StartAccounting {
         expectation.change.event.phase() == Phase.MEASURE
             || expectation.scheduledUs >= history.measureStartUs;
     boolean unstarted = expectation.tasks.isEmpty();
+    if (expectation.extra) {
+      return;
+    }
+    if (unstarted && expectation.deferred) {
+      heldBackCount++;
+      return;
+    }
     if (unstarted && (expectation.awaitsDependency() || expectation.blocked)) {
       if (!expectation.awaitsDependency() && !expectation.isSuperseded()) {
         blockedCount++;

@@ -46,6 +46,19 @@ final class FaultSchedules {
     }
   }
 
+  /**
+   * All servers are down for two minutes. Then one rack is cut off for a while, and one is lost.
+   */
+  static void addOutageAndWorkerLoss(TraceBuilder trace) {
+    for (int serverId = 1; serverId <= 5; serverId++) {
+      trace.addFault(1_000, FaultKind.POWER_LOSS, targetServer(serverId), 120_000);
+    }
+    List<FaultTarget> racks =
+        trace.listRacks().stream().map(rack -> new FaultTarget("workers:" + rack)).toList();
+    trace.addFault(145_000, FaultKind.ISOLATE, racks.get(0), 35_000);
+    trace.addEvent(new TraceEvent.Fault(145_000, MEASURE, FaultKind.KILL, racks.get(1), null, 0));
+  }
+
   static void addQuorumLoss(TraceBuilder trace, int atMs, long durationMs) {
     for (FaultTarget target : List.of(LEADER, FOLLOWER, FOLLOWER)) {
       trace.addFault(atMs, FaultKind.KILL, target, durationMs);

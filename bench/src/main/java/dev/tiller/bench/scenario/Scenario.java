@@ -10,6 +10,7 @@ import com.google.common.collect.Sets;
 import dev.tiller.bench.trace.FaultKind;
 import dev.tiller.bench.trace.Trace;
 import dev.tiller.bench.trace.TraceEvent;
+import dev.tiller.bench.trace.TraceJob;
 import dev.tiller.core.model.Leases;
 import java.util.Arrays;
 import java.util.Locale;
@@ -38,6 +39,8 @@ public enum Scenario {
   FALSE_REPORTS,
   WORKER_LOSS,
   QUORUM_LOSS,
+  LONG_LEASE,
+  ROLLOUTS,
   FLEET_START,
   THROUGHPUT,
   LARGE_FLEET,
@@ -97,6 +100,9 @@ public enum Scenario {
   private void addLoad(TraceBuilder trace) {
     switch (this) {
       case FLEET_START -> {}
+      case LONG_LEASE ->
+          trace.changeJobs(job -> job.toBuilder().leaseMs(3_600_000).surgeAfterMs(20_000).build());
+      case ROLLOUTS -> trace.addWave(WAVE_SECONDS).changeJobs(Scenario::addRolloutPolicy);
       case IDLE -> trace.addWait(WAVE_SECONDS);
       case THROUGHPUT -> trace.addWave(WAVE_SECONDS, THROUGHPUT_CHANGES_PER_SECOND);
       case OVERLOAD -> trace.addWave(10, 10 * THROUGHPUT_CHANGES_PER_SECOND);
@@ -112,6 +118,16 @@ public enum Scenario {
     }
   }
 
+  /** The policy depends only on the id, so that all versions of a job have the same. */
+  private static TraceJob addRolloutPolicy(TraceJob job) {
+    int hash = job.id().hashCode() & Integer.MAX_VALUE;
+    return job.toBuilder()
+        .maxParallel(1 + hash % 3)
+        .maxUnavailable(1 + hash / 3 % 2)
+        .maxSurge(hash / 6 % 3)
+        .build();
+  }
+
   private void addFaults(TraceBuilder trace) {
     switch (this) {
       case FLEET_START, THROUGHPUT, OVERLOAD, IDLE, LARGE_JOB, HARD_JOBS -> {}
@@ -122,6 +138,11 @@ public enum Scenario {
           trace
               .addFault(FAULT_AT_MS, FaultKind.CUT_OFF, LEADER, FAULT_MS)
               .addFault(FAULT_AT_MS, FaultKind.CUT_OFF, FOLLOWER, FAULT_MS);
+      case LONG_LEASE -> FaultSchedules.addOutageAndWorkerLoss(trace);
+      case ROLLOUTS ->
+          trace
+              .addFault(10_000, FaultKind.DRAIN, TraceBuilder.targetZone(0), FAULT_MS)
+              .addFault(FAULT_AT_MS, FaultKind.KILL, LEADER, 5_000);
       case FULL_RESTART -> FaultSchedules.addFullRestart(trace);
       case LARGE_SPECS -> trace.addFault(FAULT_AT_MS, FaultKind.KILL, FOLLOWER, 5_000);
       case FOLLOWER_RESTART ->

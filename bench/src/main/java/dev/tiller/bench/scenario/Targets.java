@@ -80,6 +80,7 @@ public final class Targets {
           List.of(atMost("worker_loss_recovery_ms", Leases.DEFAULT_LEASE_MILLIS + 3_000));
       case QUORUM_LOSS ->
           List.of(atMost("acks_without_quorum", 0), atMost("quorum_loss_recovery_ms", 8_000));
+      case LONG_LEASE -> List.of(NO_LEASE_EXPIRES, atMost("full_count_recovery_ms", 25_000));
       case FLEET_START -> List.of(atMost(MAX, 3_000));
       case THROUGHPUT -> List.of(atMost(P99, 50));
       case LARGE_FLEET -> List.of(atMost(P99, 50), atMost(MAX, 1_000), atMost(SERVING, 10_000));
@@ -98,7 +99,7 @@ public final class Targets {
       case LARGE_JOB -> List.of(atMost(MAX, 2_000));
       case LARGE_SPECS ->
           List.of(atMost(P99, 25), atMost("server_live_heap_mib", 1_024), atMost(SERVING, 5_000));
-      case CHAOS, HARD_JOBS -> List.of();
+      case CHAOS, HARD_JOBS, ROLLOUTS -> List.of();
     };
   }
 }

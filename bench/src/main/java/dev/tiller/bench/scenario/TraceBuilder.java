@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Assembles a scenario's trace from a cluster, load and faults. */
@@ -158,22 +159,28 @@ final class TraceBuilder {
     events.add(1 + listRacks().size(), new TraceEvent.Submit(0, SETUP, job));
   }
 
+  /** Applies {@code change} to every job so far. */
+  void changeJobs(UnaryOperator<TraceJob> change) {
+    events.replaceAll(event ->
+        event instanceof TraceEvent.Submit submit
+            ? new TraceEvent.Submit(submit.atMs(), submit.phase(), change.apply(submit.job()))
+            : event);
+  }
+
   /** Enlarges every job so far, and gives each initial job five earlier versions without tasks. */
   void enlargeSpecs(int specBytes) {
-    List<TraceEvent> enlarged = new ArrayList<>();
-    for (TraceEvent event : events) {
-      if (event instanceof TraceEvent.Submit submit) {
-        TraceJob job = submit.job().toBuilder().specBytes(specBytes).build();
-        for (int age = 5; age > 0 && submit.phase() == SETUP; age--) {
-          enlarged.add(new TraceEvent.Submit(0, SETUP, job.withCount(0).withRevision(-1 - age)));
-        }
-        enlarged.add(new TraceEvent.Submit(submit.atMs(), submit.phase(), job));
-      } else {
-        enlarged.add(event);
+    changeJobs(job -> job.toBuilder().specBytes(specBytes).build());
+    List<TraceEvent> earlierVersions = new ArrayList<>();
+    for (int age = 5; age > 0; age--) {
+      for (TraceJob job : population) {
+        earlierVersions.add(
+            new TraceEvent.Submit(
+                0,
+                SETUP,
+                job.toBuilder().specBytes(specBytes).count(0).revision(-1 - age).build()));
       }
     }
-    events.clear();
-    events.addAll(enlarged);
+    events.addAll(1 + listRacks().size(), earlierVersions);
   }
 
   int scaleCount(int count) {

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.Leases;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param runForMs absent if the tasks run until they are stopped
  * @param maxRestartDelayMs absent for the default
  * @param specBytes the size of further variables and files, whose content depends only on the id
+ * @param leaseMs 0 for the default, as with {@code surgeAfterMs}, {@code maxSurge} and {@code
+ *     maxUnavailable}
  * @param condition names the separate figures in which the job counts; absent for the main figures
  */
 public record TraceJob(
@@ -38,6 +41,10 @@ public record TraceJob(
     List<String> dependsOn,
     @Nullable Long maxRestartDelayMs,
     @JsonInclude(Include.NON_DEFAULT) int specBytes,
+    @JsonInclude(Include.NON_DEFAULT) int leaseMs,
+    @JsonInclude(Include.NON_DEFAULT) int surgeAfterMs,
+    @JsonInclude(Include.NON_DEFAULT) int maxSurge,
+    @JsonInclude(Include.NON_DEFAULT) int maxUnavailable,
     @Nullable String condition) {
   /** Carries the revision to the tasks, whose workers report it. */
   public static final String REVISION_VARIABLE = "TILLER_BENCH_REVISION";
@@ -80,6 +87,10 @@ public record TraceJob(
         .dependsOn(dependsOn)
         .maxRestartDelayMs(maxRestartDelayMs)
         .specBytes(specBytes)
+        .leaseMs(leaseMs)
+        .surgeAfterMs(surgeAfterMs)
+        .maxSurge(maxSurge)
+        .maxUnavailable(maxUnavailable)
         .condition(condition);
   }
 
@@ -99,11 +110,20 @@ public record TraceJob(
         && memoryMb == other.memoryMb
         && exitCode == other.exitCode
         && specBytes == other.specBytes
+        && leaseMs == other.leaseMs
         && datacenters.equals(other.datacenters)
         && constraints.equals(other.constraints)
         && ports.equals(other.ports)
         && Objects.equals(spread, other.spread)
         && Objects.equals(runForMs, other.runForMs);
+  }
+
+  public int resolveLeaseMs() {
+    return leaseMs == 0 ? Leases.DEFAULT_LEASE_MILLIS : leaseMs;
+  }
+
+  public boolean allowsExtraSlots() {
+    return maxSurge > 0 || surgeAfterMs > 0;
   }
 
   public boolean requiresDistinctHosts() {

@@ -23,6 +23,10 @@ public final class TraceJobBuilder {
   private List<String> dependsOn = List.of();
   private @Nullable Long maxRestartDelayMs;
   private int specBytes;
+  private int leaseMs;
+  private int surgeAfterMs;
+  private int maxSurge;
+  private int maxUnavailable;
   private @Nullable String condition;
 
   TraceJobBuilder(String id, int cpu, int memoryMb) {
@@ -101,6 +105,26 @@ public final class TraceJobBuilder {
     return this;
   }
 
+  public TraceJobBuilder leaseMs(int leaseMs) {
+    this.leaseMs = leaseMs;
+    return this;
+  }
+
+  public TraceJobBuilder surgeAfterMs(int surgeAfterMs) {
+    this.surgeAfterMs = surgeAfterMs;
+    return this;
+  }
+
+  public TraceJobBuilder maxSurge(int maxSurge) {
+    this.maxSurge = maxSurge;
+    return this;
+  }
+
+  public TraceJobBuilder maxUnavailable(int maxUnavailable) {
+    this.maxUnavailable = maxUnavailable;
+    return this;
+  }
+
   public TraceJobBuilder condition(@Nullable String condition) {
     this.condition = condition;
     return this;
@@ -125,6 +149,10 @@ public final class TraceJobBuilder {
         dependsOn,
         maxRestartDelayMs,
         specBytes,
+        leaseMs,
+        surgeAfterMs,
+        maxSurge,
+        maxUnavailable,
         condition);
   }
 }

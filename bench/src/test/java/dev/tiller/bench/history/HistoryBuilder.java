@@ -18,6 +18,8 @@ import java.util.Map;
  * millicores and 1,000 MiB each. Times are in milliseconds; a change is acknowledged after 2 ms.
  */
 public final class HistoryBuilder {
+  public static final int SYSTEM_SLOT = -1;
+
   private final History history = new History(5);
   private final Map<String, Long> versions = new HashMap<>();
   private long nextTaskId = 1;
@@ -79,7 +81,13 @@ public final class HistoryBuilder {
       long taskId, long atMs, String jobId, int slot, long revision, int workerIndex) {
     var task =
         new TaskRecord(
-            taskId, jobId, slot, false, revision, history.workers.get(workerIndex), atMs * 1_000);
+            taskId,
+            jobId,
+            slot,
+            slot == SYSTEM_SLOT,
+            revision,
+            history.workers.get(workerIndex),
+            atMs * 1_000);
     task.jobVersion =
         history.getJob(jobId).changes.stream()
             .filter(change -> change.sendUs <= task.startUs)

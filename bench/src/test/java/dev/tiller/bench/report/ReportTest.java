@@ -225,6 +225,24 @@ class ReportTest {
   }
 
   @Test
+  void fullCountReturnsWithTheLastExtraTask() {
+    builder.addFault(FaultKind.ISOLATE, "workers:a", 1_000, 41_000);
+    builder.submitJob(0, "j", "'count':3,'lease_ms':3600000,'surge_after_ms':20000");
+    builder.startTask(5, "j", 0, 1, 0);
+    builder.startTask(5, "j", 1, 1, 0);
+    builder.startTask(5, "j", 2, 1, 1);
+    stopTask(builder.startTask(21_000, "j", 3, 1, 1), 42_000);
+    assertThat(Double.parseDouble(buildResult().get("full_count_recovery_ms").toString()))
+        .isInfinite();
+
+    stopTask(builder.startTask(22_000, "j", 4, 1, 1), 42_000);
+    JsonNode result = buildResult();
+
+    assertThat(result.get("full_count_recovery_ms").asDouble()).isEqualTo(21_000);
+    assertThat(result.get("violations").asInt()).isZero();
+  }
+
+  @Test
   void costsCoverAllServersAndNoOtherProcess() {
     builder.submitJob(0, "j", "'count':2");
     builder.startTask(5, "j", 0, 1, 0);

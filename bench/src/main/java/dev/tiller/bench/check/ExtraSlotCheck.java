@@ -1,0 +1,100 @@
+package dev.tiller.bench.check;
+
+import dev.tiller.bench.history.FaultRecord;
+import dev.tiller.bench.history.History;
+import dev.tiller.bench.history.TaskRecord;
+import dev.tiller.bench.trace.TraceJob;
+import dev.tiller.core.model.Leases;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Checks that a job has extra slots only for a reason: up to {@code max_surge} during a rollout or
+ * a drain, and one for each slot whose worker has been silent for {@code surge_after}.
+ */
+final class ExtraSlotCheck {
+  /** The silence begins with the last renewal, which may be this long before the fault. */
+  private static final long RENEWAL_MARGIN_US = 3_000_000;
+
+  private final History history;
+  private final StopCauses stopCauses;
+  private final Consumer<Violation> violations;
+
+  ExtraSlotCheck(History history, StopCauses stopCauses, Consumer<Violation> violations) {
+    this.history = history;
+    this.stopCauses = stopCauses;
+    this.violations = violations;
+  }
+
+  /** Checks each extra task at its start and, if it still runs, at the end. */
+  void checkJob(MatchedJob job) {
+    List<Expectation> extras =
+        job.expectations().stream().filter(expectation -> expectation.extra).toList();
+    for (Expectation extra : extras) {
+      TaskRecord task = extra.tasks.getFirst();
+      if (exceedsAllowance(job, extras, extra, task.startUs)
+          || (task.isRunning() && exceedsAllowance(job, extras, extra, history.endUs))) {
+        violations.accept(new Violation(Violation.Kind.NEEDLESS_EXTRA_SLOT, task.toString()));
+      }
+    }
+  }
+
+  /**
+   * Another extra task that stops soon is not counted, because it may have been told to already.
+   */
+  private boolean exceedsAllowance(
+      MatchedJob job, List<Expectation> extras, Expectation extra, long timeUs) {
+    long otherCount =
+        extras.stream()
+            .filter(other -> !other.equals(extra))
+            .map(other -> other.tasks.getFirst())
+            .filter(task ->
+                task.startUs <= timeUs
+                    && (task.isRunning()
+                        || stopCauses.findEarliestOrderUs(task, StopCauses.REACTION_US) > timeUs))
+            .count();
+    return otherCount
+        >= (hasTaskToReplace(job, extra.job, timeUs) ? extra.job.maxSurge() : 0)
+            + countSilentSlots(job, extra.job, timeUs);
+  }
+
+  private boolean hasTaskToReplace(MatchedJob job, TraceJob current, long timeUs) {
+    return job.expectations().stream()
+        .anyMatch(expectation ->
+            expectation.tasks.stream()
+                .anyMatch(task ->
+                    task.startUs <= timeUs
+                        && task.stopUs >= timeUs - StopCauses.REACTION_US
+                        && (!current.keepsTasksOf(expectation.job)
+                            || stopCauses.wasDraining(task.worker, timeUs))));
+  }
+
+  private long countSilentSlots(MatchedJob job, TraceJob current, long timeUs) {
+    Set<Integer> slots = new HashSet<>();
+    for (FaultRecord fault : history.faults) {
+      // A killed worker's tasks stay leased although its next incarnation is back.
+      long aftermathUs =
+          StopCauses.REACTION_US
+              + (fault.event.kind().endsProcess()
+                  ? Leases.getExpiryMillis(current.resolveLeaseMs()) * 1_000
+                  : 0);
+      if (current.surgeAfterMs() > 0
+          && fault.event.kind().disablesNode()
+          && timeUs - fault.startUs >= current.surgeAfterMs() * 1_000L - RENEWAL_MARGIN_US
+          && fault.coversTime(timeUs, aftermathUs)) {
+        job.job().tasks.stream()
+            .filter(task ->
+                fault.workers.get(task.worker.index())
+                    && task.startUs <= fault.endUs
+                    && task.stopUs >= fault.startUs)
+            .forEach(task -> slots.add(task.slot));
+        fault.assignedUntilUs.keySet().stream()
+            .filter(slot -> slot.jobId().equals(current.id()))
+            .forEach(slot -> slots.add(slot.slot()));
+      }
+    }
+    return slots.size();
+  }
+}

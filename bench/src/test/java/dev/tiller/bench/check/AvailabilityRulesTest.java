@@ -1,0 +1,224 @@
+package dev.tiller.bench.check;
+
+import static dev.tiller.bench.check.Violation.Kind.BUDGET_EXCEEDED;
+import static dev.tiller.bench.check.Violation.Kind.HEALTHY_TASK_STOPPED;
+import static dev.tiller.bench.check.Violation.Kind.NEEDLESS_EXTRA_SLOT;
+import static dev.tiller.bench.check.Violation.Kind.SLOT_OVERLAP;
+import static dev.tiller.bench.check.Violation.Kind.TASK_MISSING;
+import static dev.tiller.bench.check.Violation.Kind.TASK_NOT_STOPPED;
+import static dev.tiller.bench.check.Violation.Kind.TASK_STARVED;
+import static dev.tiller.bench.check.Violation.Kind.UNEXPECTED_TASK;
+import static dev.tiller.bench.history.HistoryBuilder.stopTask;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.bench.history.History;
+import dev.tiller.bench.history.HistoryBuilder;
+import dev.tiller.bench.history.TaskRecord;
+import dev.tiller.bench.trace.FaultKind;
+import dev.tiller.core.model.StopReason;
+import java.util.Collections;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * The checks of budgets, extra slots, starvation and long leases, each with both of its outcomes.
+ */
+class AvailabilityRulesTest {
+  private static final String LONG_LEASE = "'lease_ms':3600000,'surge_after_ms':20000";
+
+  private final HistoryBuilder builder = new HistoryBuilder();
+
+  @ParameterizedTest
+  @CsvSource({"10100, 0", "10099, 1"})
+  void rolloutWaitsForTheSlotThatADrainEmptied(long updateStopMs, int violationCount) {
+    builder.submitJob(0, "j", "'count':2,'max_parallel':1");
+    builder.addFault(FaultKind.DRAIN, "workers:a", 10_000, 20_000);
+    builder.submitJob(10_050, "j", "'count':2,'max_parallel':1,'revision':2");
+    stopTask(builder.startTask(5, "j", 0, 1, 0), 10_010);
+    stopTask(builder.startTask(5, "j", 1, 1, 1), updateStopMs);
+    builder.startTask(10_100, "j", 0, 2, 1);
+    builder.startTask(10_200, "j", 1, 2, 1);
+
+    assertViolations(BUDGET_EXCEEDED, violationCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 0", "1, 1"})
+  void drainMovesAtMostMaxUnavailableTasksAtOnce(int maxUnavailable, int violationCount) {
+    builder.submitJob(0, "j", "'count':2,'max_unavailable':" + maxUnavailable);
+    builder.addFault(FaultKind.DRAIN, "workers:a", 10_000, 20_000);
+    for (int slot = 0; slot < 2; slot++) {
+      stopTask(builder.startTask(5, "j", slot, 1, 0), 10_010);
+      builder.startTask(10_100, "j", slot, 1, 1);
+    }
+
+    assertViolations(BUDGET_EXCEEDED, violationCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10000, 0", "10011, 1"})
+  void slotThatHasNotStartedUsesUpTheBudget(long lateStartMs, int violationCount) {
+    builder.submitJob(0, "j", "'count':2");
+    builder.addFault(FaultKind.DRAIN, "workers:a", 10_000, 20_000);
+    stopTask(builder.startTask(5, "j", 0, 1, 0), 10_010);
+    builder.startTask(lateStartMs, "j", 1, 1, 1);
+    builder.startTask(10_100, "j", 0, 1, 1);
+
+    assertViolations(BUDGET_EXCEEDED, violationCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, 1"})
+  void emptySlotsDeferARolloutOnlyIfTheyUseUpItsBudget(int maxParallel, int violationCount) {
+    String fields = "'count':3,'cpu':1000,'max_parallel':" + maxParallel;
+    builder.submitJob(0, "j", fields);
+    builder.startTask(5, "j", 0, 1, 0);
+    builder.startTask(5, "j", 1, 1, 1);
+    builder.submitJob(100, "j", fields + ",'revision':2");
+
+    assertViolations(TASK_NOT_STOPPED, 2 * violationCount);
+  }
+
+  @Test
+  void extraSlotLetsARolloutStopAnotherTask() {
+    String fields = "'count':2,'max_parallel':1,'max_surge':1";
+    builder.submitJob(0, "j", fields);
+    builder.submitJob(10_000, "j", fields + ",'revision':2");
+    for (int slot = 0; slot < 2; slot++) {
+      stopTask(builder.startTask(5, "j", slot, 1, 0), 10_100);
+      builder.startTask(10_200, "j", slot, 2, 0);
+    }
+    assertViolations(BUDGET_EXCEEDED, 1);
+
+    stopTask(builder.startTask(10_010, "j", 2, 2, 1), 10_300);
+    assertViolations(BUDGET_EXCEEDED, 0);
+  }
+
+  @Test
+  void jobWithoutSurgeHasNoExtraSlot() {
+    updateWithExtraTask("'max_surge':0");
+
+    assertViolations(UNEXPECTED_TASK, 1);
+  }
+
+  @Test
+  void extraSlotEndsAfterTheRollout() {
+    TaskRecord extra = updateWithExtraTask("'max_surge':1");
+    assertViolations(NEEDLESS_EXTRA_SLOT, 0);
+
+    extra.stopUs = History.NEVER;
+    assertViolations(NEEDLESS_EXTRA_SLOT, 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 0", "1, 1"})
+  void rolloutHasAtMostMaxSurgeExtraSlots(int maxSurge, int violationCount) {
+    updateWithExtraTask("'max_surge':" + maxSurge);
+    stopTask(builder.startTask(10_020, "j", 2, 2, 1), 20_000);
+
+    assertViolations(NEEDLESS_EXTRA_SLOT, violationCount);
+  }
+
+  @Test
+  void extraSlotMayNotHaveTwoTasksAtOnce() {
+    updateWithExtraTask("'max_surge':2");
+    stopTask(builder.startTask(10_020, "j", 1, 2, 0), 20_000);
+
+    assertViolations(SLOT_OVERLAP, 1);
+  }
+
+  @Test
+  void scaleUpAdoptsAnExtraSlot() {
+    updateWithExtraTask("'max_surge':1").stopUs = History.NEVER;
+    builder.scaleJob(10_050, "j", 2);
+
+    assertViolations(NEEDLESS_EXTRA_SLOT, 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"workers:a, 21000, 0", "workers:a, 15000, 1", "server:1, 21000, 1"})
+  void extraSlotStartsOnlyForASlotOnASilentWorker(String target, long startMs, int violationCount) {
+    builder.submitJob(0, "j", LONG_LEASE);
+    builder.startTask(5, "j", 0, 1, 0);
+    builder.addFault(FaultKind.ISOLATE, target, 1_000, 41_000);
+    stopTask(builder.startTask(startMs, "j", 1, 1, 1), 42_000);
+
+    assertViolations(NEEDLESS_EXTRA_SLOT, violationCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20000, 0", "3600000, 1"})
+  void outageExplainsAStopOnlyIfItOutlastsTheLease(int leaseMs, int violationCount) {
+    builder.submitJob(0, "j", "'lease_ms':" + leaseMs);
+    IntStream.rangeClosed(1, 5)
+        .forEach(id -> builder.addFault(FaultKind.KILL, "server:" + id, 1_000, 121_000));
+    stopTask(builder.startTask(5, "j", 0, 1, 0), 100_000, StopReason.LEASE_EXPIRED);
+    builder.startTask(125_000, "j", 0, 1, 0);
+
+    assertViolations(HEALTHY_TASK_STOPPED, violationCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3600000, 0", "20000, 1"})
+  void slotOfAKilledWorkerStaysEmptyOnlyDuringItsLease(int leaseMs, int violationCount) {
+    builder.submitJob(0, "j", "'lease_ms':" + leaseMs);
+    builder.addFault(FaultKind.KILL, "workers:a", 1_000, 2_000);
+    stopTask(builder.startTask(5, "j", 0, 1, 0), 1_000, StopReason.WORKER_STOPPED);
+    builder.build().endUs = 60_000_000;
+
+    assertViolations(TASK_MISSING, violationCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50, 5, 1", "50, 4, 0", "51, 5, 0", "49, 5, 1"})
+  void freedCapacityDoesNotKeepGoingToLaterJobs(
+      int laterPriority, int laterCount, int violationCount) {
+    String fields =
+        "'type':'batch','cpu':1000,'constraints':[{'attribute':'meta.rack','operator':'=','value':'a'}]";
+    builder.submitJob(0, "first", fields);
+    TaskRecord running = builder.startTask(5, "first", 0, 1, 0);
+    builder.submitJob(100, "waiting", fields);
+    for (int index = 1; index <= laterCount; index++) {
+      builder.submitJob(200, "later" + index, fields + ",'priority':" + laterPriority);
+      stopTask(running, index * 10_000L, StopReason.COMPLETED);
+      running = builder.startTask(index * 10_000L + 5, "later" + index, 0, 1, 0);
+    }
+
+    assertViolations(TASK_STARVED, violationCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 1"})
+  void systemTaskGoesFirstOnANewWorker(boolean systemTaskStarts, int violationCount) {
+    builder.submitJob(0, "service", "'cpu':1000,'datacenters':['dc2']");
+    builder.submitJob(10, "agent", "'type':'system','datacenters':['dc2']");
+    builder.addWorker(30_000, "c", "dc2");
+    builder.startTask(
+        30_010,
+        systemTaskStarts ? "agent" : "service",
+        systemTaskStarts ? HistoryBuilder.SYSTEM_SLOT : 0,
+        1,
+        2);
+
+    assertViolations(TASK_STARVED, violationCount);
+  }
+
+  /** Updates a service of one task, whose extra slot has the returned task meanwhile. */
+  private TaskRecord updateWithExtraTask(String fields) {
+    builder.submitJob(0, "j", fields);
+    stopTask(builder.startTask(5, "j", 0, 1, 0), 10_100);
+    builder.submitJob(10_000, "j", fields + ",'revision':2");
+    TaskRecord extra = builder.startTask(10_010, "j", 1, 2, 1);
+    stopTask(extra, 20_000);
+    builder.startTask(10_200, "j", 0, 2, 0);
+    return extra;
+  }
+
+  private void assertViolations(Violation.Kind kind, int expectedCount) {
+    History history = builder.build();
+    assertThat(HistoryChecker.checkHistory(history, MatchedJob.matchAll(history)).counts())
+        .containsExactlyElementsOf(Collections.nCopies(expectedCount, kind));
+  }
+}
