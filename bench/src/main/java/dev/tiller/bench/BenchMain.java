@@ -7,6 +7,7 @@ import dev.tiller.bench.history.RecordsWriter;
 import dev.tiller.bench.replay.BenchmarkRun;
 import dev.tiller.bench.replay.ReplayOptions;
 import dev.tiller.bench.report.Report;
+import dev.tiller.bench.search.SearchCommand;
 import dev.tiller.bench.trace.Trace;
 import dev.tiller.bench.trace.TraceJson;
 import dev.tiller.cli.support.CommandException;
@@ -30,7 +31,7 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(
     name = "tiller-bench",
     description = "Measures a Tiller cluster under load and faults, and checks its guarantees.",
-    subcommands = FleetCommand.class,
+    subcommands = {FleetCommand.class, SearchCommand.class},
     exitCodeListHeading = "Exit status:%n",
     exitCodeList = {"0:no violation", "1:a guarantee was violated", "2:the run could not be made"})
 public final class BenchMain {

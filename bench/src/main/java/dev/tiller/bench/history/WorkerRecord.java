@@ -1,6 +1,25 @@
 package dev.tiller.bench.history;
 
 import dev.tiller.bench.trace.TraceEvent.AddWorkers;
+import dev.tiller.core.model.Variable;
+import dev.tiller.core.model.WorkerInfo;
+import java.util.TreeMap;
 
 /** A worker; {@code index} is its position in {@link History#workers}. */
-public record WorkerRecord(int index, String name, AddWorkers group, long addedUs) {}
+public record WorkerRecord(int index, String name, AddWorkers group, long addedUs) {
+  public WorkerInfo createInfo() {
+    var info =
+        WorkerInfo.newBuilder()
+            .setName(name)
+            .setDatacenter(group.datacenter())
+            .setAddress("127.0.0.1")
+            .setFirstPort(20_000)
+            .setPortCount(10_000)
+            .setCpuMillis(group.cpu())
+            .setMemoryMib(group.memoryMb());
+    new TreeMap<>(group.meta())
+        .forEach((key, value) ->
+            info.addAttributes(Variable.newBuilder().setName("meta." + key).setValue(value)));
+    return info.build();
+  }
+}

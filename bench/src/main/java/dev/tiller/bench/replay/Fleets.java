@@ -16,14 +16,11 @@ import dev.tiller.bench.history.WorkerRecord;
 import dev.tiller.bench.trace.FaultKind;
 import dev.tiller.core.model.Member;
 import dev.tiller.core.model.StopReason;
-import dev.tiller.core.model.Variable;
-import dev.tiller.core.model.WorkerInfo;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -74,7 +71,7 @@ final class Fleets implements AutoCloseable {
             ControlRequest.newBuilder()
                 .setAddWorkers(
                     AddWorkers.newBuilder()
-                        .addAllWorkers(owned.stream().map(Fleets::describeWorker).toList())));
+                        .addAllWorkers(owned.stream().map(WorkerRecord::createInfo).toList())));
   }
 
   void awaitWorkers() throws IOException, InterruptedException {
@@ -218,19 +215,4 @@ final class Fleets implements AutoCloseable {
     }
   }
 
-  private static WorkerInfo describeWorker(WorkerRecord worker) {
-    var info =
-        WorkerInfo.newBuilder()
-            .setName(worker.name())
-            .setDatacenter(worker.group().datacenter())
-            .setAddress("127.0.0.1")
-            .setFirstPort(20_000)
-            .setPortCount(10_000)
-            .setCpuMillis(worker.group().cpu())
-            .setMemoryMib(worker.group().memoryMb());
-    new TreeMap<>(worker.group().meta())
-        .forEach((key, value) ->
-            info.addAttributes(Variable.newBuilder().setName("meta." + key).setValue(value)));
-    return info.build();
-  }
 }

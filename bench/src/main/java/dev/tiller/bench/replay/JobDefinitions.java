@@ -20,7 +20,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 
 /** Converts between a trace's jobs and the HTTP API's. */
-final class JobDefinitions {
+public final class JobDefinitions {
   private static final List<String> COMMAND = List.of("./simulated-task");
 
   private static final long DEFAULT_RESTART_DELAY_MS = 1_000;
@@ -29,7 +29,7 @@ final class JobDefinitions {
 
   private JobDefinitions() {}
 
-  static JobDefinition defineJob(TraceJob job) {
+  public static JobDefinition defineJob(TraceJob job) {
     Map<String, String> env = new HashMap<>();
     env.put(TraceJob.REVISION_VARIABLE, String.valueOf(job.revision()));
     if (job.runForMs() != null) {

@@ -1,0 +1,237 @@
+package dev.tiller.bench.search;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.tiller.core.controller.Controller;
+import dev.tiller.core.controller.ControllerCounters;
+import dev.tiller.core.controller.PlannerPool;
+import dev.tiller.core.controller.Tip;
+import dev.tiller.core.model.Attestation;
+import dev.tiller.core.model.Command;
+import dev.tiller.core.model.CommandResult;
+import dev.tiller.core.model.Entry;
+import dev.tiller.core.model.Evaluation;
+import dev.tiller.core.model.IdempotencyKey;
+import dev.tiller.core.model.Incident;
+import dev.tiller.core.model.Leases;
+import dev.tiller.core.model.Member;
+import dev.tiller.core.model.Plan;
+import dev.tiller.core.scheduler.Effort;
+import dev.tiller.core.scheduler.Planner;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.EntryApplier;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's controller, a follower's apply and a planner on one thread, with a simulated clock. A
+ * round is one turn of the leader's loop, and ends with an entry.
+ */
+final class InProcessCluster implements PlannerPool {
+  /** A cluster at one time, from which any number of workloads can start. */
+  record Checkpoint(ClusterState state, long nowMs) {
+    static final Checkpoint EMPTY = new Checkpoint(ClusterState.EMPTY, 1_800_000_000_000L);
+  }
+
+  /** How the other servers answer evaluations. */
+  enum Planners {
+    RESPONSIVE,
+    SILENT,
+    ABSENT
+  }
+
+  private static final int LEADER_ID = 1;
+private static final List<Integer> SERVER_IDS = List.of(1, 2, 3, 4, 5);
+  private static final List<Member> MEMBERS = SERVER_IDS.stream().map(id -> Member.newBuilder().setId(id).setVoter(true).build()).toList();
+  private static final int MAX_BATCHES_PER_ROUND = 4;
+  private static final int MAX_COMMANDS_PER_ROUND = 64;
+  private static final int BUSY_ROUND_MS = 2;
+  private static final int IDLE_ROUND_MS = 100;
+
+  final WorkerModel workers;
+  Planners planners = Planners.RESPONSIVE;
+
+  private final StepRecorder recorder;
+  private final SplittableRandom random;
+  private final Planner planner;
+  private final ArrayDeque<Command> commands = new ArrayDeque<>();
+  private final List<Evaluation> evaluations = new ArrayList<>();
+  private final NavigableMap<Long, Long> sequencesByTime = new TreeMap<>();
+  private final ArrayDeque<Runnable> localTasks = new ArrayDeque<>();
+private Tip tip;
+  private Controller controller;
+  private ClusterState applied;
+  private long nowMs;
+  private int droppedEntryCount;
+
+  InProcessCluster(Checkpoint checkpoint, long seed, StepRecorder recorder, Function<String, TaskBehavior> findBehavior) {
+    this.recorder = recorder;
+    applied = checkpoint.state();
+    nowMs = checkpoint.nowMs();
+    random = new SplittableRandom(seed);
+    planner = new Planner(random.split(), Effort.UNLIMITED);
+    workers = new WorkerModel(applied, nowMs, findBehavior);
+    changeLeader();
+  }
+
+  ClusterState getState() {
+    return applied;
+  }
+
+  Checkpoint createCheckpoint() {
+    return new Checkpoint(applied, nowMs);
+  }
+
+  void submitCommand(Command.Builder command) {
+    commands.add(command.setIdempotencyKey(IdempotencyKey.newBuilder().setHigh(random.nextLong()).setLow(random.nextLong())).build());
+  }
+
+  void changeLeader() {
+    evaluations.clear(); localTasks.clear(); tip = new Tip(applied, LEADER_ID, Math.max(applied.getHead().getTerm(), tip == null ? 0 : tip.getTerm()) + 1);
+    setTime();
+    controller = recorder.measureLeaderCall("new_leader", () -> new Controller(tip, this, random.split(), new ControllerCounters(_ -> {}), recorder));
+    recordHistory();
+  }
+
+  /** The next {@code entryCount} entries do not apply, and their commands are decided again. */
+  void dropEntries(int entryCount) {
+    droppedEntryCount = entryCount;
+  }
+
+  /** Every worker that is not silent renews its lease before the leader notices the new time. */
+  void skipTime(long durationMs) {
+    nowMs += durationMs;
+    workers.advanceTime(nowMs);
+    while (workers.hasPendingRenewals()) {
+      runRound();
+    }
+  }
+
+  /**
+   * Runs for at least {@code minDurationMs}, and then until no work is ready, but for at most {@code
+   * maxRoundCount} rounds. Returns the number of rounds.
+   */
+  @CanIgnoreReturnValue
+  int runRounds(long minDurationMs, int maxRoundCount) {
+    long endMs = nowMs + minDurationMs;
+    boolean busy = true;
+    int roundCount = 0;
+    while (roundCount < maxRoundCount && (busy || nowMs < endMs)) {
+      nowMs += busy ? BUSY_ROUND_MS : IDLE_ROUND_MS;
+      workers.advanceTime(nowMs);
+      setTime();
+      recorder.measureLeaderAction("timers_call", () -> controller.handleTimers(this::listAttestations));
+      busy = runRound();
+      roundCount++;
+    }
+    return roundCount;
+  }
+
+  @Override
+  public List<Integer> getCaughtUpServerIds() {
+    return planners == Planners.ABSENT ? List.of(LEADER_ID) : SERVER_IDS;
+  }
+
+  @Override
+  public void sendEvaluations(int serverId, List<Evaluation> sent) {
+    if (planners == Planners.RESPONSIVE || serverId == LEADER_ID) {
+      evaluations.addAll(sent);
+    }
+  }
+
+  @Override
+  public <T> void runLocally(Supplier<T> task, Consumer<T> onDone) {
+    localTasks.add(() -> {
+      T result = recorder.measureOtherCall("planner_task", "", task);
+      recorder.measureLeaderAction("add_task_result", () -> onDone.accept(result));
+    });
+  }
+
+  /** Returns whether more work is ready. */
+  @CanIgnoreReturnValue
+  private boolean runRound() {
+    List<Command> decided = new ArrayList<>();
+    decideCommands(workers::pollBatch, MAX_BATCHES_PER_ROUND, decided);
+    decideCommands(commands::poll, MAX_COMMANDS_PER_ROUND, decided);
+    boolean moreWork = tip.isEntryFull() || recorder.measureLeaderCall("schedule_call", controller::scheduleJobs);
+    List<Plan> plans = evaluations.stream().map(this::createPlan).toList();
+    evaluations.clear();
+    Entry entry = tip.sealEntry();
+    if (droppedEntryCount > 0) {
+      droppedEntryCount--;
+      tip.restartAt(applied);
+      recorder.measureLeaderAction("retry_entry", () -> controller.retryEntry(entry));
+      recordHistory();
+      decided.reversed().forEach(commands::addFirst);
+      moreWork = true;
+    } else {
+      applyEntry(entry);
+    }
+    recorder.measureLeaderAction("add_plans", () -> plans.forEach(controller::addPlan));
+    moreWork |= !localTasks.isEmpty();
+    for (int count = localTasks.size(); count > 0; count--) {
+      localTasks.remove().run();
+    }
+    return moreWork || !plans.isEmpty() || !commands.isEmpty() || workers.hasDueReports() || workers.hasPendingRenewals() || controller.getQueuedJobCount() > 0;
+  }
+
+  private void decideCommands(Supplier<@Nullable Command> source, int maxCount, List<Command> decided) {
+    for (int count = 0; count < maxCount && !tip.isEntryFull(); count++) {
+      Command command = source.get();
+      if (command == null) {
+        return;
+      }
+      decided.add(command);
+      CommandResult result = recorder.measureLeaderCall("command_call", () -> controller.decideCommand(command, LEADER_ID, applied.getSequence()));
+      checkState(result.getCode() != CommandResult.Code.INTERNAL_ERROR, "command=%s failed: %s", command.getKindCase(), result.getMessage());
+    }
+  }
+
+  private Plan createPlan(Evaluation evaluation) {
+    return recorder.measureOtherCall("planner", evaluation.getJobName(), () -> requireNonNull(planner.createPlan(applied, evaluation, nowMs * 1_000_000)));
+  }
+
+  /** No workload damages the state, so a rejection or an incident is a fault of the controller. */
+  private void applyEntry(Entry entry) {
+    byte[] bytes = recorder.measureLeaderCall("encode_entry", entry::toByteArray);
+    EntryApplier.Outcome outcome = recorder.measureOtherCall("follower_apply", bytes.length + " bytes", () -> EntryApplier.applyEntry(applied, bytes));
+    checkState(outcome instanceof EntryApplier.Applied, "an entry did not apply: %s", outcome);
+    applied = outcome.state();
+    for (Incident incident : applied.getIncidents()) {
+      checkState(incident.getKind() == Incident.Kind.DUPLICATE_WORKER, "incident kind=%s subject=%s: %s", incident.getKind(), incident.getSubject(), incident.getDetail());
+    }
+    sequencesByTime.put(nowMs, applied.getSequence());
+    workers.observeState(applied);
+  }
+
+  private List<Attestation> listAttestations() {
+    List<Attestation> attestations = new ArrayList<>();
+    for (long elapsedMs : controller.getRequestedElapsedMillis()) {
+      Map.Entry<Long, Long> newest = sequencesByTime.floorEntry(nowMs - elapsedMs);
+      if (newest != null) {
+        SERVER_IDS.forEach(id -> attestations.add(Attestation.newBuilder().setServerId(id).setSequence(newest.getValue()).setElapsedMs(nowMs - newest.getKey()).build()));
+      }
+    }
+    return attestations;
+  }
+
+  private void recordHistory() {
+    controller.recordHistory(0, Leases.DEFAULT_MAX_LEASE_MILLIS);
+    controller.recordClusterInfo(MEMBERS, EntryApplier.SUPPORTED_FEATURE_LEVEL);
+  }
+
+  private void setTime() {
+    tip.setTime(nowMs * 1_000_000, nowMs);
+  }
+}

@@ -1,0 +1,95 @@
+package dev.tiller.bench.search;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.tiller.core.controller.StepKind;
+import dev.tiller.core.controller.StepListener;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** Measures the steps of one workload in CPU time of the calling thread. */
+final class StepRecorder implements StepListener {
+  /** Cheaper steps are only counted. */
+  private static final long MIN_RECORDED_NANOS = 200_000;
+
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+  private final long seed;
+  private final Map<Long, Step> stepsByIndex = new HashMap<>();
+  private final List<String> actions = new ArrayList<>(List.of("start"));
+  private long stepCount;
+  private long stepStartNanos;
+
+  /** The CPU time of all steps that the controller has reported. */
+  private long reportedNanos;
+
+  StepRecorder(long seed) {
+    this.seed = seed;
+  }
+
+  void recordAction(String action) {
+    actions.add(action);
+  }
+
+  List<String> listActions() {
+    return actions;
+  }
+
+  Map<Long, Step> getStepsByIndex() {
+    return stepsByIndex;
+  }
+
+  long getStepCount() {
+    return stepCount;
+  }
+
+  /** Counts what {@code call} does outside the controller's own steps as one further step. */
+  <T> T measureLeaderCall(String kind, Supplier<T> call) {
+    return measureCall(kind, true, "", call);
+  }
+
+  void measureLeaderAction(String kind, Runnable action) {
+    measureCall(kind, true, "", () -> {
+      action.run();
+      return kind;
+    });
+  }
+
+  /** Measures work that runs on another thread or server. */
+  @CanIgnoreReturnValue
+  <T> T measureOtherCall(String kind, String subject, Supplier<T> call) {
+    return measureCall(kind, false, subject, call);
+  }
+
+  @Override
+  public void onStepStarted() {
+    stepStartNanos = THREADS.getCurrentThreadCpuTime();
+  }
+
+  @Override
+  public void onStepEnded(StepKind kind, String subject) {
+    long cpuNanos = THREADS.getCurrentThreadCpuTime() - stepStartNanos;
+    reportedNanos += cpuNanos;
+    addStep(kind.name(), true, subject, cpuNanos);
+  }
+
+  @CanIgnoreReturnValue
+  private <T> T measureCall(String kind, boolean limited, String subject, Supplier<T> call) {
+    long startNanos = THREADS.getCurrentThreadCpuTime() - reportedNanos;
+    T result = call.get();
+    addStep(kind, limited, subject, THREADS.getCurrentThreadCpuTime() - reportedNanos - startNanos);
+    return result;
+  }
+
+  private void addStep(String kind, boolean limited, String subject, long cpuNanos) {
+    long index = stepCount++;
+    if (cpuNanos >= MIN_RECORDED_NANOS) {
+      stepsByIndex.put(index, new Step(seed, index, kind.toLowerCase(Locale.ROOT), limited, subject, actions.getLast(), cpuNanos));
+    }
+  }
+}

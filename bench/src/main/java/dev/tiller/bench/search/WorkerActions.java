@@ -1,0 +1,95 @@
+package dev.tiller.bench.search;
+
+import static dev.tiller.bench.trace.TraceEvent.Phase.MEASURE;
+
+import dev.tiller.bench.history.WorkerRecord;
+import dev.tiller.bench.trace.TraceEvent;
+import dev.tiller.core.model.Command;
+import dev.tiller.core.model.DrainWorker;
+import dev.tiller.core.model.RemoveWorker;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+
+/** What happens to workers. Each method returns a description of what it chose. */
+final class WorkerActions {
+  private enum Change {
+    DRAIN,
+    DRAIN_WITH_SHORT_DEADLINE,
+    CANCEL_DRAIN,
+    SILENCE,
+    DISCONNECT,
+    RECONNECT,
+    RESTART,
+    MOVE,
+    SHRINK,
+    FAIL_TASKS,
+    REMOVE
+  }
+
+  private final InProcessCluster cluster;
+  private final Draws draws;
+  private List<WorkerModel.Node> previousNodes = List.of();
+
+  WorkerActions(InProcessCluster cluster, Draws draws) {
+    this.cluster = cluster;
+    this.draws = draws;
+  }
+
+  /** Often changes the workers of the previous action, so that faults end and overlap. */
+  String changeWorkers() {
+    List<WorkerModel.Node> allNodes = cluster.workers.listNodes();
+    if (previousNodes.isEmpty() || draws.drawOneIn(2)) {
+      previousNodes = draws.drawSubset(allNodes, draws.drawOneIn(10) ? allNodes.size() : allNodes.size() / 5);
+    }
+    Change change = draws.drawElement(List.of(Change.values()));
+    previousNodes.forEach(node -> changeWorker(node, change));
+    return "%s of %d workers from %s".formatted(change, previousNodes.size(), previousNodes.getFirst().info.getName());
+  }
+
+  /** Each new worker is at a site to which jobs may be pinned. */
+  String addWorkers() {
+    List<WorkerModel.Node> nodes = cluster.workers.listNodes();
+    int count = draws.drawCount(1_000);
+    int coreCount = draws.drawElement(List.of(1, 32, 32, 256, 4_096));
+    for (int index = 0; index < count; index++) {
+      var group = new TraceEvent.AddWorkers(0, MEASURE, 1, "", "dc" + index % 5, 1_000 * coreCount, 4_096 * coreCount, Map.of("site", "site-" + index, "rack", "r" + index));
+      cluster.workers.addWorker(new WorkerRecord(0, "w-z0-r0-%d-gpu%d".formatted(nodes.size(), index), group, 0).createInfo());
+    }
+    previousNodes = List.copyOf(nodes.subList(nodes.size() - count, nodes.size()));
+    return "add %d workers of %d cores".formatted(count, coreCount);
+  }
+
+  private void changeWorker(WorkerModel.Node node, Change change) {
+    WorkerModel workers = cluster.workers;
+    switch (change) {
+      case DRAIN -> setDrain(node, true, Duration.ofHours(1));
+      case DRAIN_WITH_SHORT_DEADLINE -> setDrain(node, true, Duration.ofSeconds(1));
+      case CANCEL_DRAIN -> setDrain(node, false, Duration.ZERO);
+      case SILENCE -> workers.silenceWorker(node, false);
+      case DISCONNECT -> workers.silenceWorker(node, true);
+      case RECONNECT -> workers.reconnectWorker(node);
+      case RESTART -> {
+        node.incarnation++;
+        workers.reconnectWorker(node);
+      }
+      case MOVE -> {
+        node.info = node.info.toBuilder().setDatacenter("dc9").clearAttributes().build();
+        workers.reconnectWorker(node);
+      }
+      case SHRINK -> {
+        node.info = node.info.toBuilder().setCpuMillis(Math.ceilDiv(node.info.getCpuMillis(), 2)).build();
+        workers.reconnectWorker(node);
+      }
+      case FAIL_TASKS -> node.faulty = !node.faulty;
+      case REMOVE -> {
+        workers.silenceWorker(node, true);
+        cluster.submitCommand(Command.newBuilder().setRemoveWorker(RemoveWorker.newBuilder().setName(node.info.getName()).setForce(true)));
+      }
+    }
+  }
+
+  private void setDrain(WorkerModel.Node node, boolean enabled, Duration deadline) {
+    cluster.submitCommand(Command.newBuilder().setDrainWorker(DrainWorker.newBuilder().setName(node.info.getName()).setEnable(enabled).setDeadlineMs(deadline.toMillis())));
+  }
+}

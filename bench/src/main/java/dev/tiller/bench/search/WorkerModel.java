@@ -1,0 +1,205 @@
+package dev.tiller.bench.search;
+
+import dev.tiller.core.model.Command;
+import dev.tiller.core.model.Registration;
+import dev.tiller.core.model.Slots;
+import dev.tiller.core.model.StopReason;
+import dev.tiller.core.model.Task;
+import dev.tiller.core.model.TaskReport;
+import dev.tiller.core.model.WorkerBatch;
+import dev.tiller.core.model.WorkerInfo;
+import dev.tiller.core.model.WorkerReports;
+import dev.tiller.core.model.WorkerSession;
+import dev.tiller.core.state.AssignedSlot;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.IntTrie;
+import dev.tiller.core.state.WorkerState;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.SequencedSet;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Stands for the workers and their gateways: it turns assignments into batches of reports. */
+final class WorkerModel {
+  /** The mutable side of one worker. */
+  static final class Node {
+    WorkerInfo info;
+    long incarnation;
+    boolean silent;
+    boolean faulty;
+    boolean registered;
+
+    Node(WorkerInfo info, long incarnation) {
+      this.info = info;
+      this.incarnation = incarnation;
+    }
+  }
+
+  private record DueReport(long atMs, long order, Node node, Task task, TaskReport report) {}
+
+  private static final int RENEWAL_INTERVAL_MS = 2_000;
+
+  /** As in the gateway, where a renewal and a report weigh 1. */
+  private static final int MAX_BATCH_WEIGHT = 1_000;
+
+  private static final int REGISTRATION_WEIGHT = 8;
+
+  private final List<Node> nodes = new ArrayList<>();
+  private final Map<String, Node> nodesByName = new HashMap<>();
+  private final Function<String, TaskBehavior> findBehavior;
+  private final SequencedSet<Node> renewingNodes = new LinkedHashSet<>();
+  private final SequencedSet<Node> disconnectedNodes = new LinkedHashSet<>();
+  private final PriorityQueue<DueReport> dueReports = new PriorityQueue<>(Comparator.comparingLong(DueReport::atMs).thenComparingLong(DueReport::order));
+  private final LongSet startedTaskIds = new LongOpenHashSet();
+  private final LongSet stoppedTaskIds = new LongOpenHashSet();
+  private ClusterState state;
+  private long nowMs;
+  private long reportCount;
+
+  WorkerModel(ClusterState state, long nowMs, Function<String, TaskBehavior> findBehavior) {
+    this.state = state;
+    this.nowMs = nowMs;
+    this.findBehavior = findBehavior;
+    state.getWorkers().forEach(worker -> addNode(worker.info(), worker.incarnation()).registered = true);
+  }
+
+  List<Node> listNodes() {
+    return nodes;
+  }
+
+  void addWorker(WorkerInfo info) {
+    renewingNodes.add(addNode(info, 1));
+  }
+
+  /** Registers the worker again, which it must after a change of its info or incarnation. */
+  void reconnectWorker(Node node) {
+    node.silent = false;
+    node.registered = false;
+    renewingNodes.add(node);
+    readAssignment(state.findWorker(node.info.getName()));
+  }
+
+  void silenceWorker(Node node, boolean closesConnection) {
+    node.silent = true;
+    if (closesConnection) {
+      disconnectedNodes.add(node);
+    }
+  }
+
+  void observeState(ClusterState newState) {
+    IntTrie<WorkerState> previous = state.getWorkers();
+    state = newState;
+    state.getWorkers().forEachChangedKey(previous, id -> readAssignment(state.findWorker(id)));
+  }
+
+  /** Each worker renews at its own offset within the interval. */
+  void advanceTime(long newNowMs) {
+    long first = Math.max(nowMs, newNowMs - RENEWAL_INTERVAL_MS) * nodes.size() / RENEWAL_INTERVAL_MS;
+    for (long turn = first; turn < newNowMs * nodes.size() / RENEWAL_INTERVAL_MS; turn++) {
+      renewingNodes.add(nodes.get((int) (turn % nodes.size())));
+    }
+    nowMs = newNowMs;
+  }
+
+  boolean hasPendingRenewals() {
+    return !renewingNodes.isEmpty();
+  }
+
+  boolean hasDueReports() {
+    return !dueReports.isEmpty() && dueReports.element().atMs() <= nowMs;
+  }
+
+  /** Returns null if the workers have nothing to send. */
+  @Nullable Command pollBatch() {
+    var batch = WorkerBatch.newBuilder();
+    int weight = 0;
+    while (weight < MAX_BATCH_WEIGHT && !renewingNodes.isEmpty()) {
+      weight += addRenewal(renewingNodes.removeFirst(), batch);
+    }
+    for (; weight < MAX_BATCH_WEIGHT && !disconnectedNodes.isEmpty(); weight++) {
+      WorkerState worker = state.findWorker(disconnectedNodes.removeFirst().info.getName());
+      if (worker != null) {
+        batch.addDisconnections(createSession(worker.id(), worker.incarnation()));
+      }
+    }
+    while (weight < MAX_BATCH_WEIGHT && hasDueReports()) {
+      DueReport due = dueReports.remove();
+      Task task = due.task();
+      if (due.node().silent) {
+        startedTaskIds.remove(task.getId());
+        stoppedTaskIds.remove(task.getId());
+      } else if (due.node().incarnation == task.getIncarnation()) {
+        batch.addReports(WorkerReports.newBuilder().setSession(createSession(task.getWorkerId(), task.getIncarnation())).addReports(due.report()));
+        weight++;
+      }
+    }
+    return weight == 0 ? null : Command.newBuilder().setWorkerBatch(batch).build();
+  }
+
+  private Node addNode(WorkerInfo info, long incarnation) {
+    var node = new Node(info, incarnation);
+    nodes.add(node);
+    nodesByName.put(info.getName(), node);
+    return node;
+  }
+
+  private int addRenewal(Node node, WorkerBatch.Builder batch) {
+    if (node.silent) {
+      return 0;
+    }
+    WorkerState worker = state.findWorker(node.info.getName());
+    if (worker != null && node.registered) {
+      batch.addRenewals(createSession(worker.id(), node.incarnation));
+      return 1;
+    }
+    node.registered = true;
+    batch.addRegistrations(Registration.newBuilder().setInfo(node.info).setIncarnation(node.incarnation));
+    return REGISTRATION_WEIGHT;
+  }
+
+  private void readAssignment(@Nullable WorkerState worker) {
+    Node node = worker == null ? null : nodesByName.get(worker.info().getName());
+    if (worker == null || node == null || node.silent) {
+      return;
+    }
+    for (AssignedSlot assigned : worker.slots()) {
+      for (Task task : Slots.getLiveTasks(assigned.slot())) {
+        if (Slots.isStopping(task)) {
+          if (task.getShutdownDelayMs() == 0 && stoppedTaskIds.add(task.getId())) {
+            addReport(findBehavior.apply(assigned.jobName()).stopMs(), node, task, TaskReport.newBuilder().setStopReason(StopReason.JOB_STOPPED));
+          }
+        } else if (!Slots.isStarted(task) && assigned.slot().getPredecessorsCount() == 0 && startedTaskIds.add(task.getId())) {
+          startTask(node, task, node.faulty ? TaskBehavior.START_FAILURE : findBehavior.apply(assigned.jobName()));
+        }
+      }
+    }
+  }
+
+  private void startTask(Node node, Task task, TaskBehavior behavior) {
+    if (behavior.endReason() != StopReason.START_FAILED) {
+      addReport(0, node, task, TaskReport.newBuilder().setReportNumber(1).setHealthy(behavior.healthyMs() == 0));
+    }
+    if (behavior.healthyMs() > 0) {
+      addReport(behavior.healthyMs(), node, task, TaskReport.newBuilder().setReportNumber(2).setHealthy(true));
+    }
+    if (behavior.endReason() != StopReason.NONE) {
+      addReport(behavior.runMs(), node, task, TaskReport.newBuilder().setStopReason(behavior.endReason()).setExitCode(behavior.endReason() == StopReason.COMPLETED ? 0 : 1));
+    }
+  }
+
+  private void addReport(long delayMs, Node node, Task task, TaskReport.Builder report) {
+    dueReports.add(new DueReport(nowMs + delayMs, reportCount++, node, task, report.setTaskId(task.getId()).build()));
+  }
+
+  private static WorkerSession.Builder createSession(int workerId, long incarnation) {
+    return WorkerSession.newBuilder().setWorkerId(workerId).setIncarnation(incarnation);
+  }
+}

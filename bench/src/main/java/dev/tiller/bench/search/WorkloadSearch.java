@@ -1,0 +1,71 @@
+package dev.tiller.bench.search;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Comparators;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Runs workloads from one shared state. Thread-safe. */
+final class WorkloadSearch {
+  /**
+   * What one workload showed.
+   *
+   * @param costliestByKind omits a kind whose steps were all cheap
+   * @param failure what the controller, apply or the planner did wrong, or null
+   */
+  record Outcome(long seed, List<String> actions, long stepCount, long digest, Map<String, Step> costliestByKind, @Nullable RuntimeException failure) {
+    boolean exceedsLimit(long limitNanos) {
+      return costliestByKind.values().stream().anyMatch(step -> step.limited() && step.cpuNanos() > limitNanos);
+    }
+  }
+
+  private static final int MAX_RUN_COUNT = 3;
+
+  private final InProcessCluster.Checkpoint checkpoint;
+  private final double scale;
+
+  WorkloadSearch(double scale) {
+    this.scale = scale;
+    checkpoint = ReferenceState.buildCheckpoint(scale);
+  }
+
+  /**
+   * Page faults, other processes and code that is not compiled yet only add to a step's CPU time. So
+   * a workload with a step above {@code limitNanos} is repeated, and each step counts with its lowest.
+   */
+  Outcome runWorkload(long seed, long limitNanos) {
+    var recorder = new StepRecorder(seed);
+    Map<Long, Step> stepsByIndex = recorder.getStepsByIndex();
+    long digest = 0;
+    try {
+      digest = runActions(seed, recorder);
+      for (int runCount = 1; runCount < MAX_RUN_COUNT && createOutcome(seed, recorder, digest, null).exceedsLimit(limitNanos); runCount++) {
+        var repetition = new StepRecorder(seed);
+        checkState(runActions(seed, repetition) == digest && repetition.getStepCount() == recorder.getStepCount(), "a repetition took other steps");
+        stepsByIndex.keySet().retainAll(repetition.getStepsByIndex().keySet());
+        stepsByIndex.replaceAll((index, step) -> Comparators.min(step, requireNonNull(repetition.getStepsByIndex().get(index)), Step.BY_COST));
+      }
+      return createOutcome(seed, recorder, digest, null);
+    } catch (RuntimeException failure) {
+      stepsByIndex.clear();
+      return createOutcome(seed, recorder, digest, failure);
+    }
+  }
+
+  private long runActions(long seed, StepRecorder recorder) {
+    var workload = new Workload(checkpoint, scale, seed, recorder);
+    workload.runActions();
+    return workload.getState().getDigest();
+  }
+
+  private static Outcome createOutcome(long seed, StepRecorder recorder, long digest, @Nullable RuntimeException failure) {
+    Map<String, Step> costliestByKind = new TreeMap<>();
+    recorder.getStepsByIndex().values().forEach(step -> costliestByKind.merge(step.kind(), step, BinaryOperator.maxBy(Step.BY_COST)));
+    return new Outcome(seed, recorder.listActions(), recorder.getStepCount(), digest, costliestByKind, failure);
+  }
+}
