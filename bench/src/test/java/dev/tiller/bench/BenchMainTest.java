@@ -81,7 +81,7 @@ class BenchMainTest {
         LocalCluster.createCluster(directory, 1, basePort, LocalCluster.ServerLauncher.DEFAULT)) {
       cluster.startServers();
       String clusterOption = "--cluster=" + cluster.getFiles().directory();
-      List<String> options = new ArrayList<>(List.of(clusterOption));
+      List<String> options = new ArrayList<>(List.of(clusterOption, "--serial-changes"));
       for (int port : List.of(basePort + 4, basePort + 5)) {
         String name = "fleet-" + port;
         cluster

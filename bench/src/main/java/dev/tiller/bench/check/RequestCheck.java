@@ -25,7 +25,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks durability and linearizability. Each job is a register with one sequential writer, so the
+ * Checks durability and linearizability. Each job is a register with one ordered writer, so the
  * order of its states is known, and linearizability is local: no search is necessary.
  */
 final class RequestCheck {
@@ -118,13 +118,20 @@ final class RequestCheck {
             .sorted(Comparator.comparingLong(read -> read.sendUs))
             .toList();
     var unfinishedReads = new PriorityQueue<>(Comparator.comparingLong(PlacedRead::ackUs));
+    // The acknowledgement of a change also confirms every earlier one, which may still be
+    // unanswered.
+    long[] confirmedUs = new long[states.size()];
+    long earliestAckUs = History.NEVER;
+    for (int index = states.size() - 1; index >= 0; index--) {
+      earliestAckUs = Math.min(earliestAckUs, states.get(index).change().ackUs);
+      confirmedUs[index] = earliestAckUs;
+    }
     int minIndex = -1;
     for (RequestRecord read : reads) {
       while (!unfinishedReads.isEmpty() && unfinishedReads.element().ackUs() < read.sendUs) {
         minIndex = Math.max(minIndex, unfinishedReads.remove().stateIndex());
       }
-      while (minIndex + 1 < states.size()
-          && states.get(minIndex + 1).change().ackUs < read.sendUs) {
+      while (minIndex + 1 < states.size() && confirmedUs[minIndex + 1] < read.sendUs) {
         minIndex++;
       }
       int index = minIndex;

@@ -67,7 +67,7 @@ public final class BenchmarkRun implements AutoCloseable {
     logger.info("starting in {}", directory);
     try (Closer closer = Closer.create()) {
       Testbed testbed = Testbed.start(trace, options, directory, processes, clock, closer);
-      var replayer = new Replayer(trace, testbed, clock);
+      var replayer = new Replayer(trace, testbed, options.serialChanges, clock);
       closer.register(replayer::close);
       var replay = new FutureTask<>(() -> replayer.replayTrace(monitor));
       Thread.ofPlatform().daemon().name("replay").start(replay);

@@ -214,5 +214,4 @@ final class Fleets implements AutoCloseable {
       task.reason = event.getStopReason();
     }
   }
-
 }

@@ -39,6 +39,11 @@ public final class ReplayOptions {
       description = "Added to each fleet's JVM; {name} becomes the process name. Repeatable.")
   List<String> fleetJvmFlags = new ArrayList<>();
 
+  @Option(
+      names = "--serial-changes",
+      description = "Send a job's change only after its previous one was acknowledged.")
+  boolean serialChanges;
+
   @Option(names = "--no-standby", description = "Give each worker one connection instead of two.")
   boolean withoutStandby;
 

@@ -51,7 +51,7 @@ final class Replayer implements AutoCloseable {
   private final Thread progressPrinter = Thread.ofVirtual().unstarted(this::printProgress);
   private volatile boolean loadFinished;
 
-  Replayer(Trace trace, Testbed testbed, RunClock clock) {
+  Replayer(Trace trace, Testbed testbed, boolean serialChanges, RunClock clock) {
     this.trace = trace;
     this.testbed = testbed;
     this.clock = clock;
@@ -66,12 +66,15 @@ final class Replayer implements AutoCloseable {
             testbed.createSenderConfig(),
             Math.clamp(1 + perSecond / REQUESTS_PER_SECOND_PER_CLIENT, 1, MAX_CLIENT_COUNT),
             maxInFlight == 0 ? DEFAULT_MAX_IN_FLIGHT : maxInFlight,
+            serialChanges,
             clock);
     sender =
         new RequestRouter(
             trace,
             mainSender,
-            windowSize -> new RequestSender(testbed.createSenderConfig(), 1, windowSize, clock));
+            windowSize ->
+                new RequestSender(
+                    testbed.createSenderConfig(), 1, windowSize, serialChanges, clock));
     reasons = new ReasonPoller(testbed.clientConfig(), clock);
     Set<String> systemJobIds =
         trace

@@ -36,8 +36,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends requests through the shipped client, one change of each job at a time, and repeats each
- * under one idempotency key until it has a final response.
+ * Sends requests through the shipped client, until each has a final response. The client keeps the
+ * order of one job's changes. In serial mode this class does, by sending one at a time.
  */
 final class RequestSender implements AutoCloseable {
   private static final Logger logger = LoggerFactory.getLogger(RequestSender.class);
@@ -50,13 +50,17 @@ final class RequestSender implements AutoCloseable {
   /** The sender gives up if no request at all completes for this long. */
   private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(2);
 
+  /** A change that the client gave up could be repeated neither under its key nor in its order. */
+  private static final Duration ORDERED_TIMEOUT = Duration.ofHours(1);
+
   private final List<TillerClient> clients;
   private final RunClock clock;
+  private final boolean serial;
   private final int maxInFlight;
   private final Semaphore window;
   private final String keyPrefix = UUID.randomUUID() + "-";
 
-  /** For each job with a change in flight, the changes that wait for it. */
+  /** In serial mode: for each job with a change in flight, the changes that wait for it. */
   private final Map<String, Queue<RequestRecord>> waitingChanges = new HashMap<>();
 
   private final AtomicLong acknowledgedCount = new AtomicLong();
@@ -64,8 +68,14 @@ final class RequestSender implements AutoCloseable {
   private final AtomicLong refusedCount = new AtomicLong();
   private volatile boolean abandoned;
 
-  RequestSender(ClientConfig config, int clientCount, int maxInFlight, RunClock clock) {
-    this.clients = Stream.generate(() -> new TillerClient(config)).limit(clientCount).toList();
+  RequestSender(
+      ClientConfig config, int clientCount, int maxInFlight, boolean serial, RunClock clock) {
+    this.serial = serial;
+    this.clients =
+        Stream.generate(
+                () -> new TillerClient(serial ? config : config.withTimeout(ORDERED_TIMEOUT)))
+            .limit(clientCount)
+            .toList();
     this.clock = clock;
     this.maxInFlight = maxInFlight;
     this.window = new Semaphore(maxInFlight);
@@ -73,8 +83,7 @@ final class RequestSender implements AutoCloseable {
 
   /** Blocks while the window is full. Latency counts from the scheduled time regardless. */
   void submitRequest(RequestRecord request) throws InterruptedException {
-    if (acquirePermits(1)
-        && (request.event instanceof TraceEvent.Read || tryBeginChange(request))) {
+    if (acquirePermits(1) && (!isSerialChange(request) || tryBeginChange(request))) {
       sendRequest(request);
     }
   }
@@ -123,6 +132,10 @@ final class RequestSender implements AutoCloseable {
     return false;
   }
 
+  private boolean isSerialChange(RequestRecord request) {
+    return serial && !(request.event instanceof TraceEvent.Read);
+  }
+
   private synchronized boolean tryBeginChange(RequestRecord change) {
     Queue<RequestRecord> waiting =
         waitingChanges.putIfAbsent(change.event.jobId(), new ArrayDeque<>(0));
@@ -149,12 +162,12 @@ final class RequestSender implements AutoCloseable {
           case TraceEvent.Stop stop -> Api.stopJob(stop.jobId(), stop.purge());
           case TraceEvent.Read read -> Api.getJob(read.jobId());
         };
-    if (!(request.event instanceof TraceEvent.Read)) {
+    if (isSerialChange(request)) {
       apiRequest = apiRequest.withIdempotencyKey(keyPrefix + request.line);
     }
     var _ =
         clients
-            .get(Math.floorMod(request.line, clients.size()))
+            .get(Math.floorMod(request.event.jobId().hashCode(), clients.size()))
             .executeAsync(apiRequest)
             .whenComplete((result, error) -> handleResponse(request, result, error));
   }
@@ -177,7 +190,12 @@ final class RequestSender implements AutoCloseable {
         logger.warn("line={} status={}: {}", request.line, status, cause.getMessage());
       }
       if (retryable) {
-        RETRY_EXECUTOR.execute(() -> sendRequest(request));
+        if (serial || request.event instanceof TraceEvent.Read) {
+          RETRY_EXECUTOR.execute(() -> sendRequest(request));
+        } else {
+          // The checker reports the change as unacknowledged.
+          window.release();
+        }
         return;
       }
     } else if (result instanceof JobChange change) {
@@ -188,8 +206,11 @@ final class RequestSender implements AutoCloseable {
     request.status = status;
     request.ackUs = clock.readMicros();
     acknowledgedCount.incrementAndGet();
-    RequestRecord next =
-        request.event instanceof TraceEvent.Read ? null : pollNextChange(request.event.jobId());
+    if (!serial
+        && request.ackUs - request.sendUs > ClientConfig.DEFAULT_TIMEOUT.toMillis() * 1_000) {
+      failedCount.incrementAndGet();
+    }
+    RequestRecord next = isSerialChange(request) ? pollNextChange(request.event.jobId()) : null;
     if (next != null) {
       sendRequest(next);
     }

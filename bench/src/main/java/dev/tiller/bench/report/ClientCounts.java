@@ -3,7 +3,7 @@ package dev.tiller.bench.report;
 /**
  * What the clients met on the way to their final responses.
  *
- * @param failedCount calls that the client gave up, and that the replayer then repeated
+ * @param failedCount calls that a client with the default timeout gave up or would have
  * @param overloadedCount responses with status 429
  * @param unavailableCount responses with status 503
  */

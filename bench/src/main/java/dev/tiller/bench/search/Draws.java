@@ -25,7 +25,9 @@ final class Draws {
 
   /** Returns 1 to {@code max}, each order of magnitude equally often, and {@code max} too. */
   int drawMagnitude(int max) {
-    return max <= 1 || drawOneIn(8) ? Math.max(1, max) : (int) Math.pow(max + 1, random.nextDouble());
+    return max <= 1 || drawOneIn(8)
+        ? Math.max(1, max)
+        : (int) Math.pow(max + 1, random.nextDouble());
   }
 
   /** Like {@link #drawMagnitude}, for a count that follows the size of the cluster. */
@@ -42,6 +44,8 @@ final class Draws {
     int count = Math.min(elements.size(), drawMagnitude(maxCount));
     int first = random.nextInt(elements.size() + 1);
     int stride = count == 0 || drawOneIn(2) ? 1 : elements.size() / count;
-    return IntStream.range(0, count).mapToObj(index -> elements.get((first + index * stride) % elements.size())).toList();
+    return IntStream.range(0, count)
+        .mapToObj(index -> elements.get((first + index * stride) % elements.size()))
+        .toList();
   }
 }

@@ -11,6 +11,7 @@ import dev.tiller.core.controller.Tip;
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
+import dev.tiller.core.model.Constraint;
 import dev.tiller.core.model.Entry;
 import dev.tiller.core.model.Evaluation;
 import dev.tiller.core.model.IdempotencyKey;
@@ -52,12 +53,21 @@ final class InProcessCluster implements PlannerPool {
   }
 
   private static final int LEADER_ID = 1;
-private static final List<Integer> SERVER_IDS = List.of(1, 2, 3, 4, 5);
-  private static final List<Member> MEMBERS = SERVER_IDS.stream().map(id -> Member.newBuilder().setId(id).setVoter(true).build()).toList();
+  private static final List<Integer> SERVER_IDS = List.of(1, 2, 3, 4, 5);
+  private static final List<Member> MEMBERS =
+      SERVER_IDS.stream().map(id -> Member.newBuilder().setId(id).setVoter(true).build()).toList();
   private static final int MAX_BATCHES_PER_ROUND = 4;
   private static final int MAX_COMMANDS_PER_ROUND = 64;
   private static final int BUSY_ROUND_MS = 2;
   private static final int IDLE_ROUND_MS = 100;
+
+  // Rough costs, which bound a workload and what the planners answer in one round.
+  private static final int ROUND_US = 300;
+  private static final int ENTRY_BYTES_PER_US = 4;
+  private static final int PLAN_US = 30;
+  private static final int SURVEY_US = 500;
+  private static final int REGEXP_SURVEY_US = 15_000;
+  private static final int PLANNING_US_PER_ROUND = 10_000;
 
   final WorkerModel workers;
   Planners planners = Planners.RESPONSIVE;
@@ -66,16 +76,21 @@ private static final List<Integer> SERVER_IDS = List.of(1, 2, 3, 4, 5);
   private final SplittableRandom random;
   private final Planner planner;
   private final ArrayDeque<Command> commands = new ArrayDeque<>();
-  private final List<Evaluation> evaluations = new ArrayList<>();
+  private final ArrayDeque<Evaluation> evaluations = new ArrayDeque<>();
   private final NavigableMap<Long, Long> sequencesByTime = new TreeMap<>();
   private final ArrayDeque<Runnable> localTasks = new ArrayDeque<>();
-private Tip tip;
+  private Tip tip;
   private Controller controller;
   private ClusterState applied;
   private long nowMs;
   private int droppedEntryCount;
+  private long remainingEffortUs;
 
-  InProcessCluster(Checkpoint checkpoint, long seed, StepRecorder recorder, Function<String, TaskBehavior> findBehavior) {
+  InProcessCluster(
+      Checkpoint checkpoint,
+      long seed,
+      StepRecorder recorder,
+      Function<String, TaskBehavior> findBehavior) {
     this.recorder = recorder;
     applied = checkpoint.state();
     nowMs = checkpoint.nowMs();
@@ -94,13 +109,28 @@ private Tip tip;
   }
 
   void submitCommand(Command.Builder command) {
-    commands.add(command.setIdempotencyKey(IdempotencyKey.newBuilder().setHigh(random.nextLong()).setLow(random.nextLong())).build());
+    commands.add(
+        command
+            .setIdempotencyKey(
+                IdempotencyKey.newBuilder().setHigh(random.nextLong()).setLow(random.nextLong()))
+            .build());
   }
 
   void changeLeader() {
-    evaluations.clear(); localTasks.clear(); tip = new Tip(applied, LEADER_ID, Math.max(applied.getHead().getTerm(), tip == null ? 0 : tip.getTerm()) + 1);
+    evaluations.clear();
+    localTasks.clear();
+    tip =
+        new Tip(
+            applied,
+            LEADER_ID,
+            Math.max(applied.getHead().getTerm(), tip == null ? 0 : tip.getTerm()) + 1);
     setTime();
-    controller = recorder.measureLeaderCall("new_leader", () -> new Controller(tip, this, random.split(), new ControllerCounters(_ -> {}), recorder));
+    controller =
+        recorder.measureLeaderCall(
+            "new_leader",
+            () ->
+                new Controller(
+                    tip, this, random.split(), new ControllerCounters(_ -> {}), recorder));
     recordHistory();
   }
 
@@ -119,23 +149,22 @@ private Tip tip;
   }
 
   /**
-   * Runs for at least {@code minDurationMs}, and then until no work is ready, but for at most {@code
-   * maxRoundCount} rounds. Returns the number of rounds.
+   * Runs for at least {@code minDurationMs}, and then until no work is ready, but only for about
+   * {@code maxEffortMs} of CPU time. That time is estimated, so that a repetition takes equal
+   * steps.
    */
-  @CanIgnoreReturnValue
-  int runRounds(long minDurationMs, int maxRoundCount) {
+  void runRounds(long minDurationMs, long maxEffortMs) {
     long endMs = nowMs + minDurationMs;
     boolean busy = true;
-    int roundCount = 0;
-    while (roundCount < maxRoundCount && (busy || nowMs < endMs)) {
+    remainingEffortUs = maxEffortMs * 1_000;
+    while (remainingEffortUs > 0 && (busy || nowMs < endMs)) {
       nowMs += busy ? BUSY_ROUND_MS : IDLE_ROUND_MS;
       workers.advanceTime(nowMs);
       setTime();
-      recorder.measureLeaderAction("timers_call", () -> controller.handleTimers(this::listAttestations));
+      recorder.measureLeaderAction(
+          "timers_call", () -> controller.handleTimers(this::listAttestations));
       busy = runRound();
-      roundCount++;
     }
-    return roundCount;
   }
 
   @Override
@@ -164,10 +193,15 @@ private Tip tip;
     List<Command> decided = new ArrayList<>();
     decideCommands(workers::pollBatch, MAX_BATCHES_PER_ROUND, decided);
     decideCommands(commands::poll, MAX_COMMANDS_PER_ROUND, decided);
-    boolean moreWork = tip.isEntryFull() || recorder.measureLeaderCall("schedule_call", controller::scheduleJobs);
-    List<Plan> plans = evaluations.stream().map(this::createPlan).toList();
-    evaluations.clear();
+    boolean moreWork =
+        tip.isEntryFull() || recorder.measureLeaderCall("schedule_call", controller::scheduleJobs);
+    List<Plan> plans = new ArrayList<>();
+    for (long endUs = remainingEffortUs - PLANNING_US_PER_ROUND;
+        remainingEffortUs > endUs && !evaluations.isEmpty(); ) {
+      plans.add(createPlan(evaluations.remove()));
+    }
     Entry entry = tip.sealEntry();
+    remainingEffortUs -= ROUND_US + entry.getSerializedSize() / ENTRY_BYTES_PER_US;
     if (droppedEntryCount > 0) {
       droppedEntryCount--;
       tip.restartAt(applied);
@@ -182,34 +216,69 @@ private Tip tip;
     moreWork |= !localTasks.isEmpty();
     for (int count = localTasks.size(); count > 0; count--) {
       localTasks.remove().run();
+      remainingEffortUs -= SURVEY_US;
     }
-    return moreWork || !plans.isEmpty() || !commands.isEmpty() || workers.hasDueReports() || workers.hasPendingRenewals() || controller.getQueuedJobCount() > 0;
+    return moreWork
+        || !plans.isEmpty()
+        || !commands.isEmpty()
+        || workers.hasDueReports()
+        || workers.hasPendingRenewals()
+        || controller.getQueuedJobCount() > 0;
   }
 
-  private void decideCommands(Supplier<@Nullable Command> source, int maxCount, List<Command> decided) {
+  private void decideCommands(
+      Supplier<@Nullable Command> source, int maxCount, List<Command> decided) {
     for (int count = 0; count < maxCount && !tip.isEntryFull(); count++) {
       Command command = source.get();
       if (command == null) {
         return;
       }
       decided.add(command);
-      CommandResult result = recorder.measureLeaderCall("command_call", () -> controller.decideCommand(command, LEADER_ID, applied.getSequence()));
-      checkState(result.getCode() != CommandResult.Code.INTERNAL_ERROR, "command=%s failed: %s", command.getKindCase(), result.getMessage());
+      CommandResult result =
+          recorder.measureLeaderCall(
+              "command_call",
+              () -> controller.decideCommand(command, LEADER_ID, applied.getSequence()));
+      checkState(
+          result.getCode() != CommandResult.Code.INTERNAL_ERROR,
+          "command=%s failed: %s",
+          command.getKindCase(),
+          result.getMessage());
     }
   }
 
   private Plan createPlan(Evaluation evaluation) {
-    return recorder.measureOtherCall("planner", evaluation.getJobName(), () -> requireNonNull(planner.createPlan(applied, evaluation, nowMs * 1_000_000)));
+    Plan plan =
+        recorder.measureOtherCall(
+            "planner",
+            evaluation.getJobName(),
+            () -> requireNonNull(planner.createPlan(applied, evaluation, nowMs * 1_000_000)));
+    remainingEffortUs -= PLAN_US;
+    if (plan.getWorkerIdsCount() < evaluation.getTaskCount()) {
+      boolean matchesRegexp =
+          evaluation.getPlacement().getConstraintsList().stream()
+              .anyMatch(constraint -> constraint.getOperator() == Constraint.Operator.REGEXP);
+      remainingEffortUs -= matchesRegexp ? REGEXP_SURVEY_US : SURVEY_US;
+    }
+    return plan;
   }
 
   /** No workload damages the state, so a rejection or an incident is a fault of the controller. */
   private void applyEntry(Entry entry) {
     byte[] bytes = recorder.measureLeaderCall("encode_entry", entry::toByteArray);
-    EntryApplier.Outcome outcome = recorder.measureOtherCall("follower_apply", bytes.length + " bytes", () -> EntryApplier.applyEntry(applied, bytes));
+    EntryApplier.Outcome outcome =
+        recorder.measureOtherCall(
+            "follower_apply",
+            bytes.length + " bytes",
+            () -> EntryApplier.applyEntry(applied, bytes));
     checkState(outcome instanceof EntryApplier.Applied, "an entry did not apply: %s", outcome);
     applied = outcome.state();
     for (Incident incident : applied.getIncidents()) {
-      checkState(incident.getKind() == Incident.Kind.DUPLICATE_WORKER, "incident kind=%s subject=%s: %s", incident.getKind(), incident.getSubject(), incident.getDetail());
+      checkState(
+          incident.getKind() == Incident.Kind.DUPLICATE_WORKER,
+          "incident kind=%s subject=%s: %s",
+          incident.getKind(),
+          incident.getSubject(),
+          incident.getDetail());
     }
     sequencesByTime.put(nowMs, applied.getSequence());
     workers.observeState(applied);
@@ -220,7 +289,13 @@ private Tip tip;
     for (long elapsedMs : controller.getRequestedElapsedMillis()) {
       Map.Entry<Long, Long> newest = sequencesByTime.floorEntry(nowMs - elapsedMs);
       if (newest != null) {
-        SERVER_IDS.forEach(id -> attestations.add(Attestation.newBuilder().setServerId(id).setSequence(newest.getValue()).setElapsedMs(nowMs - newest.getKey()).build()));
+        SERVER_IDS.forEach(id ->
+            attestations.add(
+                Attestation.newBuilder()
+                    .setServerId(id)
+                    .setSequence(newest.getValue())
+                    .setElapsedMs(nowMs - newest.getKey())
+                    .build()));
       }
     }
     return attestations;

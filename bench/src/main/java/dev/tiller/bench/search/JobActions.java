@@ -32,7 +32,11 @@ final class JobActions {
   private final StepRecorder recorder;
   private final Map<String, JobGroup> groupsByPrefix;
 
-  JobActions(InProcessCluster cluster, Draws draws, StepRecorder recorder, Map<String, JobGroup> groupsByPrefix) {
+  JobActions(
+      InProcessCluster cluster,
+      Draws draws,
+      StepRecorder recorder,
+      Map<String, JobGroup> groupsByPrefix) {
     this.cluster = cluster;
     this.draws = draws;
     this.recorder = recorder;
@@ -45,7 +49,8 @@ final class JobActions {
   }
 
   String submitGroup() {
-    var group = new JobGroup("g" + groupsByPrefix.size(), draws, List.copyOf(groupsByPrefix.values()));
+    var group =
+        new JobGroup("g" + groupsByPrefix.size(), draws, List.copyOf(groupsByPrefix.values()));
     groupsByPrefix.put(group.prefix, group);
     List<JobSpec> specs = group.createSpecs();
     (draws.drawOneIn(4) ? specs.reversed() : specs).forEach(this::putJob);
@@ -65,16 +70,35 @@ final class JobActions {
     boolean purge = draws.drawOneIn(2);
     List<Function<JobState, Command.Builder>> factories =
         List.of(
-            job -> Command.newBuilder().setScaleJob(ScaleJob.newBuilder().setName(job.name()).setCount(count)),
-            job -> Command.newBuilder().setStopJob(StopJob.newBuilder().setName(job.name()).setPurge(purge)),
-            job -> Command.newBuilder().setRevertJob(RevertJob.newBuilder().setName(job.name()).setVersion(job.versions().getFirst().getVersion())),
+            job ->
+                Command.newBuilder()
+                    .setScaleJob(ScaleJob.newBuilder().setName(job.name()).setCount(count)),
+            job ->
+                Command.newBuilder()
+                    .setStopJob(StopJob.newBuilder().setName(job.name()).setPurge(purge)),
+            job ->
+                Command.newBuilder()
+                    .setRevertJob(
+                        RevertJob.newBuilder()
+                            .setName(job.name())
+                            .setVersion(job.versions().getFirst().getVersion())),
             job -> Command.newBuilder().setPromoteJob(PromoteJob.newBuilder().setName(job.name())),
-            job -> Command.newBuilder().setRebalanceJob(RebalanceJob.newBuilder().setName(job.name())),
-job -> Command.newBuilder().setDispatchJob(DispatchJob.newBuilder().setName(job.name())),
+            job ->
+                Command.newBuilder().setRebalanceJob(RebalanceJob.newBuilder().setName(job.name())),
+            job ->
+                Command.newBuilder().setDispatchJob(DispatchJob.newBuilder().setName(job.name())),
             job -> Command.newBuilder().setPutJob(PutJob.newBuilder().setSpec(createUpdate(job))));
     List<Command.Builder> commands = jobs.stream().map(draws.drawElement(factories)).toList();
     commands.forEach(cluster::submitCommand);
-    return jobs.isEmpty() ? "nothing" : "%s of %d jobs from %s (count=%d purge=%s)".formatted(commands.getFirst().getKindCase(), jobs.size(), jobs.getFirst().name(), count, purge);
+    return jobs.isEmpty()
+        ? "nothing"
+        : "%s of %d jobs from %s (count=%d purge=%s)"
+            .formatted(
+                commands.getFirst().getKindCase(),
+                jobs.size(),
+                jobs.getFirst().name(),
+                count,
+                purge);
   }
 
   String scaleRepeatedly() {
@@ -84,7 +108,10 @@ job -> Command.newBuilder().setDispatchJob(DispatchJob.newBuilder().setName(job.
     int baseCount = job == null ? 0 : Math.max(0, job.getSpec().getCount() - 100);
     int changeCount = draws.drawMagnitude(2_000);
     for (int index = 0; index < changeCount; index++) {
-      cluster.submitCommand(Command.newBuilder().setScaleJob(ScaleJob.newBuilder().setName(name).setCount(baseCount + draws.drawIndex(100))));
+      cluster.submitCommand(
+          Command.newBuilder()
+              .setScaleJob(
+                  ScaleJob.newBuilder().setName(name).setCount(baseCount + draws.drawIndex(100))));
     }
     return "scale %s %d times around count=%d".formatted(name, changeCount, baseCount);
   }
@@ -94,9 +121,18 @@ job -> Command.newBuilder().setDispatchJob(DispatchJob.newBuilder().setName(job.
     List<JobState> jobs = drawJobs();
     for (JobState job : jobs) {
       cluster.submitCommand(Command.newBuilder().setReadBarrier(ReadBarrier.getDefaultInstance()));
-      recorder.measureOtherCall("read_job", job.name(), () -> JobViews.renderDetail(now.state(), job, Visibility.REDACTED, now.nowMs()));
+      recorder.measureOtherCall(
+          "read_job",
+          job.name(),
+          () -> JobViews.renderDetail(now.state(), job, Visibility.REDACTED, now.nowMs()));
     }
-    jobs.stream().limit(1).forEach(job -> recorder.measureOtherCall("read_plan", job.name(), () -> JobPreview.previewJob(now.state(), createUpdate(job), now.nowMs())));
+    jobs.stream()
+        .limit(1)
+        .forEach(job ->
+            recorder.measureOtherCall(
+                "read_plan",
+                job.name(),
+                () -> JobPreview.previewJob(now.state(), createUpdate(job), now.nowMs())));
     return "read %d jobs".formatted(jobs.size());
   }
 
@@ -118,9 +154,20 @@ job -> Command.newBuilder().setDispatchJob(DispatchJob.newBuilder().setName(job.
   private List<JobState> drawJobs() {
     ClusterState state = cluster.getState();
     if (!draws.drawOneIn(3)) {
-      return drawGroup().listNames().stream().map(state::findVisibleJob).filter(Objects::nonNull).toList();
+      return drawGroup().listNames().stream()
+          .map(state::findVisibleJob)
+          .filter(Objects::nonNull)
+          .toList();
     }
-    List<JobState> jobs = Streams.stream(state.getJobs()).filter(JobState::isVisible).sorted(Comparator.<JobState>comparingInt(job -> -job.slots().size()).thenComparing(JobState::name)).toList();
-    return draws.drawOneIn(3) ? jobs.stream().limit(draws.drawMagnitude(30)).toList() : draws.drawSubset(jobs, MAX_JOB_COUNT);
+    List<JobState> jobs =
+        Streams.stream(state.getJobs())
+            .filter(JobState::isVisible)
+            .sorted(
+                Comparator.<JobState>comparingInt(job -> -job.slots().size())
+                    .thenComparing(JobState::name))
+            .toList();
+    return draws.drawOneIn(3)
+        ? jobs.stream().limit(draws.drawMagnitude(30)).toList()
+        : draws.drawSubset(jobs, MAX_JOB_COUNT);
   }
 }

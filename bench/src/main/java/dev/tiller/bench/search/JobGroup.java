@@ -42,7 +42,10 @@ final class JobGroup {
     this.prefix = prefix;
     this.draws = draws;
     type = draws.drawElement(List.of("service", "service", "service", "batch", "batch", "system"));
-    jobCount = type.equals("system") ? draws.drawMagnitude(MAX_SYSTEM_JOB_COUNT) : draws.drawCount(MAX_JOB_COUNT);
+    jobCount =
+        type.equals("system")
+            ? draws.drawMagnitude(MAX_SYSTEM_JOB_COUNT)
+            : draws.drawCount(MAX_JOB_COUNT);
     maxCount = MAX_TASK_COUNT / jobCount;
     fields.put("type", type);
     drawCount();
@@ -63,20 +66,36 @@ final class JobGroup {
     String json = ApiJson.MAPPER.writeValueAsString(fields);
     return IntStream.range(0, jobCount)
         .mapToObj(index -> {
-          String own = json.replace(INDEX, String.valueOf(index)).replace(prefix + "-" + PREVIOUS_INDEX, index == 0 ? "absent" : prefix + "-" + (index - 1));
-          return JobSpecParser.parseJob(prefix + "-" + index, ApiJson.MAPPER.readValue(own.replace("[\"absent\"]", "[]"), JobDefinition.class));
+          String own =
+              json.replace(INDEX, String.valueOf(index))
+                  .replace(
+                      prefix + "-" + PREVIOUS_INDEX,
+                      index == 0 ? "absent" : prefix + "-" + (index - 1));
+          return JobSpecParser.parseJob(
+              prefix + "-" + index,
+              ApiJson.MAPPER.readValue(own.replace("[\"absent\"]", "[]"), JobDefinition.class));
         })
         .toList();
   }
 
   /** Changes one aspect of the jobs. */
   void drawChange() {
-    draws.<Runnable>drawElement(List.of(this::drawRevision, this::drawRevision, this::drawCount, this::drawResources, this::drawPlacement, this::drawPolicies)).run();
+    draws
+        .<Runnable>drawElement(
+            List.of(
+                this::drawRevision,
+                this::drawRevision,
+                this::drawCount,
+                this::drawResources,
+                this::drawPlacement,
+                this::drawPolicies))
+        .run();
   }
 
   @Override
   public String toString() {
-    Map<String, String> abbreviated = Maps.transformValues(fields, value -> Ascii.truncate(String.valueOf(value), 140, "..."));
+    Map<String, String> abbreviated =
+        Maps.transformValues(fields, value -> Ascii.truncate(String.valueOf(value), 140, "..."));
     return "%d jobs %s-* %s %s".formatted(jobCount, prefix, abbreviated, behavior);
   }
 
@@ -90,32 +109,78 @@ final class JobGroup {
     fields.put("command", List.of("./task", "--revision=" + draws.drawIndex(1_000_000)));
     if (draws.drawOneIn(5)) {
       int variableCount = draws.drawMagnitude(250);
-      String value = "v".repeat(draws.drawMagnitude(Math.min(60_000, MAX_TOTAL_SPEC_BYTES / jobCount) / variableCount));
-      fields.put("env", IntStream.range(0, variableCount).boxed().collect(Collectors.toMap(index -> "V" + index, _ -> value + INDEX, (first, _) -> first, TreeMap::new)));
+      String value =
+          "v"
+              .repeat(
+                  draws.drawMagnitude(
+                      Math.min(60_000, MAX_TOTAL_SPEC_BYTES / jobCount) / variableCount));
+      fields.put(
+          "env",
+          IntStream.range(0, variableCount)
+              .boxed()
+              .collect(
+                  Collectors.toMap(
+                      index -> "V" + index,
+                      _ -> value + INDEX,
+                      (first, _) -> first,
+                      TreeMap::new)));
     }
     StopReason normalEnd = type.equals("batch") ? StopReason.COMPLETED : StopReason.NONE;
     behavior =
         new TaskBehavior(
-            draws.drawOneIn(4) ? draws.drawElement(List.of(StopReason.FAILED, StopReason.START_FAILED, StopReason.UNHEALTHY)) : normalEnd,
+            draws.drawOneIn(4)
+                ? draws.drawElement(
+                    List.of(StopReason.FAILED, StopReason.START_FAILED, StopReason.UNHEALTHY))
+                : normalEnd,
             draws.drawMagnitude(20_000),
             draws.drawElement(List.of(0L, 0L, 0L, 50L, 3_000L, TaskBehavior.NEVER)),
             draws.drawElement(List.of(0L, 0L, 0L, 200L, 10_000L)));
   }
 
   private void drawResources() {
-    List<String> ports = IntStream.range(0, draws.drawOneIn(4) ? draws.drawMagnitude(16) : 0).mapToObj(index -> "port" + index).toList();
-    String memory = draws.drawOneIn(4) ? "1" + INDEX + "MiB" : draws.drawMagnitude(draws.drawOneIn(6) ? 200_000 : 2_000) + "MiB";
-    fields.put("resources", new TreeMap<>(Map.of("cpu", draws.drawMagnitude(draws.drawOneIn(3) ? 40_000 : 200) + "m", "memory", memory, "ports", ports)));
+    List<String> ports =
+        IntStream.range(0, draws.drawOneIn(4) ? draws.drawMagnitude(16) : 0)
+            .mapToObj(index -> "port" + index)
+            .toList();
+    String memory =
+        draws.drawOneIn(4)
+            ? "1" + INDEX + "MiB"
+            : draws.drawMagnitude(draws.drawOneIn(6) ? 200_000 : 2_000) + "MiB";
+    fields.put(
+        "resources",
+        new TreeMap<>(
+            Map.of(
+                "cpu",
+                draws.drawMagnitude(draws.drawOneIn(3) ? 40_000 : 200) + "m",
+                "memory",
+                memory,
+                "ports",
+                ports)));
   }
 
   private void drawPlacement() {
     List<JobDefinition.Constraint> constraints = new ArrayList<>();
-    for (int count = draws.drawOneIn(2) ? 0 : draws.drawMagnitude(draws.drawOneIn(8) ? 32 : 2); count > 0; count--) {
+    for (int count = draws.drawOneIn(2) ? 0 : draws.drawMagnitude(draws.drawOneIn(8) ? 32 : 2);
+        count > 0;
+        count--) {
       constraints.add(drawConstraint());
     }
     fields.put("constraints", constraints.stream().distinct().toList());
-    fields.put("datacenters", draws.drawElement(List.of(List.of(), List.of(), List.of("dc1"), List.of("dc2", "dc3"), List.of("dc*"), List.of("dc" + INDEX), listValues("dc", draws.drawMagnitude(jobCount > 1_000 ? 10 : 1_000)))));
-    setSometimes("spread", type.equals("system") ? 0 : 3, draws.drawElement(List.of("datacenter", "meta.zone", "meta.rack", "name")));
+    fields.put(
+        "datacenters",
+        draws.drawElement(
+            List.of(
+                List.of(),
+                List.of(),
+                List.of("dc1"),
+                List.of("dc2", "dc3"),
+                List.of("dc*"),
+                List.of("dc" + INDEX),
+                listValues("dc", draws.drawMagnitude(jobCount > 1_000 ? 10 : 1_000)))));
+    setSometimes(
+        "spread",
+        type.equals("system") ? 0 : 3,
+        draws.drawElement(List.of("datacenter", "meta.zone", "meta.rack", "name")));
   }
 
   private JobDefinition.Constraint drawConstraint() {
@@ -123,10 +188,24 @@ final class JobGroup {
       case 0 -> new JobDefinition.Constraint("meta.class", "=", "ssd", null);
       case 1 -> new JobDefinition.Constraint("meta.rack", "=", "r" + INDEX, null);
       case 2 -> new JobDefinition.Constraint("meta.site", "=", "site-" + INDEX, null);
-      case 3 -> new JobDefinition.Constraint("meta.rack", "!=", "r" + draws.drawElement(List.of(INDEX, "1", "2")), null);
-      case 4 -> new JobDefinition.Constraint("meta.rack", "in", null, listValues("r", draws.drawMagnitude(jobCount > 100 ? 20 : 1_000)));
-      case 5 -> new JobDefinition.Constraint("name", "regexp", "^w-z[0-9]+-r[0-9]+-.*gpu" + INDEX + "$", null);
-      case 6 -> new JobDefinition.Constraint("name", "regexp", "(r" + INDEX + "|[a-z0-9]{1," + draws.drawMagnitude(40) + "}-[0-9]*[1-8])$", null);
+      case 3 ->
+          new JobDefinition.Constraint(
+              "meta.rack", "!=", "r" + draws.drawElement(List.of(INDEX, "1", "2")), null);
+      case 4 ->
+          new JobDefinition.Constraint(
+              "meta.rack",
+              "in",
+              null,
+              listValues("r", draws.drawMagnitude(jobCount > 100 ? 20 : 1_000)));
+      case 5 ->
+          new JobDefinition.Constraint(
+              "name", "regexp", "^w-z[0-9]+-r[0-9]+-.*gpu" + INDEX + "$", null);
+      case 6 ->
+          new JobDefinition.Constraint(
+              "name",
+              "regexp",
+              "(r" + INDEX + "|[a-z0-9]{1," + draws.drawMagnitude(40) + "}-[0-9]*[1-8])$",
+              null);
       case 7 -> new JobDefinition.Constraint("meta.zone", "regexp", "^z[4-9]$", null);
       default -> new JobDefinition.Constraint(null, "distinct_hosts", null, null);
     };
@@ -135,7 +214,14 @@ final class JobGroup {
   private void drawPolicies() {
     fields.put("priority", draws.drawElement(List.of(0, 20, 50, 50, 80, 100, 1_000)));
     setSometimes("lease", 4, draws.drawElement(List.of("5s", "7s", "1m", "5m")));
-    setSometimes("restart", 2, new JobDefinition.Restart(draws.drawIndex(4), "10ms", draws.drawElement(List.of("10ms", "1s", "1m")), 1 + draws.drawIndex(3)));
+    setSometimes(
+        "restart",
+        2,
+        new JobDefinition.Restart(
+            draws.drawIndex(4),
+            "10ms",
+            draws.drawElement(List.of("10ms", "1s", "1m")),
+            1 + draws.drawIndex(3)));
     if (type.equals("batch")) {
       return;
     }
@@ -158,10 +244,24 @@ final class JobGroup {
   }
 
   private void drawBatchFields(List<JobGroup> earlierGroups) {
-    setSometimes("schedule", 4, new JobDefinition.Schedule(draws.drawElement(List.of("* * * * *", "30 1 * * *", "0 0 29 2 *")), draws.drawElement(List.of("UTC", "America/New_York")), draws.drawElement(List.of(JobDefinition.Overlap.values()))));
+    setSometimes(
+        "schedule",
+        4,
+        new JobDefinition.Schedule(
+            draws.drawElement(List.of("* * * * *", "30 1 * * *", "0 0 29 2 *")),
+            draws.drawElement(List.of("UTC", "America/New_York")),
+            draws.drawElement(List.of(JobDefinition.Overlap.values()))));
     setSometimes("parameters", 6, new JobDefinition.Parameters(null, List.of("REGION")));
     String other = earlierGroups.isEmpty() ? "missing" : draws.drawElement(earlierGroups).prefix;
-    setSometimes("depends_on", 2, draws.drawElement(List.of(List.of(prefix + "-" + PREVIOUS_INDEX), List.of(other + "-0"), List.of(other + "-" + INDEX), listValues(other + "-", draws.drawMagnitude(64)))));
+    setSometimes(
+        "depends_on",
+        2,
+        draws.drawElement(
+            List.of(
+                List.of(prefix + "-" + PREVIOUS_INDEX),
+                List.of(other + "-0"),
+                List.of(other + "-" + INDEX),
+                listValues(other + "-", draws.drawMagnitude(64)))));
   }
 
   /** Sets the field once in {@code oneIn} calls, or never for 0, and otherwise removes it. */

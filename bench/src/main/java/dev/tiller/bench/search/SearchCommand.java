@@ -10,6 +10,7 @@ import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -26,71 +27,112 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** {@code tiller-bench search}. */
-@Command(name = "search", description = "Run seeded workloads in one process, and report the most expensive steps.")
+@Command(
+    name = "search",
+    description = "Run seeded workloads in one process, and report the most expensive steps.")
 public final class SearchCommand implements Callable<Integer> {
   private static final int EXAMPLES_PER_KIND = 3;
 
   @Spec private @Nullable CommandSpec command;
 
-  @Option(names = "--seed", paramLabel = "N", description = "Of the first workload. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Of the first workload. Default: ${DEFAULT-VALUE}.")
   private long firstSeed = 1;
 
   @Option(names = "--workloads", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   private int workloadCount = 1_000;
 
-  @Option(names = "--warm-up", paramLabel = "N", description = "Workloads that run first, unmeasured. Default: ${DEFAULT-VALUE}.")
+  @Option(
+      names = "--warm-up",
+      paramLabel = "N",
+      description = "Workloads that run first, unmeasured. Default: ${DEFAULT-VALUE}.")
   private int warmUpCount = 16;
 
   @Option(names = "--scale", paramLabel = "F", description = "Multiplies counts. Default: 1.")
   private double scale = 1;
 
-  @Option(names = "--limit-ms", paramLabel = "MS", description = "The most CPU time of one step. Default: 5.")
+  @Option(
+      names = "--limit-ms",
+      paramLabel = "MS",
+      description = "The most CPU time of one step. Default: 5.")
   private double limitMs = 5;
 
   @Option(names = "--threads", paramLabel = "N", description = "Default: half of the cores.")
   private int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
 
-  @Option(names = "--verbose", description = "Print each workload's actions.")
+  @Option(
+      names = "--verbose",
+      description = "Print each workload's actions, and the stacks of slow steps.")
   private boolean verbose;
 
   @Override
   public Integer call() throws InterruptedException, ExecutionException {
-    checkArgument(workloadCount > 0 && threadCount > 0 && warmUpCount >= 0, "--workloads and --threads must be positive, and --warm-up must not be negative");
+    checkArgument(
+        workloadCount > 0 && threadCount > 0 && warmUpCount >= 0,
+        "--workloads and --threads must be positive, and --warm-up must not be negative");
     PrintWriter output = requireNonNull(command).commandLine().getOut();
     long limitNanos = Math.round(limitMs * 1e6);
     var stopwatch = Stopwatch.createStarted();
     var search = new WorkloadSearch(scale);
     runWorkloads(search, -warmUpCount, warmUpCount, Long.MAX_VALUE, _ -> {});
     List<WorkloadSearch.Outcome> outcomes = new ArrayList<>();
-    runWorkloads(search, firstSeed, workloadCount, limitNanos, outcome -> {
-      outcomes.add(outcome);
-      printOutcome(output, outcome, limitNanos);
-    });
+    runWorkloads(
+        search,
+        firstSeed,
+        workloadCount,
+        limitNanos,
+        outcome -> {
+          outcomes.add(outcome);
+          printOutcome(output, search, outcome, limitNanos);
+        });
     printCostliestSteps(output, outcomes, limitNanos);
-    long slowCount = outcomes.stream().filter(outcome -> outcome.exceedsLimit(limitNanos)).count();
+    long slowCount =
+        outcomes.stream().filter(outcome -> !outcome.listSlowSteps(limitNanos).isEmpty()).count();
     long failedCount = outcomes.stream().filter(outcome -> outcome.failure() != null).count();
-    output.printf("workloads=%d steps=%d over_limit=%d failed=%d seconds=%d%n", workloadCount, outcomes.stream().mapToLong(WorkloadSearch.Outcome::stepCount).sum(), slowCount, failedCount, stopwatch.elapsed().toSeconds());
+    output.printf(
+        "workloads=%d steps=%d over_limit=%d failed=%d seconds=%d%n",
+        workloadCount,
+        outcomes.stream().mapToLong(WorkloadSearch.Outcome::stepCount).sum(),
+        slowCount,
+        failedCount,
+        stopwatch.elapsed().toSeconds());
     return slowCount + failedCount == 0 ? 0 : 1;
   }
 
   /** Passes the outcomes to {@code consumer} one at a time, as they complete. */
-  private void runWorkloads(WorkloadSearch search, long seed, int count, long limitNanos, Consumer<WorkloadSearch.Outcome> consumer) throws InterruptedException, ExecutionException {
+  private void runWorkloads(
+      WorkloadSearch search,
+      long seed,
+      int count,
+      long limitNanos,
+      Consumer<WorkloadSearch.Outcome> consumer)
+      throws InterruptedException, ExecutionException {
     try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
       var completed = new ExecutorCompletionService<WorkloadSearch.Outcome>(executor);
-      LongStream.range(seed, seed + count).forEach(next -> {
-        var _ = completed.submit(() -> search.runWorkload(next, limitNanos));
-      });
+      LongStream.range(seed, seed + count)
+          .forEach(next -> {
+            var _ = completed.submit(() -> search.runWorkload(next, limitNanos));
+          });
       for (int index = 0; index < count; index++) {
         consumer.accept(completed.take().get());
       }
     }
   }
 
-  private void printOutcome(PrintWriter output, WorkloadSearch.Outcome outcome, long limitNanos) {
+  private void printOutcome(
+      PrintWriter output, WorkloadSearch search, WorkloadSearch.Outcome outcome, long limitNanos) {
     if (verbose) {
       outcome.actions().forEach(action -> output.printf("seed=%d %s%n", outcome.seed(), action));
     }
-    outcome.costliestByKind().values().stream().filter(step -> step.limited() && step.cpuNanos() > limitNanos).forEach(step -> output.println("SLOW " + formatStep(step)));
+    List<Step> slowSteps = outcome.listSlowSteps(limitNanos);
+    Map<Long, List<String>> stacks =
+        verbose && !slowSteps.isEmpty() ? search.sampleStacks(outcome.seed(), slowSteps) : Map.of();
+    for (Step step : slowSteps) {
+      output.println("SLOW " + formatStep(step));
+      stacks.getOrDefault(step.index(), List.of()).forEach(stack -> output.println("    " + stack));
+    }
     if (outcome.failure() != null) {
       output.printf("FAILED seed=%d after: %s%n", outcome.seed(), outcome.actions().getLast());
       outcome.failure().printStackTrace(output);
@@ -98,18 +140,33 @@ public final class SearchCommand implements Callable<Integer> {
     output.flush();
   }
 
-  private static void printCostliestSteps(PrintWriter output, List<WorkloadSearch.Outcome> outcomes, long limitNanos) {
+  private static void printCostliestSteps(
+      PrintWriter output, List<WorkloadSearch.Outcome> outcomes, long limitNanos) {
     outcomes.stream()
         .flatMap(outcome -> outcome.costliestByKind().values().stream())
         .sorted(Step.BY_COST.reversed())
         .collect(groupingBy(Step::kind, TreeMap::new, Collectors.toList()))
         .forEach((kind, steps) -> {
-          output.printf("%s%s: above the limit in %d workloads%n", kind, steps.getFirst().limited() ? "" : " (not limited)", steps.stream().filter(step -> step.cpuNanos() > limitNanos).count());
-          steps.stream().limit(EXAMPLES_PER_KIND).forEach(step -> output.println("  " + formatStep(step)));
+          output.printf(
+              "%s%s: above the limit in %d workloads%n",
+              kind,
+              steps.getFirst().limited() ? "" : " (not limited)",
+              steps.stream().filter(step -> step.cpuNanos() > limitNanos).count());
+          steps.stream()
+              .limit(EXAMPLES_PER_KIND)
+              .forEach(step -> output.println("  " + formatStep(step)));
         });
   }
 
   private static String formatStep(Step step) {
-    return String.format(Locale.ROOT, "%7.2f ms kind=%s seed=%d step=%d subject=\"%s\" after: %s", step.cpuNanos() / 1e6, step.kind(), step.seed(), step.index(), step.subject(), Ascii.truncate(step.action(), 100, "..."));
+    return String.format(
+        Locale.ROOT,
+        "%7.2f ms kind=%s seed=%d step=%d subject=\"%s\" after: %s",
+        step.cpuNanos() / 1e6,
+        step.kind(),
+        step.seed(),
+        step.index(),
+        step.subject(),
+        Ascii.truncate(step.action(), 100, "..."));
   }
 }

@@ -22,7 +22,8 @@ final class StepRecorder implements StepListener {
   private final long seed;
   private final Map<Long, Step> stepsByIndex = new HashMap<>();
   private final List<String> actions = new ArrayList<>(List.of("start"));
-  private long stepCount;
+
+  private volatile long stepCount;
   private long stepStartNanos;
 
   /** The CPU time of all steps that the controller has reported. */
@@ -44,6 +45,7 @@ final class StepRecorder implements StepListener {
     return stepsByIndex;
   }
 
+  /** Returns the index that the running step will have. Any thread may call it. */
   long getStepCount() {
     return stepCount;
   }
@@ -54,10 +56,14 @@ final class StepRecorder implements StepListener {
   }
 
   void measureLeaderAction(String kind, Runnable action) {
-    measureCall(kind, true, "", () -> {
-      action.run();
-      return kind;
-    });
+    measureCall(
+        kind,
+        true,
+        "",
+        () -> {
+          action.run();
+          return kind;
+        });
   }
 
   /** Measures work that runs on another thread or server. */
@@ -87,9 +93,20 @@ final class StepRecorder implements StepListener {
   }
 
   private void addStep(String kind, boolean limited, String subject, long cpuNanos) {
-    long index = stepCount++;
+    long index = stepCount;
+    stepCount = index + 1;
+
     if (cpuNanos >= MIN_RECORDED_NANOS) {
-      stepsByIndex.put(index, new Step(seed, index, kind.toLowerCase(Locale.ROOT), limited, subject, actions.getLast(), cpuNanos));
+      stepsByIndex.put(
+          index,
+          new Step(
+              seed,
+              index,
+              kind.toLowerCase(Locale.ROOT),
+              limited,
+              subject,
+              actions.getLast(),
+              cpuNanos));
     }
   }
 }

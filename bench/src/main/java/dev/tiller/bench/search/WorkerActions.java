@@ -40,11 +40,13 @@ final class WorkerActions {
   String changeWorkers() {
     List<WorkerModel.Node> allNodes = cluster.workers.listNodes();
     if (previousNodes.isEmpty() || draws.drawOneIn(2)) {
-      previousNodes = draws.drawSubset(allNodes, draws.drawOneIn(10) ? allNodes.size() : allNodes.size() / 5);
+      previousNodes =
+          draws.drawSubset(allNodes, draws.drawOneIn(10) ? allNodes.size() : allNodes.size() / 5);
     }
     Change change = draws.drawElement(List.of(Change.values()));
     previousNodes.forEach(node -> changeWorker(node, change));
-    return "%s of %d workers from %s".formatted(change, previousNodes.size(), previousNodes.getFirst().info.getName());
+    return "%s of %d workers from %s"
+        .formatted(change, previousNodes.size(), previousNodes.getFirst().info.getName());
   }
 
   /** Each new worker is at a site to which jobs may be pinned. */
@@ -53,8 +55,19 @@ final class WorkerActions {
     int count = draws.drawCount(1_000);
     int coreCount = draws.drawElement(List.of(1, 32, 32, 256, 4_096));
     for (int index = 0; index < count; index++) {
-      var group = new TraceEvent.AddWorkers(0, MEASURE, 1, "", "dc" + index % 5, 1_000 * coreCount, 4_096 * coreCount, Map.of("site", "site-" + index, "rack", "r" + index));
-      cluster.workers.addWorker(new WorkerRecord(0, "w-z0-r0-%d-gpu%d".formatted(nodes.size(), index), group, 0).createInfo());
+      var group =
+          new TraceEvent.AddWorkers(
+              0,
+              MEASURE,
+              1,
+              "",
+              "dc" + index % 5,
+              1_000 * coreCount,
+              4_096 * coreCount,
+              Map.of("site", "site-" + index, "rack", "r" + index));
+      cluster.workers.addWorker(
+          new WorkerRecord(0, "w-z0-r0-%d-gpu%d".formatted(nodes.size(), index), group, 0)
+              .createInfo());
     }
     previousNodes = List.copyOf(nodes.subList(nodes.size() - count, nodes.size()));
     return "add %d workers of %d cores".formatted(count, coreCount);
@@ -78,18 +91,28 @@ final class WorkerActions {
         workers.reconnectWorker(node);
       }
       case SHRINK -> {
-        node.info = node.info.toBuilder().setCpuMillis(Math.ceilDiv(node.info.getCpuMillis(), 2)).build();
+        node.info =
+            node.info.toBuilder().setCpuMillis(Math.ceilDiv(node.info.getCpuMillis(), 2)).build();
         workers.reconnectWorker(node);
       }
       case FAIL_TASKS -> node.faulty = !node.faulty;
       case REMOVE -> {
         workers.silenceWorker(node, true);
-        cluster.submitCommand(Command.newBuilder().setRemoveWorker(RemoveWorker.newBuilder().setName(node.info.getName()).setForce(true)));
+        cluster.submitCommand(
+            Command.newBuilder()
+                .setRemoveWorker(
+                    RemoveWorker.newBuilder().setName(node.info.getName()).setForce(true)));
       }
     }
   }
 
   private void setDrain(WorkerModel.Node node, boolean enabled, Duration deadline) {
-    cluster.submitCommand(Command.newBuilder().setDrainWorker(DrainWorker.newBuilder().setName(node.info.getName()).setEnable(enabled).setDeadlineMs(deadline.toMillis())));
+    cluster.submitCommand(
+        Command.newBuilder()
+            .setDrainWorker(
+                DrainWorker.newBuilder()
+                    .setName(node.info.getName())
+                    .setEnable(enabled)
+                    .setDeadlineMs(deadline.toMillis())));
   }
 }

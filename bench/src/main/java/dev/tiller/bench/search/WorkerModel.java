@@ -2,6 +2,7 @@ package dev.tiller.bench.search;
 
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.Registration;
+import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
@@ -10,7 +11,6 @@ import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.core.model.WorkerReports;
 import dev.tiller.core.model.WorkerSession;
-import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.IntTrie;
 import dev.tiller.core.state.WorkerState;
@@ -57,7 +57,9 @@ final class WorkerModel {
   private final Function<String, TaskBehavior> findBehavior;
   private final SequencedSet<Node> renewingNodes = new LinkedHashSet<>();
   private final SequencedSet<Node> disconnectedNodes = new LinkedHashSet<>();
-  private final PriorityQueue<DueReport> dueReports = new PriorityQueue<>(Comparator.comparingLong(DueReport::atMs).thenComparingLong(DueReport::order));
+  private final PriorityQueue<DueReport> dueReports =
+      new PriorityQueue<>(
+          Comparator.comparingLong(DueReport::atMs).thenComparingLong(DueReport::order));
   private final LongSet startedTaskIds = new LongOpenHashSet();
   private final LongSet stoppedTaskIds = new LongOpenHashSet();
   private ClusterState state;
@@ -68,7 +70,9 @@ final class WorkerModel {
     this.state = state;
     this.nowMs = nowMs;
     this.findBehavior = findBehavior;
-    state.getWorkers().forEach(worker -> addNode(worker.info(), worker.incarnation()).registered = true);
+    state
+        .getWorkers()
+        .forEach(worker -> addNode(worker.info(), worker.incarnation()).registered = true);
   }
 
   List<Node> listNodes() {
@@ -84,7 +88,7 @@ final class WorkerModel {
     node.silent = false;
     node.registered = false;
     renewingNodes.add(node);
-    readAssignment(state.findWorker(node.info.getName()));
+    readAssignment(null, state.findWorker(node.info.getName()));
   }
 
   void silenceWorker(Node node, boolean closesConnection) {
@@ -97,12 +101,15 @@ final class WorkerModel {
   void observeState(ClusterState newState) {
     IntTrie<WorkerState> previous = state.getWorkers();
     state = newState;
-    state.getWorkers().forEachChangedKey(previous, id -> readAssignment(state.findWorker(id)));
+    state
+        .getWorkers()
+        .forEachChangedKey(previous, id -> readAssignment(previous.get(id), state.findWorker(id)));
   }
 
   /** Each worker renews at its own offset within the interval. */
   void advanceTime(long newNowMs) {
-    long first = Math.max(nowMs, newNowMs - RENEWAL_INTERVAL_MS) * nodes.size() / RENEWAL_INTERVAL_MS;
+    long first =
+        Math.max(nowMs, newNowMs - RENEWAL_INTERVAL_MS) * nodes.size() / RENEWAL_INTERVAL_MS;
     for (long turn = first; turn < newNowMs * nodes.size() / RENEWAL_INTERVAL_MS; turn++) {
       renewingNodes.add(nodes.get((int) (turn % nodes.size())));
     }
@@ -137,7 +144,10 @@ final class WorkerModel {
         startedTaskIds.remove(task.getId());
         stoppedTaskIds.remove(task.getId());
       } else if (due.node().incarnation == task.getIncarnation()) {
-        batch.addReports(WorkerReports.newBuilder().setSession(createSession(task.getWorkerId(), task.getIncarnation())).addReports(due.report()));
+        batch.addReports(
+            WorkerReports.newBuilder()
+                .setSession(createSession(task.getWorkerId(), task.getIncarnation()))
+                .addReports(due.report()));
         weight++;
       }
     }
@@ -161,42 +171,73 @@ final class WorkerModel {
       return 1;
     }
     node.registered = true;
-    batch.addRegistrations(Registration.newBuilder().setInfo(node.info).setIncarnation(node.incarnation));
+    batch.addRegistrations(
+        Registration.newBuilder().setInfo(node.info).setIncarnation(node.incarnation));
     return REGISTRATION_WEIGHT;
   }
 
-  private void readAssignment(@Nullable WorkerState worker) {
+  private void readAssignment(@Nullable WorkerState previous, @Nullable WorkerState worker) {
     Node node = worker == null ? null : nodesByName.get(worker.info().getName());
     if (worker == null || node == null || node.silent) {
       return;
     }
-    for (AssignedSlot assigned : worker.slots()) {
-      for (Task task : Slots.getLiveTasks(assigned.slot())) {
-        if (Slots.isStopping(task)) {
-          if (task.getShutdownDelayMs() == 0 && stoppedTaskIds.add(task.getId())) {
-            addReport(findBehavior.apply(assigned.jobName()).stopMs(), node, task, TaskReport.newBuilder().setStopReason(StopReason.JOB_STOPPED));
+    worker.forEachChangedTask(
+        previous,
+        (_, jobName, _, slot) -> {
+          if (slot != null) {
+            readSlot(node, findBehavior.apply(jobName), slot);
           }
-        } else if (!Slots.isStarted(task) && assigned.slot().getPredecessorsCount() == 0 && startedTaskIds.add(task.getId())) {
-          startTask(node, task, node.faulty ? TaskBehavior.START_FAILURE : findBehavior.apply(assigned.jobName()));
+        });
+  }
+
+  private void readSlot(Node node, TaskBehavior behavior, Slot slot) {
+    for (Task task : Slots.getLiveTasks(slot)) {
+      if (Slots.isStopping(task)) {
+        if (task.getShutdownDelayMs() == 0 && stoppedTaskIds.add(task.getId())) {
+          addReport(
+              behavior.stopMs(),
+              node,
+              task,
+              TaskReport.newBuilder().setStopReason(StopReason.JOB_STOPPED));
         }
+      } else if (!Slots.isStarted(task)
+          && slot.getPredecessorsCount() == 0
+          && startedTaskIds.add(task.getId())) {
+        startTask(node, task, node.faulty ? TaskBehavior.START_FAILURE : behavior);
       }
     }
   }
 
   private void startTask(Node node, Task task, TaskBehavior behavior) {
     if (behavior.endReason() != StopReason.START_FAILED) {
-      addReport(0, node, task, TaskReport.newBuilder().setReportNumber(1).setHealthy(behavior.healthyMs() == 0));
+      addReport(
+          0,
+          node,
+          task,
+          TaskReport.newBuilder().setReportNumber(1).setHealthy(behavior.healthyMs() == 0));
     }
     if (behavior.healthyMs() > 0) {
-      addReport(behavior.healthyMs(), node, task, TaskReport.newBuilder().setReportNumber(2).setHealthy(true));
+      addReport(
+          behavior.healthyMs(),
+          node,
+          task,
+          TaskReport.newBuilder().setReportNumber(2).setHealthy(true));
     }
     if (behavior.endReason() != StopReason.NONE) {
-      addReport(behavior.runMs(), node, task, TaskReport.newBuilder().setStopReason(behavior.endReason()).setExitCode(behavior.endReason() == StopReason.COMPLETED ? 0 : 1));
+      addReport(
+          behavior.runMs(),
+          node,
+          task,
+          TaskReport.newBuilder()
+              .setStopReason(behavior.endReason())
+              .setExitCode(behavior.endReason() == StopReason.COMPLETED ? 0 : 1));
     }
   }
 
   private void addReport(long delayMs, Node node, Task task, TaskReport.Builder report) {
-    dueReports.add(new DueReport(nowMs + delayMs, reportCount++, node, task, report.setTaskId(task.getId()).build()));
+    dueReports.add(
+        new DueReport(
+            nowMs + delayMs, reportCount++, node, task, report.setTaskId(task.getId()).build()));
   }
 
   private static WorkerSession.Builder createSession(int workerId, long incarnation) {

@@ -2,6 +2,7 @@ package dev.tiller.bench.search;
 
 import dev.tiller.core.state.ClusterState;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,8 +10,9 @@ import java.util.function.Supplier;
 
 /** A seeded sequence of actions on the reference cluster. Equal seeds take equal steps. */
 final class Workload {
-  private static final int MAX_ROUND_COUNT = 2_500;
-  private static final int MAX_ROUNDS_PER_ACTION = 700;
+  /** After a short time the next action overlaps this one. The longest lets large jobs finish. */
+  private static final List<Integer> EFFORTS_MS =
+      List.of(10, 30, 100, 200, 200, 200, 300, 300, 300, 500, 1_000, 4_000);
 
   /** Only until no work is ready, beyond a restart delay, or beyond the default lease. */
   private static final List<Integer> WAITS_MS = List.of(0, 0, 0, 3_000, 3_000, 25_000);
@@ -25,7 +27,9 @@ final class Workload {
     this.recorder = recorder;
     draws = new Draws(seed, scale);
     Map<String, JobGroup> groupsByPrefix = new LinkedHashMap<>();
-    cluster = new InProcessCluster(checkpoint, seed, recorder, name -> JobActions.findBehavior(groupsByPrefix, name));
+    cluster =
+        new InProcessCluster(
+            checkpoint, seed, recorder, name -> JobActions.findBehavior(groupsByPrefix, name));
     jobs = new JobActions(cluster, draws, recorder, groupsByPrefix);
     workers = new WorkerActions(cluster, draws);
   }
@@ -33,15 +37,31 @@ final class Workload {
   void runActions() {
     List<Supplier<String>> actions =
         List.of(
-            jobs::submitGroup, jobs::submitGroup, jobs::updateGroup, jobs::updateGroup, jobs::commandJobs, jobs::commandJobs, jobs::scaleRepeatedly, jobs::readJobs,
-            workers::changeWorkers, workers::changeWorkers, workers::changeWorkers, workers::changeWorkers, workers::addWorkers,
-            this::disturbServers, this::disturbServers, this::skipTime);
-    int roundCount = 0;
+            jobs::submitGroup,
+            jobs::submitGroup,
+            jobs::updateGroup,
+            jobs::updateGroup,
+            jobs::commandJobs,
+            jobs::commandJobs,
+            jobs::scaleRepeatedly,
+            jobs::readJobs,
+            workers::changeWorkers,
+            workers::changeWorkers,
+            workers::changeWorkers,
+            workers::changeWorkers,
+            workers::addWorkers,
+            this::disturbServers,
+            this::disturbServers,
+            this::skipTime);
+
+    if (!draws.drawOneIn(8)) {
+      // Otherwise the first actions meet the new leader's pass over all jobs.
+      cluster.runRounds(0, Collections.max(EFFORTS_MS));
+    }
     int actionCount = 4 + draws.drawIndex(8);
-    for (int index = 0; index < actionCount && roundCount < MAX_ROUND_COUNT; index++) {
+    for (int index = 0; index < actionCount; index++) {
       recorder.recordAction(index == 0 ? jobs.submitGroup() : draws.drawElement(actions).get());
-      boolean overlaps = index + 1 < actionCount && draws.drawOneIn(4);
-      roundCount += cluster.runRounds(draws.drawElement(WAITS_MS), overlaps ? draws.drawMagnitude(50) : MAX_ROUNDS_PER_ACTION);
+      cluster.runRounds(draws.drawElement(WAITS_MS), draws.drawElement(EFFORTS_MS));
     }
   }
 
@@ -50,26 +70,28 @@ final class Workload {
   }
 
   private String disturbServers() {
-    switch (draws.drawIndex(4)) {
+    return switch (draws.drawIndex(4)) {
       case 0 -> {
         cluster.planners = draws.drawElement(List.of(InProcessCluster.Planners.values()));
-        return "planners become " + cluster.planners;
+        yield "planners become " + cluster.planners;
       }
       case 1 -> {
         int entryCount = draws.drawMagnitude(16);
         cluster.dropEntries(entryCount);
-        return "drop %d entries".formatted(entryCount);
+        yield "drop %d entries".formatted(entryCount);
       }
       default -> {
         cluster.changeLeader();
-        return "change the leader";
+        yield "change the leader";
       }
-    }
+    };
   }
 
   /** Makes schedules, deadlines and the collection of finished jobs due. */
   private String skipTime() {
-    Duration duration = draws.drawElement(List.of(Duration.ofSeconds(61), Duration.ofMinutes(11), Duration.ofHours(25)));
+    Duration duration =
+        draws.drawElement(
+            List.of(Duration.ofSeconds(61), Duration.ofMinutes(11), Duration.ofHours(25)));
     cluster.skipTime(duration.toMillis());
     return "skip " + duration;
   }

@@ -18,9 +18,17 @@ final class WorkloadSearch {
    * @param costliestByKind omits a kind whose steps were all cheap
    * @param failure what the controller, apply or the planner did wrong, or null
    */
-  record Outcome(long seed, List<String> actions, long stepCount, long digest, Map<String, Step> costliestByKind, @Nullable RuntimeException failure) {
-    boolean exceedsLimit(long limitNanos) {
-      return costliestByKind.values().stream().anyMatch(step -> step.limited() && step.cpuNanos() > limitNanos);
+  record Outcome(
+      long seed,
+      List<String> actions,
+      long stepCount,
+      long digest,
+      Map<String, Step> costliestByKind,
+      @Nullable RuntimeException failure) {
+    List<Step> listSlowSteps(long limitNanos) {
+      return costliestByKind.values().stream()
+          .filter(step -> step.limited() && step.cpuNanos() > limitNanos)
+          .toList();
     }
   }
 
@@ -35,8 +43,9 @@ final class WorkloadSearch {
   }
 
   /**
-   * Page faults, other processes and code that is not compiled yet only add to a step's CPU time. So
-   * a workload with a step above {@code limitNanos} is repeated, and each step counts with its lowest.
+   * Page faults, other processes and code that is not compiled yet only add to a step's CPU time.
+   * So a workload with a step above {@code limitNanos} is repeated, and each step counts with its
+   * lowest.
    */
   Outcome runWorkload(long seed, long limitNanos) {
     var recorder = new StepRecorder(seed);
@@ -44,17 +53,36 @@ final class WorkloadSearch {
     long digest = 0;
     try {
       digest = runActions(seed, recorder);
-      for (int runCount = 1; runCount < MAX_RUN_COUNT && createOutcome(seed, recorder, digest, null).exceedsLimit(limitNanos); runCount++) {
+      for (int runCount = 1;
+          runCount < MAX_RUN_COUNT
+              && !createOutcome(seed, recorder, digest, null).listSlowSteps(limitNanos).isEmpty();
+          runCount++) {
         var repetition = new StepRecorder(seed);
-        checkState(runActions(seed, repetition) == digest && repetition.getStepCount() == recorder.getStepCount(), "a repetition took other steps");
+        checkState(
+            runActions(seed, repetition) == digest
+                && repetition.getStepCount() == recorder.getStepCount(),
+            "a repetition took other steps");
         stepsByIndex.keySet().retainAll(repetition.getStepsByIndex().keySet());
-        stepsByIndex.replaceAll((index, step) -> Comparators.min(step, requireNonNull(repetition.getStepsByIndex().get(index)), Step.BY_COST));
+        stepsByIndex.replaceAll((index, step) ->
+            Comparators.min(
+                step, requireNonNull(repetition.getStepsByIndex().get(index)), Step.BY_COST));
       }
+
       return createOutcome(seed, recorder, digest, null);
     } catch (RuntimeException failure) {
       stepsByIndex.clear();
       return createOutcome(seed, recorder, digest, failure);
     }
+  }
+
+  /** Repeats a workload, and returns the most frequent stacks of {@code steps} by their index. */
+  Map<Long, List<String>> sampleStacks(long seed, List<Step> steps) {
+    var recorder = new StepRecorder(seed);
+    var sampler = new StackSampler(recorder, steps);
+    try (sampler) {
+      runActions(seed, recorder);
+    }
+    return sampler.listStacks();
   }
 
   private long runActions(long seed, StepRecorder recorder) {
@@ -63,9 +91,15 @@ final class WorkloadSearch {
     return workload.getState().getDigest();
   }
 
-  private static Outcome createOutcome(long seed, StepRecorder recorder, long digest, @Nullable RuntimeException failure) {
+  private static Outcome createOutcome(
+      long seed, StepRecorder recorder, long digest, @Nullable RuntimeException failure) {
     Map<String, Step> costliestByKind = new TreeMap<>();
-    recorder.getStepsByIndex().values().forEach(step -> costliestByKind.merge(step.kind(), step, BinaryOperator.maxBy(Step.BY_COST)));
-    return new Outcome(seed, recorder.listActions(), recorder.getStepCount(), digest, costliestByKind, failure);
+    recorder
+        .getStepsByIndex()
+        .values()
+        .forEach(
+            step -> costliestByKind.merge(step.kind(), step, BinaryOperator.maxBy(Step.BY_COST)));
+    return new Outcome(
+        seed, recorder.listActions(), recorder.getStepCount(), digest, costliestByKind, failure);
   }
 }

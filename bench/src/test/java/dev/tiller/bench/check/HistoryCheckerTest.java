@@ -492,6 +492,18 @@ class HistoryCheckerTest {
     assertThat(findViolations().contains(NOT_RECOVERED)).isEqualTo(late);
   }
 
+  @Test
+  void readReflectsAChangeThatWasAcknowledgedBeforeItsPredecessor() {
+    builder.submitJob(0, "j", "'count':0");
+    builder.submitJob(100, "j", "'count':0,'revision':2").ackUs = 900_000;
+    builder.submitJob(101, "j", "'count':0,'revision':3");
+
+    builder.readJob(102, 103, "j", observeVersion(1));
+    assertThat(findViolations()).isEmpty();
+    builder.readJob(200, 201, "j", observeVersion(2));
+    assertThat(findViolations()).containsExactly(READ_NOT_LINEARIZABLE);
+  }
+
   private void replaceTaskAt(long atMs, StopReason reason) {
     builder.submitJob(0, "j", "");
     stopTask(builder.startTask(5, "j", 0, 1, 0), atMs, reason);

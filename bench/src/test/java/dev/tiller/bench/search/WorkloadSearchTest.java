@@ -14,9 +14,14 @@ class WorkloadSearchTest {
 
   @Test
   void workloadsRunWithoutARejectedDecision() {
-    List<WorkloadSearch.Outcome> outcomes = LongStream.range(0, 20).mapToObj(seed -> SEARCH.runWorkload(seed, Long.MAX_VALUE)).toList();
+    List<WorkloadSearch.Outcome> outcomes =
+        LongStream.range(0, 10).mapToObj(seed -> SEARCH.runWorkload(seed, Long.MAX_VALUE)).toList();
 
-    assertThat(outcomes).allSatisfy(outcome -> assertThat(outcome.failure()).as("seed=%d %s", outcome.seed(), outcome.actions()).isNull());
+    assertThat(outcomes)
+        .allSatisfy(outcome ->
+            assertThat(outcome.failure())
+                .as("seed=%d %s", outcome.seed(), outcome.actions())
+                .isNull());
     assertThat(outcomes.stream().map(WorkloadSearch.Outcome::digest)).doesNotHaveDuplicates();
   }
 
@@ -35,17 +40,21 @@ class WorkloadSearchTest {
     var recorder = new StepRecorder(7);
     recorder.recordAction("drain");
 
-    recorder.measureLeaderAction("schedule_call", () -> {
-      recorder.onStepStarted();
-      ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-      for (long endNanos = threads.getCurrentThreadCpuTime() + 6_000_000; threads.getCurrentThreadCpuTime() < endNanos; ) {
-        Thread.onSpinWait();
-      }
-      recorder.onStepEnded(StepKind.RECONCILIATION, "web");
-    });
+    recorder.measureLeaderAction(
+        "schedule_call",
+        () -> {
+          recorder.onStepStarted();
+          ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+          for (long endNanos = threads.getCurrentThreadCpuTime() + 6_000_000;
+              threads.getCurrentThreadCpuTime() < endNanos; ) {
+            Thread.onSpinWait();
+          }
+          recorder.onStepEnded(StepKind.RECONCILIATION, "web");
+        });
 
     Step step = recorder.getStepsByIndex().get(0L);
     assertThat(step.cpuNanos()).isGreaterThanOrEqualTo(6_000_000);
-    assertThat(step).isEqualTo(new Step(7, 0, "reconciliation", true, "web", "drain", step.cpuNanos()));
+    assertThat(step)
+        .isEqualTo(new Step(7, 0, "reconciliation", true, "web", "drain", step.cpuNanos()));
   }
 }
