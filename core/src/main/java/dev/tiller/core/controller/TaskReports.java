@@ -86,15 +86,24 @@ final class TaskReports {
   }
 
   private void recordReport(JobChanges changes, Slot slot, Task task, TaskReport report) {
+    String detail =
+        report.getDetail().substring(0, Math.min(report.getDetail().length(), MAX_DETAIL_LENGTH));
     if (report.getStopReason() != StopReason.NONE) {
-      String detail = report.getDetail();
       TaskEnd end =
           TaskEnds.createEnd(task, getEndReason(task, report), tip.getWallMillis())
               .setExitCode(report.getExitCode())
-              .setDetail(detail.substring(0, Math.min(detail.length(), MAX_DETAIL_LENGTH)))
+              .setDetail(detail)
               .build();
       Slot ended = TaskEnds.endTask(changes.job, slot, end, changes.write);
       changes.slots.put(slot.getIndex(), faultyWorkers.recordEnd(changes.job, slot, ended));
+    } else if (report.getPreparing()) {
+      if (task.getId() == slot.getTask().getId()
+          && !Slots.isStarted(task)
+          && report.getReportNumber() > task.getReportNumber()) {
+        Task.Builder preparing =
+            task.toBuilder().setActivity(detail).setReportNumber(report.getReportNumber());
+        changes.slots.put(slot.getIndex(), slot.toBuilder().setTask(preparing).build());
+      }
     } else if (task.getId() == slot.getTask().getId()
         && (!Slots.isStarted(task) || report.getReportNumber() > task.getReportNumber())) {
       if (!Slots.isStarted(task)) {
@@ -103,6 +112,7 @@ final class TaskReports {
       }
       Task.Builder started =
           task.toBuilder()
+              .clearActivity()
               .setHealthy(report.getHealthy())
               .setReportNumber(report.getReportNumber())
               .setStartedAtMs(

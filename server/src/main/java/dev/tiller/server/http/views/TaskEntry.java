@@ -94,7 +94,7 @@ public sealed interface TaskEntry {
           null,
           Slots.isStopping(task) ? ApiJson.formatEnum(task.getStopReason()) : null,
           null,
-          null,
+          emptyToNull(task.getActivity()),
           slot.getFailureCount());
     }
 
