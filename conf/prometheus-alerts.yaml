@@ -70,6 +70,13 @@ groups:
         annotations:
           summary: Tasks fail on a worker and succeed on others. See `tiller worker list`.
 
+      - alert: TillerStateBudgetLow
+        expr: max(tiller_state_charged_bytes / (tiller_state_budget_bytes > 0)) > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The state uses over 80% of its budget, and growth is refused at 100%. Purge jobs, or raise every server's heap.
+
       - alert: TillerJobQuarantined
         expr: max(tiller_quarantined_jobs) > 0
         labels: {severity: critical}

@@ -7,7 +7,7 @@ const DATE_TIME_FORMAT = new Intl.DateTimeFormat(undefined, {
   hourCycle: "h23",
 });
 
-export const formatCount = (count) => INTEGER_FORMAT.format(count);
+export const formatCount = (count) => (count == null ? "unknown" : INTEGER_FORMAT.format(count));
 export const formatDecimal = (value) => DECIMAL_FORMAT.format(value);
 export const formatPercent = (fraction) => `${Math.round(100 * fraction)}%`;
 export const formatEnum = (value) => value.replaceAll("_", " ");

@@ -3,6 +3,7 @@ package dev.tiller.server;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tiller.core.controller.StepKind;
 import dev.tiller.core.model.Member;
+import dev.tiller.protocol.tls.PrivateFiles;
 import dev.tiller.protocol.transport.ServerAddresses;
 import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.raft.RaftOptions;
@@ -34,6 +35,7 @@ import dev.tiller.server.replica.ServerNode;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -298,11 +300,22 @@ public final class TillerServer implements AutoCloseable {
   }
 
   private final class Environment implements ServerEnvironment {
+    private final Path tokensFile = config.dataDirectory().resolve("unrevoked-tokens");
     private final TimelineFile timelineFile = new TimelineFile(config.dataDirectory());
 
     @Override
     public int getMaxLeaseMillis() {
       return config.maxLeaseMillis();
+    }
+
+    @Override
+    public byte[] readUnrevokedTokens() throws IOException {
+      return Files.exists(tokensFile) ? Files.readAllBytes(tokensFile) : new byte[0];
+    }
+
+    @Override
+    public void writeUnrevokedTokens(byte[] bytes) throws IOException {
+      PrivateFiles.writeBytes(tokensFile, bytes);
     }
 
     @Override

@@ -35,8 +35,16 @@ final class ClusterViews {
             .addColumn(
                 "Workers",
                 status ->
-                    "%d of %d ready".formatted(status.readyWorkerCount(), status.workerCount()))
-            .addColumn("Jobs", ClusterStatus::jobCount)
+                    status.workerCount() == null
+                        ? null
+                        : "%d of %d ready"
+                            .formatted(status.readyWorkerCount(), status.workerCount()))
+            .addColumn(
+                "Jobs",
+                status ->
+                    status.jobCount() == null
+                        ? "unknown, as are workers and tasks: this server has had no quorum since it started"
+                        : status.jobCount())
             .addColumn("Tasks", ClusterStatus::taskCount)
             .addColumn("Repairs", ClusterStatus::repairCount)
             .renderFields(cluster);

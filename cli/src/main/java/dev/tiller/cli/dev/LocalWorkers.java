@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 
@@ -98,7 +99,7 @@ final class LocalWorkers {
     cluster.waitForStatus(
         count + " workers",
         status ->
-            status.readyWorkerCount() >= count
+            Objects.requireNonNullElse(status.readyWorkerCount(), 0) >= count
                 && status.servers().stream().mapToInt(ServerStatus::workerCount).sum() >= count,
         cluster.getProcesses().getNames(),
         timeout);

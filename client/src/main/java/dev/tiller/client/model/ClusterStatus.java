@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param serverId the server that answered
  * @param linearizable false if that server could not reach a quorum, so the figures may be stale
- * @param jobCount includes purged jobs whose tasks are still stopping
+ * @param jobCount includes purged jobs whose tasks are still stopping. This and the other counts
+ *     are null if the server has not reached a quorum since its start
  * @param placementsHeld true after a restore or a forced recovery, until every earlier lease has
  *     ended
  */
@@ -19,9 +20,9 @@ public record ClusterStatus(
     long term,
     int featureLevel,
     List<ServerStatus> servers,
-    int jobCount,
-    long taskCount,
-    int workerCount,
-    int readyWorkerCount,
-    int repairCount,
+    @Nullable Integer jobCount,
+    @Nullable Long taskCount,
+    @Nullable Integer workerCount,
+    @Nullable Integer readyWorkerCount,
+    @Nullable Integer repairCount,
     boolean placementsHeld) {}

@@ -64,6 +64,7 @@ public final class Gateway {
   private final Int2ObjectMap<Session> primariesByWorkerId = new Int2ObjectOpenHashMap<>();
   private ClusterState state = ClusterState.EMPTY;
   private View view = new View(false, List.of(), List.of());
+  private boolean hasServed;
   private long scannedNanos;
   private volatile ClusterState latestState = ClusterState.EMPTY;
   private volatile long latestStateNanos;
@@ -235,7 +236,8 @@ public final class Gateway {
     var renewal = new Renewal(session, renew.getRequestId(), observedSequence, state.getSequence());
     session.assignments.recordRenewal(renew, promoted);
     WorkerState worker = session.findWorker(state);
-    if (worker != null) {
+    // A restarted server's snapshot may hold a key that it has since revoked.
+    if (worker != null && hasServed) {
       WorkerState checked = isIndexed(session) ? worker : null;
       indexSession(session, worker);
       session.assignments.sendIfUrgent(state, worker, checked);
@@ -381,6 +383,7 @@ public final class Gateway {
   private void changeView(View newView) {
     View previous = view;
     view = newView;
+    hasServed |= view.serving();
     boolean statusChanged =
         view.serving() != previous.serving() || !view.members().equals(previous.members());
     for (Session session : sessions.values()) {

@@ -5,6 +5,7 @@ import dev.tiller.core.controller.ControllerCounters;
 import dev.tiller.core.controller.StepKind;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.StateBudget;
 import dev.tiller.protocol.wire.PeerStatus;
 import dev.tiller.server.consensus.ReplicatedLog;
 import dev.tiller.server.replica.NodeCounters;
@@ -194,37 +195,54 @@ public final class ServerMetrics implements AutoCloseable {
   }
 
   private void registerStateGauges() {
-    registerGauge("jobs", "Jobs", () -> counts.jobCount);
-    registerGauge(
+    registerStateGauge("jobs", "Jobs", () -> counts.jobCount);
+    registerStateGauge(
         "blocked.jobs", "Jobs with a slot that cannot be filled", () -> counts.blockedJobCount);
-    registerGauge(
+    registerStateGauge(
         "faulty.workers",
         "Workers that are avoided because tasks fail on them that succeed elsewhere",
         () -> counts.faultyWorkerCount);
-    registerGauge(
+    registerStateGauge(
         "quarantined.jobs",
         "Jobs with damage that could not be repaired",
         () -> counts.quarantinedJobCount);
-    registerGauge(
+    registerStateGauge(
         "crash.looping.jobs",
         "Services and system jobs with a slot whose tasks keep failing",
         () -> counts.crashLoopingJobCount);
-    registerGauge("tasks", "Live tasks", () -> counts.taskCount);
-    registerGauge(
+    registerStateGauge("tasks", "Live tasks", () -> counts.taskCount);
+    registerStateGauge(
         "lease.headroom.seconds",
         "The least that remains of any task's lease",
         () -> leases.minMillis() / 1e3);
-    registerGauge(
+    registerStateGauge(
         "lease.at.risk.workers",
         "Workers with a task of whose lease less than half remains",
         () -> leases.atRiskWorkerCount());
+    registerStateGauge(
+        "state.charged.bytes",
+        "The memory that the state's records and admitted tasks are charged for",
+        () -> StateBudget.getChargeBytes(node.getLocalState()));
+    registerStateGauge(
+        "state.budget.bytes",
+        "The charge beyond which growth is refused, set by the smallest server's heap",
+        () -> node.getLocalState().getClusterInfo().getStateBudgetBytes());
     for (Worker.Status status :
         List.of(Worker.Status.READY, Worker.Status.DISCONNECTED, Worker.Status.DOWN)) {
-      Gauge.builder("tiller.workers", () -> counts.workersByStatus.count(status))
+      Gauge.builder("tiller.workers", () -> hideIfUnknown(counts.workersByStatus.count(status)))
           .description("Workers by status")
           .tag("status", formatLabel(status))
           .register(registry);
     }
+  }
+
+  private void registerStateGauge(String name, String description, Supplier<Number> value) {
+    registerGauge(name, description, () -> hideIfUnknown(value.get()));
+  }
+
+  /** Until it has caught up once, a server has only its last snapshot. */
+  private double hideIfUnknown(Number value) {
+    return node.getStatus().hasCaughtUp() ? value.doubleValue() : Double.NaN;
   }
 
   private void registerCounters(NodeCounters counters) {

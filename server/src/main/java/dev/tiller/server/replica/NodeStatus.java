@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * One server's recent view of the cluster.
  *
  * @param leaderId 0 if no leader is known
+ * @param hasCaughtUp false until a quorum has confirmed this server's state once since its start
  * @param unavailableReason empty if this server serves clients and workers
  * @param servers every member, this server included
  */
@@ -17,6 +18,7 @@ public record NodeStatus(
     int leaderId,
     long term,
     boolean hasQuorum,
+    boolean hasCaughtUp,
     String unavailableReason,
     List<Server> servers) {
 

@@ -62,7 +62,7 @@ final class PeerProtocol {
     this.stallDetector =
         new LeaderStallDetector(context, peers, replica, forwarder, barriers, gateway, monitor);
     this.leaderActionNanos = nowNanos - Timeouts.RETRY_NANOS;
-    this.nodeStatus = new NodeStatus(context.serverId(), 0, 0, false, "starting", List.of());
+    this.nodeStatus = new NodeStatus(context.serverId(), 0, 0, false, false, "starting", List.of());
   }
 
   /** Thread-safe. */
@@ -298,7 +298,14 @@ final class PeerProtocol {
     int leaderId =
         hasQuorum && leaderTerm >= log.term() && isLeaderActive() ? replica.getLeaderId() : 0;
     nodeStatus =
-        new NodeStatus(context.serverId(), leaderId, log.term(), hasQuorum, reason, servers);
+        new NodeStatus(
+            context.serverId(),
+            leaderId,
+            log.term(),
+            hasQuorum,
+            barriers.hasPassed(),
+            reason,
+            servers);
     gateway.setView(
         new Gateway.View(reason.isEmpty(), peers.getMembers(), peers.getFailedIds(nowNanos)));
   }

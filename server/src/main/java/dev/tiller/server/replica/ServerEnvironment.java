@@ -2,6 +2,7 @@ package dev.tiller.server.replica;
 
 import dev.tiller.core.controller.StepKind;
 import dev.tiller.protocol.wire.PeerMessage;
+import java.io.IOException;
 import java.util.concurrent.Executor;
 
 /** The clocks, threads and network on which a {@link ServerNode} runs. Thread-safe. */
@@ -83,6 +84,14 @@ public interface ServerEnvironment {
   default long getHeapBytes() {
     return Runtime.getRuntime().maxMemory();
   }
+
+  /** Returns the bytes last passed to {@link #writeUnrevokedTokens} in any run, or none. */
+  default byte[] readUnrevokedTokens() throws IOException {
+    return new byte[0];
+  }
+
+  /** Blocks until {@code bytes} is durable. A server without an API needs no such record. */
+  default void writeUnrevokedTokens(byte[] bytes) throws IOException {}
 
   /** Ends the server, which cannot continue. */
   void failServer(String reason);

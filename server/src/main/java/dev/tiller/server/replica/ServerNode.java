@@ -49,6 +49,7 @@ public final class ServerNode implements ReplicatedLog.Listener {
   private final PeerTable peers;
   private final CommandForwarder forwarder;
   private final ReadBarriers barriers;
+  private final RevocationGuard revocations;
   private final StatePublisher publisher;
   private final Replica replica;
   private final Gateway gateway;
@@ -80,7 +81,9 @@ public final class ServerNode implements ReplicatedLog.Listener {
     barriers = new ReadBarriers(context, forwarder);
     gateway = new Gateway(serverId, environment.getExecutor(Component.GATEWAY), new Host());
     startLatencies = new StartLatencies(environment.readWallMillis());
-    publisher = new StatePublisher(forwarder, changeLog, startLatencies, gateway::setState);
+    revocations = new RevocationGuard(environment);
+    publisher =
+        new StatePublisher(forwarder, changeLog, startLatencies, revocations, gateway::setState);
     replica = new Replica(context, peers, forwarder, publisher);
     plannerService = new PlannerService(context, publisher::getState);
     protocol = new PeerProtocol(context, peers, replica, forwarder, barriers, gateway);
@@ -190,6 +193,11 @@ public final class ServerNode implements ReplicatedLog.Listener {
   /** Returns this server's latest state, which may be stale. */
   public ClusterState getLocalState() {
     return publisher.getState();
+  }
+
+  /** Returns whether {@code localState} has the token only because this server is behind itself. */
+  public boolean isTokenRevokedAfter(ClusterState localState, String hash) {
+    return !getStatus().hasCaughtUp() && revocations.isRevokedAfter(localState, hash);
   }
 
   public NodeStatus getStatus() {

@@ -1,6 +1,7 @@
 package dev.tiller.server.replica;
 
 import dev.tiller.core.model.ChainHead;
+import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.EntryApplier.Applied;
 import java.util.ArrayDeque;
@@ -29,6 +30,7 @@ final class StatePublisher {
   private final CommandForwarder forwarder;
   private final ChangeLog changeLog;
   private final StartLatencies startLatencies;
+  private final RevocationGuard revocations;
   private final Consumer<ClusterState> onPublished;
   private final ArrayDeque<Unconfirmed> unconfirmed = new ArrayDeque<>();
   private volatile ClusterState published = ClusterState.EMPTY;
@@ -37,10 +39,12 @@ final class StatePublisher {
       CommandForwarder forwarder,
       ChangeLog changeLog,
       StartLatencies startLatencies,
+      RevocationGuard revocations,
       Consumer<ClusterState> onPublished) {
     this.forwarder = forwarder;
     this.changeLog = changeLog;
     this.startLatencies = startLatencies;
+    this.revocations = revocations;
     this.onPublished = onPublished;
   }
 
@@ -71,6 +75,10 @@ final class StatePublisher {
     long sequence = confirmed.state.getSequence();
     while (!unconfirmed.isEmpty() && unconfirmed.element().state.getSequence() <= sequence) {
       Unconfirmed next = unconfirmed.remove();
+      if (next.applied.entry().getTransactionsList().stream()
+          .anyMatch(StatePublisher::revokesToken)) {
+        revocations.recordChange(published, confirmed.state);
+      }
       forwarder.recordAppliedEntry(next.applied.entry());
       changeLog.appendEntry(next.applied.entry(), next.bytes);
       startLatencies.recordEntry(next.applied.entry());
@@ -78,8 +86,13 @@ final class StatePublisher {
     publishState(confirmed.state);
   }
 
+  private static boolean revokesToken(Transaction transaction) {
+    return transaction.getDeletedTokenHashesCount() > 0;
+  }
+
   void replaceState(ClusterState state) {
     unconfirmed.clear();
+    revocations.recordChange(published, state);
     changeLog.restartAt(state.getSequence());
     publishState(state);
   }

@@ -4,10 +4,12 @@ import static dev.tiller.server.http.ApiFixture.awaitValue;
 import static dev.tiller.server.http.ApiFixture.parseBody;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.server.consensus.ReplicatedLog;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 class QuorumLossApiTest {
   @Test
@@ -32,6 +34,44 @@ class QuorumLossApiTest {
           .isFalse();
       assertThat(api.sendRequest("GET", "/metrics", null).statusCode()).isEqualTo(200);
       assertThat(api.sendRequest("GET", "/health/live", null).statusCode()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void serverThatRestartsWithoutAQuorumRefusesARevokedTokenAndReportsNoCounts(
+      @TempDir Path directory) throws Exception {
+    try (var api = new ApiFixture(directory, 3)) {
+      String body = "{\"name\": \"other\", \"role\": \"admin\"}";
+      String readerBody = body.replace("other", "kept");
+      String kept =
+          parseBody(api.sendRequest("POST", "/v1/tokens", readerBody)).get("secret").asString();
+      String other =
+          parseBody(api.sendRequest("POST", "/v1/tokens", body)).get("secret").asString();
+      api.sendRequest("PUT", "/v1/jobs/a", "{\"command\":[\"run\"]}");
+      ReplicatedLog log = api.cluster.getServer(1).getLog();
+      long commitIndex = log.getStatus().commitIndex();
+      awaitValue(
+          () -> {
+            log.requestSnapshot();
+            return log.getStatus().snapshotIndex();
+          },
+          index -> index >= commitIndex);
+      assertThat(api.sendRequest("DELETE", "/v1/tokens/other", null).statusCode()).isEqualTo(200);
+      for (int serverId = 3; serverId >= 1; serverId--) {
+        api.cluster.stopServer(serverId);
+      }
+
+      api.cluster.startServer(1);
+
+      JsonNode status =
+          parseBody(
+              awaitValue(
+                  () -> api.sendTo(1, kept, "GET", "/v1/cluster", null),
+                  reply -> reply.statusCode() == 200));
+      assertThat(status.hasNonNull("job_count")).isFalse();
+      assertThat(api.sendTo(1, kept, "GET", "/metrics", null).body()).contains("tiller_jobs NaN");
+      assertThat(api.sendTo(1, other, "GET", "/v1/cluster", null).statusCode()).isEqualTo(503);
+      assertThat(api.sendTo(1, other, "GET", "/metrics", null).statusCode()).isEqualTo(503);
     }
   }
 }

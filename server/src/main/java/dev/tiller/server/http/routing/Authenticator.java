@@ -44,7 +44,7 @@ final class Authenticator {
     String secret = authorization.substring(SCHEME.length()).strip();
     String hash = Secrets.hashSecret(secret);
     ClusterState state = node.getLocalState();
-    if (state.findToken(hash) != null) {
+    if (state.findToken(hash) != null && !node.isTokenRevokedAfter(state, hash)) {
       if (!limitersByHash.getUnchecked(hash).tryAcquire(System.nanoTime())) {
         throw new ProblemException(
             429,

@@ -31,6 +31,7 @@ public final class ClusterViews {
             .max()
             .orElse(0);
     List<WorkerState> workers = state.getWorkers().toList();
+    boolean known = linearizable || node.hasCaughtUp();
     return new ClusterStatus(
         node.serverId(),
         linearizable,
@@ -40,14 +41,14 @@ public final class ClusterViews {
         node.servers().stream()
             .map(server -> renderServer(server, node.leaderId(), maxAppliedIndex))
             .toList(),
-        state.getJobCount(),
-        workers.stream().mapToLong(worker -> worker.slots().size()).sum(),
-        workers.size(),
-        (int)
-            workers.stream()
-                .filter(worker -> worker.worker().getStatus() == Worker.Status.READY)
-                .count(),
-        state.getIncidents().size(),
+        known ? state.getJobCount() : null,
+        known ? workers.stream().mapToLong(WorkerState::getSlotCount).sum() : null,
+        known ? workers.size() : null,
+        known
+            ? (int)
+                workers.stream().filter(worker -> worker.status() == Worker.Status.READY).count()
+            : null,
+        known ? state.getIncidents().size() : null,
         state.getClusterInfo().getHoldMs() > 0);
   }
 
