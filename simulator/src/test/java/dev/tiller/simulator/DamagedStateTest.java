@@ -4,15 +4,20 @@ import static dev.tiller.simulator.EventQueue.MILLISECOND;
 import static dev.tiller.simulator.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.Incident;
+import dev.tiller.core.model.Namespace;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.NamespaceUsage;
 import dev.tiller.simulator.TaskChecker.Run;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** F2 and P4: damage is repaired or rejected explicitly, and the damaged job schedules again. */
 class DamagedStateTest extends DirectedTest {
@@ -55,6 +60,34 @@ class DamagedStateTest extends DirectedTest {
 
     assertJobScales("damaged");
     awaitIncidents(Incident.Kind.DERIVED_REBUILT, 5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1_000_000, -1_000_000})
+  void staleQuotaUsageIsRebuiltAndFailsNoOtherChange(long falseCpuMillis) {
+    long cpuMillis = getJob("other").getSpec().getTask().getResources().getCpuMillis();
+    execute(
+        Command.newBuilder()
+            .setPutNamespace(
+                Namespace.newBuilder().setName("default").setQuotaCpuMillis(6 * cpuMillis)));
+    var usage = new NamespaceUsage(2, falseCpuMillis, 0, 0, 0);
+    for (Server server : cluster.servers) {
+      server.getNode().transformState(state -> state.withNamespaceUsage("default", usage));
+    }
+
+    assertThat(execute(Jobs.scaleJob("other", 1)).getCode()).isEqualTo(Code.APPLIED);
+    assertThat(awaitIncidents(Incident.Kind.DERIVED_REBUILT, 5))
+        .allMatch(incident -> incident.getSubject().equals("namespace:default"));
+    assertJobScales("damaged");
+    assertThat(
+            cluster
+                .findLeader()
+                .getNode()
+                .getLocalState()
+                .getNamespaces()
+                .getUsage("default")
+                .cpuMillis())
+        .isEqualTo(5 * cpuMillis);
   }
 
   @Test

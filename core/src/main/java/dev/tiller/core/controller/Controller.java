@@ -82,26 +82,11 @@ public final class Controller {
    *     the command
    */
   public CommandResult decideCommand(Command command, int originId, long acceptedSequence) {
-    steps.beginStep(command.hasWorkerBatch() ? "server " + originId : describeCommand(command));
+    steps.beginStep(
+        command.hasWorkerBatch() ? "server " + originId : Commands.describeCommand(command));
     CommandResult result = decideOnce(command, acceptedSequence);
     steps.endStep(command.hasWorkerBatch() ? StepKind.WORKER_BATCH : StepKind.COMMAND);
     return result;
-  }
-
-  /** Returns the command's kind and the name that it concerns, if any. */
-  private static String describeCommand(Command command) {
-    String name =
-        switch (command.getKindCase()) {
-          case PUT_JOB -> command.getPutJob().getSpec().getName();
-          case SCALE_JOB -> command.getScaleJob().getName();
-          case STOP_JOB -> command.getStopJob().getName();
-          case REVERT_JOB -> command.getRevertJob().getName();
-          case DISPATCH_JOB -> command.getDispatchJob().getName();
-          case REPAIR_JOB -> command.getRepairJob().getName();
-          case REMOVE_WORKER -> command.getRemoveWorker().getName();
-          default -> "";
-        };
-    return name.isEmpty() ? command.getKindCase().name() : command.getKindCase() + " " + name;
   }
 
   private CommandResult decideOnce(Command command, long acceptedSequence) {
@@ -134,28 +119,38 @@ public final class Controller {
     }
     CommandResult result = decideGuarded(command);
     // A refusal is recorded too: a delayed copy of the command must not succeed later.
-    tip.commitTransaction(
+    Transaction.Builder transaction =
         Transaction.newBuilder()
             .addIdempotencyRecords(
                 IdempotencyRecord.newBuilder()
                     .setKey(command.getIdempotencyKey())
                     .setCommandHash(commandHash)
-                    .setResult(result))
-            .build());
+                    .setResult(result));
+    if (command.hasAudit() && result.getCode() == Code.APPLIED) {
+      transaction.setAudit(AuditPolicy.createWrite(tip, command.getAudit(), result));
+    }
+    tip.commitTransaction(transaction.build());
     return result;
   }
 
   private CommandResult decideGuarded(Command command) {
-    return runGuarded(
-        "command:" + command.getKindCase(),
-        () -> Admission.decideWithinBudget(tip, command, this::dispatchCommand));
+    tip.setTokenName(command.getAudit().getTokenName());
+    CommandResult result =
+        runGuarded(
+            "command:" + command.getKindCase(),
+            () -> Admission.decideWithinBudget(tip, command, this::decideIfPermitted));
+    tip.setTokenName("");
+    return result;
+  }
+
+  private CommandResult decideIfPermitted(Command command) {
+    CommandResult refusal = CommandConditions.findRefusal(tip.getState(), command);
+    return refusal != null
+        ? refusal
+        : NamespaceCommands.decideWithinLimits(tip, command, this::dispatchCommand);
   }
 
   private CommandResult dispatchCommand(Command command) {
-    CommandResult refusal = CommandConditions.findRefusal(tip.getState(), command);
-    if (refusal != null) {
-      return refusal;
-    }
     return switch (command.getKindCase()) {
       case PUT_JOB -> jobCommands.putJob(command.getPutJob());
       case SCALE_JOB -> jobCommands.scaleJob(command.getScaleJob());
@@ -163,6 +158,8 @@ public final class Controller {
       case REVERT_JOB -> jobCommands.revertJob(command.getRevertJob());
       case PROMOTE_JOB -> jobCommands.promoteJob(command.getPromoteJob());
       case REBALANCE_JOB -> jobCommands.rebalanceJob(command.getRebalanceJob());
+      case RESTART_JOB -> jobCommands.restartJob(command.getRestartJob());
+      case STOP_TASK -> jobCommands.stopTask(command.getStopTask());
       case DISPATCH_JOB -> jobCommands.dispatchJob(command.getDispatchJob());
       case DRAIN_WORKER -> workerCommands.drainWorker(command.getDrainWorker());
       case REMOVE_WORKER -> leaseMonitor.removeWorker(command.getRemoveWorker());
@@ -179,15 +176,11 @@ public final class Controller {
       case REPAIR_JOB -> repairJob(command.getRepairJob().getName());
       case BEGIN_BATCH -> CommandResult.newBuilder().setCode(Code.BATCH_BEGUN).build();
       case READ_BARRIER -> Results.UNCHANGED;
-      case RECORD_AUDIT,
-          PUT_NAMESPACE,
-          DELETE_NAMESPACE,
-          RESTART_JOB,
-          STOP_TASK,
-          ADD_SERVER,
-          REMOVE_SERVER,
-          TRANSFER_LEADER,
-          KIND_NOT_SET ->
+      case RECORD_AUDIT -> Results.APPLIED;
+      case PUT_NAMESPACE -> NamespaceCommands.putNamespace(tip, command.getPutNamespace());
+      case DELETE_NAMESPACE ->
+          NamespaceCommands.deleteNamespace(tip, command.getDeleteNamespace().getName());
+      case ADD_SERVER, REMOVE_SERVER, TRANSFER_LEADER, KIND_NOT_SET ->
           Results.createError(
               Code.INVALID, "the leader does not know command=%s", command.getKindCase());
     };

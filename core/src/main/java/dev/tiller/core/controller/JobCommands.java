@@ -15,10 +15,15 @@ import dev.tiller.core.model.Parameters;
 import dev.tiller.core.model.PromoteJob;
 import dev.tiller.core.model.PutJob;
 import dev.tiller.core.model.RebalanceJob;
+import dev.tiller.core.model.RestartJob;
 import dev.tiller.core.model.RevertJob;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.ScaleJob;
+import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopJob;
+import dev.tiller.core.model.StopReason;
+import dev.tiller.core.model.StopTask;
 import dev.tiller.core.model.Variable;
 import dev.tiller.core.state.JobState;
 import java.util.List;
@@ -163,6 +168,44 @@ final class JobCommands {
                   .setName(job.name())
                   .setJob(job.job().toBuilder().setRebalanceSequence(tip.getSequence())));
         });
+  }
+
+  CommandResult restartJob(RestartJob command) {
+    return changeJob(
+        command.getName(),
+        command.hasExpectedVersion() ? command.getExpectedVersion() : ANY_VERSION,
+        job -> {
+          if (JobSpecs.isTemplate(job.getSpec())) {
+            return Results.createError(
+                Code.INVALID, "job=%s is a template, which has no tasks", job.name());
+          } else if (job.job().getStopped()) {
+            return createStoppedConflict(job);
+          }
+          Rollout rollout = job.job().getRollout();
+          JobSpec spec = job.getSpec().toBuilder().setRestartId(job.job().getVersion() + 1).build();
+          JobWrite.Builder write = JobVersions.writeSpec(tip, job, spec);
+          // The same spec needs no canaries, unless it has not passed its own yet.
+          if (rollout.getPromoted() || rollout.getStatus() == Rollout.Status.SUCCEEDED) {
+            write.getJobBuilder().getRolloutBuilder().setPromoted(true);
+          }
+          return commitChange(write);
+        });
+  }
+
+  /** The slot then gets a new task, and the stop does not count as a failure. */
+  CommandResult stopTask(StopTask command) {
+    JobState job = tip.getState().findVisibleJob(command.getJobName());
+    Slot slot = job == null ? null : job.slots().get(command.getSlotIndex());
+    if (job == null
+        || slot == null
+        || slot.getTask().getId() != command.getTaskId()
+        || Slots.isStopping(slot.getTask())) {
+      return Results.UNCHANGED;
+    }
+    Slot stopping = TaskEnds.orderStop(job, slot, StopReason.STOPPED_BY_USER, tip.getWallMillis());
+    tip.commitTransaction(JobWrite.newBuilder().setName(job.name()).addPutSlots(stopping));
+    queue.markDirty(job.name());
+    return Results.createJobResult(Code.APPLIED, job.job().getVersion());
   }
 
   CommandResult dispatchJob(DispatchJob command) {

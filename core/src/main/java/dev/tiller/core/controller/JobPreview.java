@@ -1,5 +1,6 @@
 package dev.tiller.core.controller;
 
+import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.EndedTask;
 import dev.tiller.core.model.JobSpec;
@@ -57,7 +58,11 @@ public record JobPreview(
             new ControllerCounters(_ -> {}));
     planners.setPlanReceiver(scheduler.getPlacer()::addPlan);
     PutJob.Builder command = PutJob.newBuilder().setSpec(spec);
-    CommandResult result = new JobCommands(tip, queue).putJob(command.build());
+    CommandResult result =
+        NamespaceCommands.decideWithinLimits(
+            tip,
+            Command.newBuilder().setPutJob(command).build(),
+            put -> new JobCommands(tip, queue).putJob(put.getPutJob()));
     int preemptedCount = 0;
     if (result.getCode() == CommandResult.Code.APPLIED) {
       JobSpec.Builder allAtOnce = command.getSpecBuilder();

@@ -123,6 +123,7 @@ final class JobVersions {
             .setVersion(job.getVersion())
             .setRevision(revision)
             .setSpec(spec)
+            .setTokenName(tip.getTokenName())
             .setCreatedAtMs(tip.getWallMillis()));
     List<JobVersion> versions = old.versions();
     boolean newRevision = versions.isEmpty() || versions.getLast().getRevision() != revision;

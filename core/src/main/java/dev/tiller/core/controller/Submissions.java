@@ -12,9 +12,14 @@ public final class Submissions {
   /** Returns the spec that {@code command} would store. */
   public static JobSpec getEffectiveSpec(ClusterState state, PutJob command) {
     JobSpec spec = command.getSpec();
-    JobState job = command.getKeepCount() ? state.findVisibleJob(spec.getName()) : null;
-    return job == null || job.job().getStopped() || job.getSpec().getType() != spec.getType()
+    JobState job = state.findVisibleJob(spec.getName());
+    if (job == null || job.job().getStopped() || job.getSpec().getType() != spec.getType()) {
+      return spec;
+    }
+    int count = command.getKeepCount() ? job.getSpec().getCount() : spec.getCount();
+    long restartId = job.getSpec().getRestartId();
+    return count == spec.getCount() && restartId == spec.getRestartId()
         ? spec
-        : spec.toBuilder().setCount(job.getSpec().getCount()).build();
+        : spec.toBuilder().setCount(count).setRestartId(restartId).build();
   }
 }

@@ -54,6 +54,10 @@ final class Templates {
       Tip.Savepoint savepoint = tip.createSavepoint();
       commitChild(tip, queue, template, job.clone(), suffix, List.of(), dueMillis);
       String refusal = StateBudget.findRefusal(savepoint.state(), tip.getState());
+      if (refusal == null) {
+        refusal =
+            NamespaceCommands.findQuotaExcess(savepoint.state(), tip.getState(), template.name());
+      }
       if (refusal != null) {
         tip.rollBack(savepoint);
         job.setBlockedReason("the launch at %s was skipped: %s".formatted(suffix, refusal));

@@ -34,6 +34,7 @@ public final class Tip {
   private long baseDigest;
   private long nowNanos;
   private long wallMillis;
+  private String tokenName = "";
 
   public Tip(ClusterState state, int serverId, long term) {
     this.state = state;
@@ -68,6 +69,15 @@ public final class Tip {
   public void setTime(long newNowNanos, long newWallMillis) {
     nowNanos = newNowNanos;
     wallMillis = newWallMillis;
+  }
+
+  /** Returns the token of the request that is being decided, or an empty string. */
+  String getTokenName() {
+    return tokenName;
+  }
+
+  void setTokenName(String name) {
+    tokenName = name;
   }
 
   public boolean hasTransactions() {

@@ -28,6 +28,7 @@ public final class JobSpecs {
             .setType(spec.getType())
             .setTask(spec.getTask())
             .setPlacement(spec.getPlacement())
+            .setRestartId(spec.getRestartId())
             .build();
     return Hashing.farmHashFingerprint64().hashBytes(replacingParts.toByteArray()).asLong() + runId;
   }

@@ -40,6 +40,8 @@ public final class ClusterState {
   IMap<String, Integer> workerIdsByName = Map.empty();
   IntTrie<Long> renewalSequences = IntTrie.empty();
   IMap<String, Token> tokens = Map.empty();
+  NamespaceTable namespaces = NamespaceTable.EMPTY;
+  AuditLog auditLog = AuditLog.EMPTY;
   List<Incident> incidents = List.of();
   IdempotencyGeneration previousGeneration;
   IdempotencyGeneration currentGeneration;
@@ -63,6 +65,8 @@ public final class ClusterState {
     workerIdsByName = source.workerIdsByName;
     renewalSequences = source.renewalSequences;
     tokens = source.tokens;
+    namespaces = source.namespaces;
+    auditLog = source.auditLog;
     incidents = source.incidents;
     previousGeneration = source.previousGeneration;
     currentGeneration = source.currentGeneration;
@@ -178,6 +182,14 @@ public final class ClusterState {
     return () -> iterateValues(tokens);
   }
 
+  public NamespaceTable getNamespaces() {
+    return namespaces;
+  }
+
+  public AuditLog getAuditLog() {
+    return auditLog;
+  }
+
   /** Returns the latest incidents, oldest first. */
   public List<Incident> getIncidents() {
     return incidents;
@@ -206,6 +218,13 @@ public final class ClusterState {
   public ClusterState withJob(JobState job) {
     ClusterState copy = new ClusterState(this);
     copy.jobs = jobs.with(job.name(), job);
+    return copy;
+  }
+
+  /** Replaces a namespace's derived record, outside the log. */
+  public ClusterState withNamespaceUsage(String name, NamespaceUsage usage) {
+    ClusterState copy = new ClusterState(this);
+    copy.namespaces = namespaces.withUsage(name, usage);
     return copy;
   }
 

@@ -6,6 +6,7 @@ import com.google.protobuf.MessageLite;
 import dev.tiller.core.model.IdempotencyRecord;
 import dev.tiller.core.model.Incident;
 import dev.tiller.core.model.JobVersion;
+import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Token;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -26,6 +27,8 @@ public final class Digests {
   static final long TOKEN_SEED = 6;
   static final long INCIDENT_SEED = 7;
   static final long IDEMPOTENCY_SEED = 8;
+  static final long NAMESPACE_SEED = 20;
+  static final long AUDIT_SEED = 21;
 
   private static final HashFunction HASH_FUNCTION = Hashing.farmHashFingerprint64();
 
@@ -76,11 +79,14 @@ public final class Digests {
     return hashRecord(IDEMPOTENCY_SEED, record);
   }
 
-  /** Computes the share of the digest of the cluster's info, tokens and incidents. */
+  /** Computes the share of the digest of the cluster's info, tokens, namespaces and incidents. */
   public static long hashClusterRecords(ClusterState state) {
     long sum = hashRecord(CLUSTER_SEED, state.clusterInfo) + hashIncidents(state.incidents);
     for (Token token : state.getTokens()) {
       sum += hashRecord(TOKEN_SEED, token);
+    }
+    for (Namespace namespace : state.namespaces.records.values()) {
+      sum += hashRecord(NAMESPACE_SEED, namespace);
     }
     return sum;
   }

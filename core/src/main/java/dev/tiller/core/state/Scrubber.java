@@ -29,15 +29,25 @@ public final class Scrubber {
       List<String> staleJobNames,
       List<Integer> staleWorkerIds,
       boolean staleSlotLists,
+      List<String> staleNamespaceNames,
       List<String> damagedJobNames,
       boolean digestMismatch) {
 
     public boolean hasDerivedDamage() {
-      return staleSlotLists || !staleJobNames.isEmpty() || !staleWorkerIds.isEmpty();
+      return staleSlotLists
+          || !staleJobNames.isEmpty()
+          || !staleWorkerIds.isEmpty()
+          || !staleNamespaceNames.isEmpty();
     }
 
     public Report withoutSlotLists() {
-      return new Report(staleJobNames, staleWorkerIds, false, damagedJobNames, digestMismatch);
+      return new Report(
+          staleJobNames,
+          staleWorkerIds,
+          false,
+          staleNamespaceNames,
+          damagedJobNames,
+          digestMismatch);
     }
 
     /** Returns {@code state}, which may be newer than the one checked, with the damage rebuilt. */
@@ -55,6 +65,10 @@ public final class Scrubber {
           rebuilt = rebuilt.withWorker(worker.rebuildUsage());
         }
       }
+      if (!staleNamespaceNames.isEmpty()) {
+        rebuilt = new ClusterState(rebuilt);
+        rebuilt.namespaces = rebuilt.namespaces.recountUsages(rebuilt.getJobs());
+      }
       return rebuilt;
     }
   }
@@ -64,8 +78,14 @@ public final class Scrubber {
   private ClusterState previous = ClusterState.EMPTY;
   private ClusterState current = ClusterState.EMPTY;
 
-  /** The sum of the hashes of the records of {@code previous}, without idempotency records. */
+  /**
+   * The sum of the hashes of the records of {@code previous}, without idempotency and audit
+   * records.
+   */
   private long digest;
+
+  /** The usages that the jobs of {@code previous} give. */
+  private NamespaceTable expectedUsages = NamespaceTable.EMPTY;
 
   // What the last pass found. The next one cannot build on these, and reads them whole.
   private final Set<String> staleJobNames = new LinkedHashSet<>();
@@ -79,6 +99,7 @@ public final class Scrubber {
     if (fullPass || staleSlotLists) {
       previous = ClusterState.EMPTY;
       digest = 0;
+      expectedUsages = NamespaceTable.EMPTY;
     }
     current = state;
     Set<String> suspectNames = new LinkedHashSet<>(Sets.union(staleJobNames, damagedJobNames));
@@ -110,6 +131,7 @@ public final class Scrubber {
                     - Digests.hashRenewal(workerId, previous.getRenewalSequence(workerId)));
     if (state.clusterInfo != previous.clusterInfo
         || state.tokens != previous.tokens
+        || state.namespaces.records != previous.namespaces.records
         || state.incidents != previous.incidents) {
       digest += Digests.hashClusterRecords(state) - Digests.hashClusterRecords(previous);
     }
@@ -117,12 +139,14 @@ public final class Scrubber {
     long generationDigest =
         sumGeneration(state.previousGeneration, fullPass)
             + sumGeneration(state.currentGeneration, fullPass);
+    long auditDigest = fullPass ? state.auditLog.computeDigest() : state.auditLog.getDigest();
     return new Report(
         List.copyOf(staleJobNames),
         List.copyOf(staleWorkerIds),
         staleSlotLists,
+        expectedUsages.listDifferentUsages(state.namespaces),
         List.copyOf(damagedJobNames),
-        digest + generationDigest != state.digest
+        digest + generationDigest + auditDigest != state.digest
             || (fullPass && !state.contents.isIntact(state.getJobs())));
   }
 
@@ -189,6 +213,9 @@ public final class Scrubber {
               - Digests.hashRecord(nameHash + Digests.JOB_SEED, old.job());
     }
     digest += hashOtherVersions(nameHash, job, old) - hashOtherVersions(nameHash, old, job);
+    if (job.job() != old.job() || job.versions() != old.versions()) {
+      expectedUsages = expectedUsages.replaceJob(name, oldJob, newJob);
+    }
     List<Slot> changedSlots = new ArrayList<>();
     JobSummary[] summary = {old.getSummary()};
     job.slots()

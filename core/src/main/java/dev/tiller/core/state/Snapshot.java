@@ -4,6 +4,8 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
+import dev.tiller.core.model.AuditChunk;
+import dev.tiller.core.model.AuditWrite;
 import dev.tiller.core.model.Content;
 import dev.tiller.core.model.ContentId;
 import dev.tiller.core.model.ContentList;
@@ -52,8 +54,11 @@ public record Snapshot(ClusterState state, long appliedIndex) {
         startTransaction()
             .setClusterInfo(state.clusterInfo)
             .addAllPutTokens(state.getTokens())
+            .addAllPutNamespaces(state.namespaces.records.values())
             .addAllIncidents(state.incidents)
             .build());
+    digest += state.auditLog.computeDigest();
+    writeAuditLog(output);
     for (WorkerState worker : state.workers.toList()) {
       digest += Digests.hashWorker(state, worker);
       output.writeMessage(
@@ -88,6 +93,17 @@ public record Snapshot(ClusterState state, long appliedIndex) {
     checkDigest(digest, state.digest);
     output.writeMessage(Transaction.getDefaultInstance());
     output.finishStream();
+  }
+
+  private void writeAuditLog(MessageWriter output) throws IOException {
+    for (AuditChunk chunk : state.auditLog.chunks()) {
+      output.writeMessage(
+          startTransaction().setAudit(AuditWrite.newBuilder().setSealedChunk(chunk)).build());
+    }
+    output.writeMessage(
+        startTransaction()
+            .setAudit(AuditWrite.newBuilder().addAllRecords(state.auditLog.openRecords()))
+            .build());
   }
 
   private void writeContents(MessageWriter output) throws IOException {

@@ -5,6 +5,7 @@ import dev.tiller.core.model.Incident;
 import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.JobWrite;
+import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
@@ -84,6 +85,17 @@ public final class TransactionApplier {
     }
     for (String hash : transaction.getDeletedTokenHashesList()) {
       replaceToken(hash, null);
+    }
+    for (Namespace namespace : transaction.getPutNamespacesList()) {
+      replaceNamespace(namespace.getName(), namespace);
+    }
+    for (String name : transaction.getDeletedNamespacesList()) {
+      replaceNamespace(name, null);
+    }
+    if (transaction.hasAudit()) {
+      state.digest -= state.auditLog.getDigest();
+      state.auditLog = state.auditLog.applyWrite(transaction.getAudit());
+      state.digest += state.auditLog.getDigest();
     }
     if (transaction.getIncidentsCount() > 0) {
       appendIncidents();
@@ -192,6 +204,7 @@ public final class TransactionApplier {
       state.digest -= Digests.hashJob(updated);
       state.jobs = state.jobs.with(old.name(), null);
       state.jobLinks = state.jobLinks.replaceJob(old, null);
+      state.namespaces = state.namespaces.replaceJob(old.name(), old, null);
       return;
     }
     // A job that is already damaged must still take its workers' reports.
@@ -207,6 +220,7 @@ public final class TransactionApplier {
     state.jobs = state.jobs.with(old.name(), updated);
     if (write.hasJob() || write.getPutVersionsCount() + write.getDeletedVersionsCount() > 0) {
       state.jobLinks = state.jobLinks.replaceJob(old, updated);
+      state.namespaces = state.namespaces.replaceJob(old.name(), old, updated);
     }
   }
 
@@ -228,6 +242,13 @@ public final class TransactionApplier {
         Digests.hashRecord(Digests.TOKEN_SEED, token)
             - Digests.hashRecord(Digests.TOKEN_SEED, state.findToken(hash));
     state.tokens = token == null ? state.tokens.remove(hash) : state.tokens.put(hash, token);
+  }
+
+  private void replaceNamespace(String name, @Nullable Namespace namespace) {
+    state.digest +=
+        Digests.hashRecord(Digests.NAMESPACE_SEED, namespace)
+            - Digests.hashRecord(Digests.NAMESPACE_SEED, state.namespaces.records.get(name, null));
+    state.namespaces = state.namespaces.withRecord(name, namespace);
   }
 
   private void appendIncidents() {

@@ -80,6 +80,9 @@ final class IncidentReporter {
         reportRebuild("worker:" + worker.info().getName(), "its resource usage was stale");
       }
     }
+    for (String name : limitIncidents(report.staleNamespaceNames())) {
+      reportRebuild("namespace:" + name, "its quota usage was stale");
+    }
     if (report.staleSlotLists()) {
       reportRebuild("workers", "a worker's list of tasks differed from the jobs' slots");
     }

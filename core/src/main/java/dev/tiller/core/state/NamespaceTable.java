@@ -1,0 +1,85 @@
+package dev.tiller.core.state;
+
+import com.google.common.collect.Streams;
+import dev.tiller.core.model.Namespace;
+import dev.tiller.core.model.Namespaces;
+import io.lacuna.bifurcan.IMap;
+import io.lacuna.bifurcan.Map;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The records of namespaces, and their derived usage. Immutable. */
+public final class NamespaceTable {
+  static final NamespaceTable EMPTY = new NamespaceTable(Map.empty(), Map.empty());
+
+  private static final Namespace UNLIMITED_DEFAULT =
+      Namespace.newBuilder().setName(Namespaces.DEFAULT).build();
+
+  final IMap<String, Namespace> records;
+  private final IMap<String, NamespaceUsage> usages;
+
+  private NamespaceTable(IMap<String, Namespace> records, IMap<String, NamespaceUsage> usages) {
+    this.records = records;
+    this.usages = usages;
+  }
+
+  public @Nullable Namespace findNamespace(String name) {
+    return records.get(name, name.equals(Namespaces.DEFAULT) ? UNLIMITED_DEFAULT : null);
+  }
+
+  /** Returns every namespace, the default one included, in no particular order. */
+  public List<Namespace> listNamespaces() {
+    List<Namespace> namespaces = new ArrayList<>(records.values().toList());
+    if (!records.contains(Namespaces.DEFAULT)) {
+      namespaces.add(UNLIMITED_DEFAULT);
+    }
+    return namespaces;
+  }
+
+  public long getRecordCount() {
+    return records.size();
+  }
+
+  public NamespaceUsage getUsage(String name) {
+    return usages.get(name, NamespaceUsage.EMPTY);
+  }
+
+  NamespaceTable withRecord(String name, @Nullable Namespace record) {
+    return new NamespaceTable(
+        record == null ? records.remove(name) : records.put(name, record), usages);
+  }
+
+  NamespaceTable withUsage(String name, NamespaceUsage usage) {
+    return new NamespaceTable(
+        records,
+        usage.equals(NamespaceUsage.EMPTY) ? usages.remove(name) : usages.put(name, usage));
+  }
+
+  NamespaceTable replaceJob(String jobName, @Nullable JobState oldJob, @Nullable JobState newJob) {
+    NamespaceUsage removed = NamespaceUsage.ofJob(oldJob);
+    NamespaceUsage added = NamespaceUsage.ofJob(newJob);
+    if (removed.equals(added)) {
+      return this;
+    }
+    String name = Namespaces.getNamespace(jobName);
+    return withUsage(name, getUsage(name).replaceUsage(removed, added));
+  }
+
+  NamespaceTable recountUsages(Iterable<JobState> jobs) {
+    NamespaceTable table = new NamespaceTable(records, Map.empty());
+    for (JobState job : jobs) {
+      table = table.replaceJob(job.name(), null, job);
+    }
+    return table;
+  }
+
+  /** Returns the namespaces whose usage differs from that in {@code other}. */
+  List<String> listDifferentUsages(NamespaceTable other) {
+    return Streams.concat(usages.keys().stream(), other.usages.keys().stream())
+        .filter(name -> !getUsage(name).equals(other.getUsage(name)))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+}

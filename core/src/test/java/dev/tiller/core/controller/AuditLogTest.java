@@ -1,0 +1,88 @@
+package dev.tiller.core.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.core.model.AuditChunk;
+import dev.tiller.core.model.AuditRecord;
+import dev.tiller.core.model.Command;
+import dev.tiller.core.model.IdempotencyKey;
+import dev.tiller.core.model.RecordAudit;
+import dev.tiller.core.state.AuditLog;
+import dev.tiller.core.state.Snapshot;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class AuditLogTest {
+  private final ControllerFixture fixture = new ControllerFixture();
+  private int changeCount;
+
+  @Test
+  void everyRecordSurvivesCompressionAndASnapshot() throws IOException {
+    recordChanges(5000);
+    var bytes = new ByteArrayOutputStream();
+    new Snapshot(fixture.getState(), 0).writeTo(bytes);
+
+    AuditLog log =
+        Snapshot.readFrom(new ByteArrayInputStream(bytes.toByteArray())).state().getAuditLog();
+
+    assertThat(log.chunks().size()).isGreaterThan(5);
+    assertThat(listSubjects(log))
+        .isEqualTo(IntStream.range(0, 5000).mapToObj(index -> "job-" + index).toList());
+  }
+
+  @Test
+  void oldestRecordsAreDroppedBeyondTheByteLimit() {
+    fixture.controller.recordStateBudget(16 * 10_000);
+    recordChanges(20_000);
+
+    AuditLog log = fixture.getState().getAuditLog();
+    assertThat(log.chunkBytes()).isBetween(5000L, 15_000L);
+    List<String> subjects = listSubjects(log);
+    assertThat(subjects.getFirst()).isEqualTo("job-" + log.chunks().first().getFirstNumber());
+    assertThat(subjects.getLast()).isEqualTo("job-19999");
+  }
+
+  @Test
+  void recordsLastNinetyDays() {
+    recordChanges(2000);
+    fixture.advanceBy(TimeUnit.DAYS.toMillis(90));
+    recordChanges(1);
+    assertThat(listSubjects(fixture.getState().getAuditLog())).contains("job-0");
+
+    fixture.advanceBy(1);
+    recordChanges(1);
+    assertThat(listSubjects(fixture.getState().getAuditLog())).doesNotContain("job-0");
+  }
+
+  private void recordChanges(int count) {
+    for (int index = 0; index < count; index++, changeCount++) {
+      Command command =
+          Command.newBuilder()
+              .setIdempotencyKey(IdempotencyKey.newBuilder().setLow(changeCount + 1L))
+              .setRecordAudit(RecordAudit.getDefaultInstance())
+              .setAudit(
+                  AuditRecord.newBuilder()
+                      .setTokenName("ci")
+                      .setAction("put_job")
+                      .setSubject("job-" + changeCount))
+              .build();
+      fixture.controller.decideCommand(command, 1, fixture.tip.getSequence());
+    }
+    fixture.runUntilSettled();
+  }
+
+  private static List<String> listSubjects(AuditLog log) {
+    List<AuditRecord> records = new ArrayList<>();
+    for (AuditChunk chunk : log.chunks()) {
+      records.addAll(AuditLog.decompressChunk(chunk).getRecordsList());
+    }
+    log.openRecords().forEach(records::add);
+    return records.stream().map(AuditRecord::getSubject).toList();
+  }
+}

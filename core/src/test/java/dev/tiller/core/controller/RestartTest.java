@@ -1,0 +1,106 @@
+package dev.tiller.core.controller;
+
+import static dev.tiller.core.controller.ControllerFixture.createSpec;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.core.model.Command;
+import dev.tiller.core.model.CommandResult;
+import dev.tiller.core.model.CommandResult.Code;
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.RestartJob;
+import dev.tiller.core.model.Rollout;
+import dev.tiller.core.model.StopReason;
+import dev.tiller.core.model.StopTask;
+import dev.tiller.core.model.Task;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A user's restart of a job, and stop of a task. */
+class RestartTest {
+  private final ControllerFixture fixture = new ControllerFixture();
+
+  @BeforeEach
+  void registerWorker() {
+    fixture.registerWorker("w1", 100_000, 1);
+  }
+
+  @Test
+  void restartReplacesOneTaskAtATimeAndTheSameSpecThenChangesNothing() {
+    JobSpec.Builder spec = createSpec("job", 3, 100);
+    spec.getUpdateBuilder().setMaxParallel(1).setCanary(1);
+    fixture.putJob(spec);
+    fixture.reportAssignedChanges();
+    long lastTaskId = fixture.getState().getLastTaskId();
+
+    restartJob();
+    for (int round = 0; round < 9; round++) {
+      assertThat(fixture.getJob("job").getSummary().healthyCount()).isGreaterThanOrEqualTo(2);
+      fixture.reportAssignedChanges();
+    }
+
+    assertThat(fixture.getTasks("job")).hasSize(3).allMatch(task -> task.getId() > lastTaskId);
+    assertThat(fixture.getJob("job").job().getRollout().getStatus())
+        .isEqualTo(Rollout.Status.SUCCEEDED);
+    assertThat(fixture.putJob(spec).getCode()).isEqualTo(Code.UNCHANGED);
+  }
+
+  @Test
+  void restartDoesNotSkipTheCanariesOfAnUpdate() {
+    JobSpec.Builder spec = createSpec("job", 3, 100);
+    spec.getUpdateBuilder().setCanary(1);
+    fixture.putJob(spec);
+    fixture.reportAssignedChanges();
+    spec.getTaskBuilder().setCommand(0, "v2");
+    fixture.putJob(spec);
+
+    restartJob();
+
+    assertThat(fixture.getJob("job").job().getRollout().getPromoted()).isFalse();
+  }
+
+  @Test
+  void restartRunsACompletedBatchJobAgain() {
+    fixture.putJob(createSpec("job", 1, 100).setType(JobType.BATCH));
+    fixture.reportTask(fixture.getTasks("job").getFirst(), StopReason.COMPLETED);
+
+    restartJob();
+
+    assertThat(fixture.getTasks("job")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SERVICE", "BATCH", "SYSTEM"})
+  void stoppedTaskIsReplacedWithoutAFailure(JobType type) {
+    fixture.putJob(createSpec("job", type == JobType.SYSTEM ? 0 : 1, 100).setType(type));
+    fixture.reportAssignedChanges();
+    Task task = fixture.getTasks("job").getFirst();
+    int slotIndex = fixture.getJob("job").slots().toList().getFirst().getIndex();
+    var stop =
+        StopTask.newBuilder().setJobName("job").setSlotIndex(slotIndex).setTaskId(task.getId());
+
+    assertThat(fixture.decideCommand(Command.newBuilder().setStopTask(stop)).getCode())
+        .isEqualTo(Code.APPLIED);
+    fixture.reportAssignedChanges();
+    fixture.reportAssignedChanges();
+
+    List<Task> tasks = fixture.getTasks("job");
+    assertThat(tasks)
+        .singleElement()
+        .matches(next -> next.getId() > task.getId() && next.getHealthy());
+    assertThat(fixture.getJob("job").slots().get(slotIndex).getFailureCount()).isZero();
+    assertThat(fixture.decideCommand(Command.newBuilder().setStopTask(stop)).getCode())
+        .isEqualTo(Code.UNCHANGED);
+    assertThat(fixture.getTasks("job")).isEqualTo(tasks);
+  }
+
+  private void restartJob() {
+    CommandResult result =
+        fixture.decideCommand(
+            Command.newBuilder().setRestartJob(RestartJob.newBuilder().setName("job")));
+    assertThat(result.getCode()).isEqualTo(Code.APPLIED);
+  }
+}
