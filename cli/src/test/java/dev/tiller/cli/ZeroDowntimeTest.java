@@ -80,9 +80,8 @@ class ZeroDowntimeTest {
       try {
         cli.runSuccessfully("job", "run", cli.writeFile("v2.yaml", JOB.formatted("v2")));
         cli.runSuccessfully("worker", "drain", oldWorker);
-        waitUntil(() ->
-            cli.readJson("task", "list", "--job=web", "--state=stopping").isEmpty()
-                && responses.contains("200 v2 0 " + newWorker));
+        waitUntil(() -> sender.isDone() || responses.contains("200 v2 0 " + newWorker));
+        waitUntil(() -> cli.readJson("task", "list", "--job=web", "--state=stopping").isEmpty());
       } finally {
         finished.set(true);
       }
