@@ -85,6 +85,7 @@ public final class Controller {
     steps.beginStep(
         command.hasWorkerBatch() ? "server " + originId : Commands.describeCommand(command));
     CommandResult result = decideOnce(command, acceptedSequence);
+    scheduler.getBulkWindow().recordReports(command.getWorkerBatch());
     steps.endStep(command.hasWorkerBatch() ? StepKind.WORKER_BATCH : StepKind.COMMAND);
     return result;
   }
@@ -213,6 +214,15 @@ public final class Controller {
 
   public void recordStateBudget(long budgetBytes) {
     Admission.recordBudget(tip, budgetBytes);
+  }
+
+  /**
+   * Lets at most {@code count} starts and stops of bulk work await their workers' reports. Without
+   * this call there is no limit, for a controller whose workers or clock are simulated step by
+   * step.
+   */
+  public void limitBulkOrders(int count) {
+    scheduler.getBulkWindow().setMaxOrderCount(count);
   }
 
   public void addPlan(Plan plan) {

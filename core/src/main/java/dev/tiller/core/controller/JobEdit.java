@@ -59,6 +59,10 @@ final class JobEdit {
     return !editedIndexes.isEmpty();
   }
 
+  List<Slot> getWrittenSlots() {
+    return write.getPutSlotsList();
+  }
+
   /** A slot is edited at most once in a write. */
   boolean hasEdited(int index) {
     return editedIndexes.contains(index);

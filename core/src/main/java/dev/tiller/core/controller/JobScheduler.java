@@ -29,6 +29,7 @@ final class JobScheduler implements Placer.Client {
   private final Steps steps;
   private final Placer placer;
   private final TrackedJobs trackedJobs = new TrackedJobs();
+  private final BulkWindow bulkWindow;
   private final WorkerWatcher workerWatcher;
   private final RecoveryScan recoveryScan;
   private final Reconciler reconciler;
@@ -46,10 +47,11 @@ final class JobScheduler implements Placer.Client {
     this.queue = queue;
     this.steps = steps;
     this.placer = new Placer(tip, this, pool, counters);
+    this.bulkWindow = new BulkWindow(tip);
     this.workerWatcher = new WorkerWatcher(tip, queue, trackedJobs);
     this.recoveryScan = new RecoveryScan(tip, queue);
     var finishedJobs = new FinishedJobs(tip, queue);
-    this.reconciler = new Reconciler(tip, queue, placer, trackedJobs, finishedJobs);
+    this.reconciler = new Reconciler(tip, queue, placer, trackedJobs, finishedJobs, bulkWindow);
     for (Lane lane : Lane.values()) {
       if (lane != Lane.CHANGES) {
         bulkSources.add(() -> reconcileJob(queue.pollJob(lane)));
@@ -68,6 +70,10 @@ final class JobScheduler implements Placer.Client {
 
   Placer getPlacer() {
     return placer;
+  }
+
+  BulkWindow getBulkWindow() {
+    return bulkWindow;
   }
 
   TrackedJobs getTrackedJobs() {
@@ -90,7 +96,9 @@ final class JobScheduler implements Placer.Client {
     moreWork |= steps.runStep(StepKind.RECOVERY, recoveryScan::queueUnsettledJobs);
     moreWork |= steps.runStep(StepKind.TIMERS, queue::wakeJobs);
     moreWork |= runSmallWork();
+    bulkWindow.setRecording(true);
     moreWork |= runBulkWork();
+    bulkWindow.setRecording(false);
     return placer.flush() || moreWork;
   }
 
@@ -117,6 +125,7 @@ final class JobScheduler implements Placer.Client {
     while (idleCount < bulkSources.size()
         && tip.getWork() - startWork < BULK_WORK_PER_ROUND
         && bulkBytes < BULK_BYTES_PER_ENTRY
+        && bulkWindow.isOpen()
         && !tip.isEntryFull()) {
       long workBefore = tip.getWork();
       int bytesBefore = tip.getEntryBytes();

@@ -62,15 +62,22 @@ final class Reconciler {
   private final Placer placer;
   private final TrackedJobs trackedJobs;
   private final FinishedJobs finishedJobs;
+  private final BulkWindow bulkWindow;
   private final Rollouts rollouts;
 
   Reconciler(
-      Tip tip, JobQueue queue, Placer placer, TrackedJobs trackedJobs, FinishedJobs finishedJobs) {
+      Tip tip,
+      JobQueue queue,
+      Placer placer,
+      TrackedJobs trackedJobs,
+      FinishedJobs finishedJobs,
+      BulkWindow bulkWindow) {
     this.tip = tip;
     this.queue = queue;
     this.placer = placer;
     this.trackedJobs = trackedJobs;
     this.finishedJobs = finishedJobs;
+    this.bulkWindow = bulkWindow;
     this.rollouts = new Rollouts(tip, queue);
   }
 
@@ -393,7 +400,11 @@ final class Reconciler {
   }
 
   private JobGoal commitEdit(JobGoal goal, JobEdit edit) {
-    return edit.commitWrite() ? goal.withJob(getJob(goal.job().name())) : goal;
+    if (!edit.commitWrite()) {
+      return goal;
+    }
+    edit.getWrittenSlots().forEach(slot -> bulkWindow.recordOrder(slot.getTask().getId()));
+    return goal.withJob(getJob(goal.job().name()));
   }
 
   private void writeRecord(String name, Job.Builder record) {

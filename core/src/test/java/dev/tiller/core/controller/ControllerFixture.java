@@ -83,6 +83,11 @@ public final class ControllerFixture {
   }
 
   void changeLeader() {
+    startTerm();
+    runUntilSettled();
+  }
+
+  void startTerm() {
     tip = new Tip(applied, 1, ++term);
     tip.setTime(nowMillis * 1_000_000, nowMillis);
     InlinePlanners pool =
@@ -111,7 +116,6 @@ public final class ControllerFixture {
     controller = new Controller(tip, pool, new Random(term), new ControllerCounters(_ -> {}));
     pool.setPlanReceiver(controller::addPlan);
     controller.recordClusterInfo(MEMBERS, 1);
-    runUntilSettled();
   }
 
   public ClusterState getState() {
@@ -196,21 +200,35 @@ public final class ControllerFixture {
   }
 
   void advanceBy(long millis) {
+    advanceClock(millis);
+    runUntilSettled();
+  }
+
+  void advanceClock(long millis) {
     nowMillis += millis;
     tip.setTime(nowMillis * 1_000_000, nowMillis);
     controller.handleTimers(() -> attestations);
-    runUntilSettled();
+  }
+
+  /** Returns whether another round may find work. */
+  boolean runRound() {
+    boolean moreWork = controller.scheduleJobs() || tip.hasTransactions();
+    applyOpenEntry();
+    return moreWork;
+  }
+
+  void applyOpenEntry() {
+    byte[] entry = tip.sealEntry().toByteArray();
+    assertThat(entry.length).as("the size of an entry").isLessThanOrEqualTo(4 << 20);
+    EntryApplier.Outcome outcome = EntryApplier.applyEntry(applied, entry);
+    assertThat(outcome).isInstanceOf(EntryApplier.Applied.class);
+    applied = outcome.state();
   }
 
   void runUntilSettled() {
     boolean moreWork = true;
     while (moreWork) {
-      moreWork = controller.scheduleJobs() || tip.hasTransactions();
-      byte[] entry = tip.sealEntry().toByteArray();
-      assertThat(entry.length).as("the size of an entry").isLessThanOrEqualTo(4 << 20);
-      EntryApplier.Outcome outcome = EntryApplier.applyEntry(applied, entry);
-      assertThat(outcome).isInstanceOf(EntryApplier.Applied.class);
-      applied = outcome.state();
+      moreWork = runRound();
     }
     Scrubber.Report report = new Scrubber().scrubState(applied, true);
     assertThat(report.hasDerivedDamage() || report.digestMismatch()).isFalse();

@@ -61,7 +61,12 @@ final class Fleet {
   }
 
   void drainWorker(int workerId, long deadlineMillis) {
-    fixture.decideCommand(
+    submitDrain(workerId, deadlineMillis);
+    fixture.runUntilSettled();
+  }
+
+  void submitDrain(int workerId, long deadlineMillis) {
+    submitCommand(
         Command.newBuilder()
             .setDrainWorker(
                 DrainWorker.newBuilder()

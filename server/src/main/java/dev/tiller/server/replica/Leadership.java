@@ -51,6 +51,9 @@ final class Leadership {
 
   private static final int BACKLOG_JOB_COUNT = 32;
 
+  /** About 10 ms of work for the servers, and enough for 25,000 starts a second at 20 ms each. */
+  private static final int MAX_BULK_ORDER_COUNT = 512;
+
   /** An entry that has not applied by now may have been dropped; the next one reveals that. */
   private static final long PROPOSAL_TIMEOUT_NANOS = 200_000_000;
 
@@ -102,6 +105,7 @@ final class Leadership {
             context.random().split(),
             context.counters().controller,
             new StepTimer(context.environment()));
+    controller.limitBulkOrders(MAX_BULK_ORDER_COUNT);
     recordHistory();
     this.membershipChanges = new MembershipChanges(context, peers);
     this.entryPacer = new Pacer(ENTRY_INTERVAL_NANOS, ENTRY_BURST_COUNT, context.readNanos());
