@@ -1,5 +1,6 @@
 package dev.tiller.server;
 
+import dev.tiller.server.jvm.ThreadSlowdown;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tiller.core.controller.StepKind;
 import dev.tiller.core.model.Member;
@@ -301,6 +302,8 @@ public final class TillerServer implements AutoCloseable {
 
   private final class Environment implements ServerEnvironment {
     private final Path tokensFile = config.dataDirectory().resolve("unrevoked-tokens");
+    private final ThreadSlowdown replicaSlowdown =
+        new ThreadSlowdown(Objects.requireNonNull(threads.get(Component.REPLICA)));
     private final TimelineFile timelineFile = new TimelineFile(config.dataDirectory());
 
     @Override
@@ -331,6 +334,11 @@ public final class TillerServer implements AutoCloseable {
     @Override
     public long readNanos() {
       return hooks.readNanos();
+    }
+
+    @Override
+    public double sampleReplicaSlowdown() {
+      return replicaSlowdown.takeSample();
     }
 
     @Override

@@ -32,6 +32,15 @@ public final class Timeouts {
   /** A lagging server serves again once it has kept up for this long. */
   public static final long LAG_RECOVERY_NANOS = 2 * MAX_LAG_NANOS;
 
+  /** A peer whose round trip and log write together take less is never slow. */
+  public static final long SLOW_DELAY_NANOS = 3 * TICK_NANOS;
+
+  /** A peer must be slow for this long before a server says so. */
+  public static final long SLOW_DETECTION_NANOS = 6 * STATUS_INTERVAL_NANOS;
+
+  /** A slow server serves again once it has been well for this long, or longer after a relapse. */
+  public static final long SLOW_RECOVERY_NANOS = 2 * RESPONSIVE_NANOS;
+
   /** Between empty frames on each connection. */
   public static final long PING_INTERVAL_NANOS = SUSPICION_NANOS / 2;
 

@@ -19,6 +19,7 @@ final class LogWriter {
   private final ArrayDeque<Action.Write> waiting = new ArrayDeque<>();
   private boolean isWriting;
   private long startNanos;
+  private long lastAppendNanos;
 
   LogWriter(SessionContext context, Consumer<Action.Write> onCompleted) {
     this.context = context;
@@ -28,6 +29,10 @@ final class LogWriter {
   /** Returns how long the current write has taken, or 0. */
   long getStallNanos(long nowNanos) {
     return isWriting ? nowNanos - startNanos : 0;
+  }
+
+  long getRecentWriteNanos(long nowNanos) {
+    return Math.max(lastAppendNanos, getStallNanos(nowNanos));
   }
 
   void addWrite(Action.Write write) {
@@ -47,6 +52,9 @@ final class LogWriter {
           executeWrite(write);
           context.runOnConsensus(() -> {
             isWriting = false;
+            if (write instanceof Action.AppendEntries) {
+ lastAppendNanos = context.readNanos() - startNanos;
+}
             onCompleted.accept(write);
             startNextWrite();
           });

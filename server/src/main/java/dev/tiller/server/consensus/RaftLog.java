@@ -32,7 +32,7 @@ public final class RaftLog implements ReplicatedLog {
   private final PeerDirectory directory = new PeerDirectory();
   private final CoalescedTask actionTask;
   private final ListenerFeed feed;
-  private volatile LogStatus status = new LogStatus(0, 0, 0, 0, 0, "starting", 0, List.of());
+  private volatile LogStatus status = new LogStatus(0, 0, 0, 0, 0, "starting", 0, 0, List.of());
 
   // Confined to the consensus thread.
   private @Nullable RaftSession session;
@@ -299,6 +299,7 @@ public final class RaftLog implements ReplicatedLog {
             last.snapshotIndex(),
             0,
             reason,
+            0,
             0,
             last.forkedServerIds());
   }

@@ -142,6 +142,7 @@ final class RaftSession {
         backlog,
         describeRecovery(nowNanos),
         NANOSECONDS.toMillis(writer.getStallNanos(nowNanos)),
+        NANOSECONDS.toMillis(writer.getRecentWriteNanos(nowNanos)),
         status.forkedPeers().stream().map(Peer::getId).toList());
   }
 

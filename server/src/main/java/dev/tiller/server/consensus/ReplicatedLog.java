@@ -58,6 +58,7 @@ public interface ReplicatedLog {
    * @param backlogEntryCount the committed entries that the listener has yet to receive
    * @param recoveryDetail empty if this server votes and acknowledges; otherwise what it waits for
    * @param diskStallMillis how long the oldest unfinished log write has taken, or 0
+   * @param recentWriteMillis the same, or the duration of the last append if that is more
    * @param forkedServerIds the servers whose history has diverged from this server's
    */
   record LogStatus(
@@ -68,6 +69,7 @@ public interface ReplicatedLog {
       long backlogEntryCount,
       String recoveryDetail,
       long diskStallMillis,
+      long recentWriteMillis,
       List<Integer> forkedServerIds) {}
 
   /** Receives the log, in order, on {@link LogEnvironment.LogThread#APPLY}. */

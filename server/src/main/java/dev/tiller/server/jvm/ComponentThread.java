@@ -12,6 +12,7 @@ public final class ComponentThread implements Executor {
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
   private final Thread thread;
   private volatile boolean stopped;
+  private long idleNanos;
 
   public ComponentThread(String name, Thread.UncaughtExceptionHandler failureHandler) {
     thread =
@@ -36,6 +37,11 @@ public final class ComponentThread implements Executor {
     return tasks.size();
   }
 
+  /** Returns the total time without a task. Only a task of this thread may call it. */
+  long getIdleNanos() {
+    return idleNanos;
+  }
+
   @Override
   public void execute(Runnable task) {
     if (!stopped) {
@@ -46,7 +52,13 @@ public final class ComponentThread implements Executor {
   private void runTasks() {
     try {
       while (!stopped) {
-        tasks.take().run();
+        Runnable task = tasks.poll();
+        if (task == null) {
+          long startNanos = System.nanoTime();
+          task = tasks.take();
+          idleNanos += System.nanoTime() - startNanos;
+        }
+        task.run();
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

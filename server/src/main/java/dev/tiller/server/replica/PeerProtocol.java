@@ -1,5 +1,7 @@
 package dev.tiller.server.replica;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.Member;
 import dev.tiller.core.state.EntryApplier;
@@ -30,6 +32,8 @@ final class PeerProtocol {
   private final Gateway gateway;
   private final ServiceMonitor monitor;
   private final LeaderStallDetector stallDetector;
+  private final SlowPeers slowPeers;
+  private final SlowExclusion slowExclusion;
   private final long stateBudgetBytes;
   private long leaderTerm;
   // The term that the log says this server leads, whether or not its controller runs.
@@ -57,6 +61,8 @@ final class PeerProtocol {
     this.stateBudgetBytes = StateBudget.computeBudgetBytes(context.environment().getHeapBytes());
     long nowNanos = context.readNanos();
     this.monitor = new ServiceMonitor(nowNanos);
+    this.slowPeers = new SlowPeers(context.serverId(), peers);
+    this.slowExclusion = new SlowExclusion(context.serverId(), peers, nowNanos);
     this.tickNanos = nowNanos;
     this.statusNanos = nowNanos;
     this.stallDetector =
@@ -152,6 +158,7 @@ final class PeerProtocol {
 
   private void handleStatus(PeerTable.Peer peer, PeerStatus status) {
     peer.status = status;
+    slowPeers.recordStatus(peer, status, context.readNanos());
     replica.confirmHead(peer, status.getHead());
     replica.getDivergence().comparePeer(peer.id, status, replica.getApplied().appliedIndex());
     if (status.getLeaderTerm() > leaderTerm) {
@@ -187,6 +194,8 @@ final class PeerProtocol {
     monitor.updateLag(
         replica.getApplied().appliedIndex(), peers.getMedianAppliedIndex(nowNanos), nowNanos);
     stallDetector.detectStall(leaderTerm, nowNanos);
+    slowPeers.updateScores(nowNanos);
+    slowExclusion.update(isLeading(), nowNanos);
     broadcastStatus(nowNanos);
     replaceLeaderIfNeeded(nowNanos);
   }
@@ -233,7 +242,7 @@ final class PeerProtocol {
       return;
     }
     long stalledTerm = stallDetector.getStalledTerm();
-    if (isLeading() && (shuttingDown || replica.getLeadership() == null)) {
+    if (isLeading() && (shuttingDown || slowExclusion.isExcluded() || replica.getLeadership() == null)) {
       leaderActionNanos = nowNanos;
       var _ = context.getLog().transferLeadership(peers.findSuccessorId(_ -> true, nowNanos));
     } else if (stalledTerm != 0
@@ -265,6 +274,9 @@ final class PeerProtocol {
     }
     if (!hasQuorum) {
       return "no quorum: it hears from no majority of the voters";
+    }
+    if (slowExclusion.isExcluded()) {
+      return SlowExclusion.REASON;
     }
     if (monitor.isLagging() || !barriers.hasPassed()) {
       return "catching up with the log";
@@ -330,6 +342,11 @@ final class PeerProtocol {
             .setPlanCount(context.counters().plans.sum())
             .setPrimaryWorkerCount(gateway.getPrimaryWorkerCount());
     stallDetector.describeStall(status);
+    slowPeers.describePeers(status, nowNanos);
+    status
+        .setWriteNanos(MILLISECONDS.toNanos(context.getLog().getStatus().recentWriteMillis()))
+        .setThreadSlowdown((float) context.environment().sampleReplicaSlowdown())
+        .setSlowExclusion(slowExclusion.isExcluded());
     if (replica.getReloadReason() == null) {
       status
           .setAppliedIndex(applied.appliedIndex())

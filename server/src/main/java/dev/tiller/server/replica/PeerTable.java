@@ -25,6 +25,12 @@ final class PeerTable {
     long heardNanos;
     ChainHead head = ChainHead.getDefaultInstance();
 
+    // Maintained by SlowPeers.
+    long statusNanos;
+    long delayNanos;
+    boolean hasNewDelay;
+    int slowScore;
+
     Peer(int id, long nowNanos) {
       this.id = id;
       this.heardNanos = nowNanos;

@@ -64,6 +64,14 @@ public interface ServerEnvironment {
   /** Records how long one step of this server's controller took. */
   default void recordStep(StepKind kind, long nanos) {}
 
+  /**
+   * Returns how many times longer the replica's recent tasks have taken than their CPU time. Called
+   * on the replica's executor.
+   */
+  default double sampleReplicaSlowdown() {
+    return 1;
+  }
+
   /** Returns the least lag at which a server fetches a peer's state instead of replaying. */
   default int getMinFetchLagEntryCount() {
     return MIN_FETCH_LAG_ENTRY_COUNT;
