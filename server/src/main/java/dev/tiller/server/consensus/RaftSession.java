@@ -208,6 +208,9 @@ final class RaftSession {
     RaftStatus previous = status;
     status = core.getStatus();
     context.directory.setHistory(status.epoch(), status.forkedPeers());
+    if (!status.epoch().equals(previous.epoch())) {
+      installer.abandonFetch("this server has joined another epoch");
+    }
     Membership membership = status.membership();
     boolean isSettled =
         status.recovery() != null

@@ -235,6 +235,7 @@ public final class PeerMesh implements AutoCloseable {
     long heardNanos;
     private final @Nullable Link dialler;
     private @Nullable Link link;
+    private @Nullable IOException refusal;
 
     /** {@code dialler} is null for a connection that the peer has opened. */
     Channel(Connection connection, @Nullable Link dialler) {
@@ -272,21 +273,29 @@ public final class PeerMesh implements AutoCloseable {
         link.detachChannel(this);
       }
       if (dialler != null) {
-        dialler.endOutbound(cause);
+        dialler.endOutbound(refusal == null ? cause : refusal);
       }
     }
 
-    private void acceptHello(PeerFrame frame) throws IOException {
+    /** The dialling server logs the reason, once. */
+    private void refuseConnection(String reason) {
+      refusal = new IOException(reason);
+      connection.close();
+    }
+
+    private void acceptHello(PeerFrame frame) {
       if (!frame.hasHello()) {
-        throw new IOException("the peer runs an incompatible version of Tiller");
+        refuseConnection("the peer runs an incompatible version of Tiller");
+        return;
       }
       Peer sender = frame.getHello();
       var endpoint = new Endpoint(sender);
       if (!connection.getPeer().equals(new Identity.Server(sender.getId()))
           || (dialler != null && !dialler.endpoint.equals(endpoint))) {
-        throw new IOException(
+        refuseConnection(
             "%s is configured as server %d at %s"
-                .formatted(connection, sender.getId(), sender.getAddress()));
+                .formatted(connection.getPeer(), sender.getId(), sender.getAddress()));
+        return;
       }
       // Throws for a malformed address, which could not be dialled.
       var _ = Peers.toMember(sender, false);
