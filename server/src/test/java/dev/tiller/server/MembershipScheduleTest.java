@@ -28,26 +28,27 @@ class MembershipScheduleTest {
 
   @Test
   void removedProcessDoesNotCountAsTheNewServerWithItsId() throws Exception {
-    try (var script = ClusterScript.start(directory, 3)) {
+    try (var script = ClusterScript.start(directory, 5)) {
       script.moveLeadership(2);
       ServerConfig removedConfig = script.getConfig(3);
       script.killServers(3);
       script.execute(2, Api.removeServer(3));
       script.addVoter(2, 3);
-      // It has its own faults, so that the partition below leaves it connected to server 1.
+      // It has its own faults, so that the partition below leaves it connected to the others.
       var removedFaults = new TestFaults(script.faults.getMarkDirectory(3).getParent());
       TillerServer removed = TillerServer.start(removedConfig, removedFaults.createHooks(3));
       try {
+        script.killServers(4, 5);
         script.submitJob(2, "acknowledged");
-        script.assertJobs(List.of(1, 3), "acknowledged");
-        script.faults.cutLinksAt(2, List.of(1));
-        script.faults.cutLinksAt(3, List.of(1));
+        script.faults.cutLinksAt(2, List.of(1, 4, 5));
+        script.faults.cutLinksAt(3, List.of(1, 4, 5));
+        script.startServers(4, 5);
 
         script.wipeAndRestart(1);
 
-        script.assertRefusing(List.of(script.cluster.getServer(1), removed));
+        script.assertRefusing(1, 4, 5);
         script.faults.healNetwork();
-        script.assertJobs(List.of(1, 2, 3), "acknowledged");
+        script.assertJobs(List.of(1, 2, 3, 4, 5), "acknowledged");
         script.assertRefusing(List.of(removed));
       } finally {
         removed.close();
@@ -79,8 +80,10 @@ class MembershipScheduleTest {
       script.execute(2, Api.removeServer(3));
       script.submitJob(2, "acknowledged");
 
-      script.killServers(2, 3);
+      // The restart of server 1 discards the entries that the partition has only delayed.
+      script.killServers(1, 2, 3);
       script.faults.healNetwork();
+      script.startServers(1);
 
       script.assertJobs(List.of(1, 4), "acknowledged");
     }
