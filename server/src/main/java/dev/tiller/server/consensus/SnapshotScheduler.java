@@ -19,7 +19,7 @@ final class SnapshotScheduler {
   private static final Logger logger = LoggerFactory.getLogger(SnapshotScheduler.class);
 
   /** Small entries take long to replay before they fill {@code minLogBytes}. */
-  private static final int MAX_REPLAY_ENTRY_COUNT = 20_000;
+  private static final int MAX_REPLAY_ENTRY_COUNT = 10_000;
 
   private static final int MAX_CAUGHT_UP_BACKLOG = 500;
 
@@ -68,14 +68,13 @@ final class SnapshotScheduler {
       return;
     }
     long logBytes = context.storage.getLog().countBytesAfter(latest.getIndex());
-    long intervalNanos = policy.minInterval().toNanos();
     // A snapshot in the middle of the replay would be old when it is written.
     boolean isReplaying =
-        nowNanos - startNanos < intervalNanos && backlogEntryCount > MAX_CAUGHT_UP_BACKLOG;
+        nowNanos - startNanos < policy.getRetention().toNanos() && backlogEntryCount > MAX_CAUGHT_UP_BACKLOG;
     boolean isDue =
         (logBytes >= Math.max(policy.minLogBytes(), latest.bodyBytes() / 2)
                 || index - latest.getIndex() >= MAX_REPLAY_ENTRY_COUNT)
-            && nowNanos - lastSnapshotNanos >= intervalNanos
+            && nowNanos - lastSnapshotNanos >= policy.minInterval().toNanos()
             && !isReplaying
             && isOwnSlot();
     // A peer that is fetching the latest snapshot needs that file, and the log after it.
@@ -85,11 +84,11 @@ final class SnapshotScheduler {
     }
   }
 
-  /** Deletes the log up to an earlier snapshot, if that is at least the minimum interval old. */
+  /** Deletes the log up to an earlier snapshot, if that is older than the retention. */
   void onSnapshotStored(SnapshotInfo snapshot) {
     lastSnapshotNanos = context.readNanos();
     long index = compactionIndex;
-    if (lastSnapshotNanos - compactionNanos >= policy.minInterval().toNanos()
+    if (lastSnapshotNanos - compactionNanos >= policy.getRetention().toNanos()
         || context.storage.getLog().countBytesAfter(index) >= policy.maxLogBytes()) {
       compactionIndex = snapshot.getPosition().getIndex();
       compactionNanos = lastSnapshotNanos;
