@@ -159,6 +159,7 @@ final class PeerProtocol {
   private void handleStatus(PeerTable.Peer peer, PeerStatus status) {
     peer.status = status;
     slowPeers.recordStatus(peer, status, context.readNanos());
+    slowExclusion.recordStatus(status, context.readNanos());
     replica.confirmHead(peer, status.getHead());
     replica.getDivergence().comparePeer(peer.id, status, replica.getApplied().appliedIndex());
     if (status.getLeaderTerm() > leaderTerm) {
@@ -195,7 +196,7 @@ final class PeerProtocol {
         replica.getApplied().appliedIndex(), peers.getMedianAppliedIndex(nowNanos), nowNanos);
     stallDetector.detectStall(leaderTerm, nowNanos);
     slowPeers.updateScores(nowNanos);
-    slowExclusion.update(isLeading(), nowNanos);
+    slowExclusion.updateExclusion(isLeading(), nowNanos);
     broadcastStatus(nowNanos);
     replaceLeaderIfNeeded(nowNanos);
   }

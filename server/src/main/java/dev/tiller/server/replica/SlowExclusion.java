@@ -34,16 +34,13 @@ final class SlowExclusion {
     return isExcluded;
   }
 
-  void update(boolean isLeading, long nowNanos) {
-    for (PeerTable.Peer peer : peers.getPeers()) {
-      PeerStatus status = peer.status;
-      if (status != null
-          && peer.isResponsive(nowNanos)
-          && status.getLeaderTerm() != 0
-          && status.getSlowExclusion()) {
-        slowLeaderNanos = nowNanos;
-      }
+  void recordStatus(PeerStatus status, long nowNanos) {
+    if (status.getLeaderTerm() != 0 && status.getSlowExclusion()) {
+      slowLeaderNanos = nowNanos;
     }
+  }
+
+  void updateExclusion(boolean isLeading, long nowNanos) {
     // A server that has just started is slow until its code is compiled.
     boolean isAccused =
         nowNanos - startNanos >= Timeouts.BACKOFF_RESET_NANOS
