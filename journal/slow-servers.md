@@ -1,0 +1,43 @@
+# Slow servers
+
+## Problem
+
+The detectors knew only alive and silent. A leader whose packets took 100 ms longer stayed leader, and jobs waited up to
+11 s.
+
+## What is measured
+
+| Cause | Signal | Why not something simpler |
+|---|---|---|
+| Network | The round trip of a status, from an echo of the sender's clock | Silence counts one pause of the collector as many slow samples. An echo counts it once |
+| Disk | The duration of the last append, which each server reports | The age of the current write is below the threshold half of the time |
+| Processor | The replica thread's busy time divided by its CPU time | Queue delay and utilization rise under overload too, and then every leader looks slow |
+
+A peer is slow if its round trip and write take more than 30 ms and four times those of the peer that completes a quorum,
+or if its thread's ratio is three times that peer's. A slow sample adds 2 to a score and a good one subtracts 1, so 240 ms
+of slowness suffices, and so does slowness in more than a third of the samples, as under packet loss.
+
+The ratio does not see a processor that merely runs at a low frequency. Such a follower is still caught by its lag.
+
+## Who decides
+
+Each status lists the peers that its sender finds slow. A server takes itself out of service when a majority of the
+voters, all of them serving, list it. That reuses the path of a lagging server: it gets no clients, workers or
+evaluations, and as leader it transfers leadership. A minority's reports exclude no one, and a majority stays in service.
+
+It returns after 2 s without such a majority, and each relapse doubles that, up to 64 s. If the successor of a slow leader
+is found slow within 5 s, it stays: the cause is then the load. The first version missed that case in the simulator,
+because it looked for the slow leader once per tick, and a transfer takes less than one.
+
+## Results
+
+`slow-leader` at a tenth of full size, one run, on a shared machine with a load average of about 70. These are for
+diagnosis only.
+
+| Fault | Out of service after, ms | New leader after, ms |
+|---|---|---|
+| Sends take 100 ms longer | 398 | 589 |
+| Each sync takes 50 ms | 365 | 420 |
+| The replica thread runs at a fifth | 362 | 377 |
+
+The worst start took 578 ms. There were three elections, and no other server was excluded, despite the load.
