@@ -1,6 +1,5 @@
 package dev.tiller.server;
 
-import dev.tiller.server.jvm.ThreadSlowdown;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tiller.core.controller.StepKind;
 import dev.tiller.core.model.Member;
@@ -25,6 +24,7 @@ import dev.tiller.server.http.routing.RequestLimits;
 import dev.tiller.server.jvm.ComponentThread;
 import dev.tiller.server.jvm.HeapGrowthLimit;
 import dev.tiller.server.jvm.LibraryPreloader;
+import dev.tiller.server.jvm.ThreadSlowdown;
 import dev.tiller.server.jvm.WarmUp;
 import dev.tiller.server.metrics.ServerMetrics;
 import dev.tiller.server.network.LogRunner;

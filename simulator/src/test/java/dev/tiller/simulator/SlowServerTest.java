@@ -35,7 +35,8 @@ class SlowServerTest extends DirectedTest {
     }
     heal.run();
 
-    assertThat(cluster.runUntil("it serves", 4 * SECOND, slow::isServing)).isGreaterThan(2 * SECOND);
+    assertThat(cluster.runUntil("it serves", 4 * SECOND, slow::isServing))
+        .isGreaterThan(2 * SECOND);
     assertThat(cluster.committedLog.getLeaderCount()).isEqualTo(leaderCount + 1);
   }
 
@@ -75,7 +76,8 @@ class SlowServerTest extends DirectedTest {
   void slownessThatFollowsLeadershipMovesItOnlyOnce() {
     int leaderCount = cluster.committedLog.getLeaderCount();
     for (Server server : cluster.servers) {
-      changeStatuses(server, status -> status.setThreadSlowdown(status.getLeaderTerm() == 0 ? 1 : 5));
+      changeStatuses(
+          server, status -> status.setThreadSlowdown(status.getLeaderTerm() == 0 ? 1 : 5));
     }
 
     cluster.runFor(90 * SECOND);

@@ -8,8 +8,8 @@ import java.time.Duration;
  * @param minLogBytes the growth of the log that makes a snapshot due; half of the last snapshot's
  *     size applies instead if that is larger
  * @param minInterval the least time between snapshots, across restarts
- * @param maxLogBytes the growth at which {@code minInterval} and a peer's fetch
- *     no longer defer a snapshot
+ * @param maxLogBytes the growth at which {@code minInterval} and a peer's fetch no longer defer a
+ *     snapshot
  * @param staggerSlot the length of the time slots in which servers take turns to start a snapshot
  */
 public record CompactionPolicy(

@@ -53,8 +53,8 @@ final class LogWriter {
           context.runOnConsensus(() -> {
             isWriting = false;
             if (write instanceof Action.AppendEntries) {
- lastAppendNanos = context.readNanos() - startNanos;
-}
+              lastAppendNanos = context.readNanos() - startNanos;
+            }
             onCompleted.accept(write);
             startNextWrite();
           });

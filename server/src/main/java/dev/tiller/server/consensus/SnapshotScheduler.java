@@ -70,7 +70,8 @@ final class SnapshotScheduler {
     long logBytes = context.storage.getLog().countBytesAfter(latest.getIndex());
     // A snapshot in the middle of the replay would be old when it is written.
     boolean isReplaying =
-        nowNanos - startNanos < policy.getRetention().toNanos() && backlogEntryCount > MAX_CAUGHT_UP_BACKLOG;
+        nowNanos - startNanos < policy.getRetention().toNanos()
+            && backlogEntryCount > MAX_CAUGHT_UP_BACKLOG;
     boolean isDue =
         (logBytes >= Math.max(policy.minLogBytes(), latest.bodyBytes() / 2)
                 || index - latest.getIndex() >= MAX_REPLAY_ENTRY_COUNT)

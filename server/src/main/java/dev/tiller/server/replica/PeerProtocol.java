@@ -243,7 +243,8 @@ final class PeerProtocol {
       return;
     }
     long stalledTerm = stallDetector.getStalledTerm();
-    if (isLeading() && (shuttingDown || slowExclusion.isExcluded() || replica.getLeadership() == null)) {
+    if (isLeading()
+        && (shuttingDown || slowExclusion.isExcluded() || replica.getLeadership() == null)) {
       leaderActionNanos = nowNanos;
       var _ = context.getLog().transferLeadership(peers.findSuccessorId(_ -> true, nowNanos));
     } else if (stalledTerm != 0

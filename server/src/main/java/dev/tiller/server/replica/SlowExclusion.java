@@ -61,7 +61,8 @@ final class SlowExclusion {
         isLeading && (isTolerated || nowNanos - slowLeaderNanos < Timeouts.RECONNECT_GRACE_NANOS);
     if (!isExcluded && !isTolerated) {
       // Some servers are slow only under load, so each relapse doubles the time out of service.
-      boolean isRelapse = wasExcluded && wellNanos < Timeouts.SLOW_RECOVERY_NANOS << (MAX_BACKOFF_COUNT + 1);
+      boolean isRelapse =
+          wasExcluded && wellNanos < Timeouts.SLOW_RECOVERY_NANOS << (MAX_BACKOFF_COUNT + 1);
       backoffCount = isRelapse ? Math.min(backoffCount + 1, MAX_BACKOFF_COUNT) : 0;
       isExcluded = true;
       wasExcluded = true;

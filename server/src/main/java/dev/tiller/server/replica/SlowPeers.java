@@ -64,7 +64,8 @@ final class SlowPeers {
       if (!peer.isResponsive(nowNanos)) {
         peer.slowScore = 0;
       } else if (peer.hasNewDelay) {
-        boolean isSlow = (double) peer.delayNanos > maxDelayNanos || getSlowdown(peer) > maxSlowdown;
+        boolean isSlow =
+            (double) peer.delayNanos > maxDelayNanos || getSlowdown(peer) > maxSlowdown;
         peer.slowScore =
             Math.clamp(peer.slowScore + (isSlow ? SLOW_SAMPLE_WEIGHT : -1L), 0, MAX_SCORE);
       }
