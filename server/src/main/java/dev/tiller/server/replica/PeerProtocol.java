@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Exchanges statuses with the other servers, and acts on them: follows the leader, replaces one
- * that is stuck, attests elapsed time, and takes this server in and out of service.
+ * that is stuck, and takes this server in and out of service.
  */
 final class PeerProtocol {
   private static final Logger LOG = LoggerFactory.getLogger(PeerProtocol.class);
@@ -32,6 +32,7 @@ final class PeerProtocol {
   private final Gateway gateway;
   private final ServiceMonitor monitor;
   private final LeaderStallDetector stallDetector;
+  private final Attester attester;
   private final SlowPeers slowPeers;
   private final SlowExclusion slowExclusion;
   private final long stateBudgetBytes;
@@ -61,6 +62,7 @@ final class PeerProtocol {
     this.stateBudgetBytes = StateBudget.computeBudgetBytes(context.environment().getHeapBytes());
     long nowNanos = context.readNanos();
     this.monitor = new ServiceMonitor(nowNanos);
+    this.attester = new Attester(context, peers, replica, monitor);
     this.slowPeers = new SlowPeers(context.serverId(), peers);
     this.slowExclusion = new SlowExclusion(context.serverId(), peers, nowNanos);
     this.tickNanos = nowNanos;
@@ -183,7 +185,7 @@ final class PeerProtocol {
     Leadership leadership = replica.getLeadership();
     if (leadership != null) {
       expireDelayedCommands(nowNanos);
-      leadership.handleTimers(() -> collectAttestations(leadership));
+      leadership.handleTimers(() -> attester.collectAttestations(leadership));
       leadership.getController().recordStateBudget(findSmallestBudgetBytes());
     }
     if (nowNanos - statusNanos < Timeouts.STATUS_INTERVAL_NANOS) {
@@ -366,42 +368,9 @@ final class PeerProtocol {
           .setQueuedJobCount(leadership.getController().getQueuedJobCount())
           .setBlockedJobCount(leadership.getController().getBlockedJobCount());
     } else if (leader != null && leader.status != null) {
-      status.addAllAttestations(createAttestations(leader.status.getRequestedElapsedMsList()));
+      status.addAllAttestations(
+          attester.createAttestations(leader.status.getRequestedElapsedMsList()));
     }
     return status.build();
-  }
-
-  private List<Attestation> createAttestations(List<Long> requestedElapsedMillis) {
-    long nowNanos = context.readNanos();
-    List<Attestation> attestations = new ArrayList<>();
-    if (monitor.mayAttest(nowNanos) && replica.getReloadReason() == null) {
-      for (long elapsedMillis : requestedElapsedMillis) {
-        Attestation attestation =
-            replica.getTimeline().createAttestation(context.serverId(), elapsedMillis, nowNanos);
-        if (attestation != null) {
-          attestations.add(attestation);
-        }
-      }
-    }
-    return attestations;
-  }
-
-  /** A server speaks only for itself. A leader that may not attest yet expires nothing. */
-  private List<Attestation> collectAttestations(Leadership leadership) {
-    List<Attestation> attestations =
-        createAttestations(leadership.getController().getRequestedElapsedMillis());
-    if (!monitor.mayAttest(context.readNanos())) {
-      return attestations;
-    }
-    for (PeerTable.Peer peer : peers.getPeers()) {
-      if (peer.status != null) {
-        for (Attestation attestation : peer.status.getAttestationsList()) {
-          if (attestation.getServerId() == peer.id) {
-            attestations.add(attestation);
-          }
-        }
-      }
-    }
-    return attestations;
   }
 }
