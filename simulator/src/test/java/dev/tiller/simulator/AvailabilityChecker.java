@@ -19,8 +19,10 @@ import java.util.List;
  */
 final class AvailabilityChecker {
   private final TaskChecker tasks;
+  private final CommittedLog log;
 
-  AvailabilityChecker(TaskChecker tasks) {
+  AvailabilityChecker(TaskChecker tasks, CommittedLog log) {
+    this.log = log;
     this.tasks = tasks;
   }
 
@@ -129,10 +131,12 @@ final class AvailabilityChecker {
     }
   }
 
-  /** A worker stops a task as JOB_STOPPED only on an assignment's order. */
+  /** A worker stops a task as JOB_STOPPED only on an assignment's order, which a cut may lose. */
   private void checkNotSignalled(JobState job, Task task) {
     TaskChecker.Run run = task.getShutdownDelayMs() > 0 ? tasks.findRun(task.getId()) : null;
-    if (run != null && run.stopReason == StopReason.JOB_STOPPED) {
+    if (run != null
+        && run.stopReason == StopReason.JOB_STOPPED
+        && run.startNanos > log.getCutNanos()) {
       throw new Violation("%s of job=%s was stopped during its shutdown delay", run, job.name());
     }
   }

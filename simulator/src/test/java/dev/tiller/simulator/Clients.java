@@ -209,6 +209,17 @@ final class Clients {
     }
   }
 
+  /** A forced recovery or a restore has lost the writes after {@code sequence}. */
+  void forgetWritesAfter(long sequence) {
+    observedSequence = Math.min(observedSequence, sequence);
+    for (Write write : writes) {
+      if (write.committedSequence > sequence) {
+        write.committedResult = null;
+        write.committedSequence = 0;
+      }
+    }
+  }
+
   int getRetryingCount() {
     return retryingCount;
   }

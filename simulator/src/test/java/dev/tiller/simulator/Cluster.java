@@ -61,6 +61,7 @@ final class Cluster {
   final Clients clients;
   final JobModel jobs;
   final LogChecker logChecker;
+  final Operator operator;
 
   /** The servers that are members, or are being added. */
   final List<Server> servers = new ArrayList<>();
@@ -72,6 +73,7 @@ final class Cluster {
 
   // These take effect when a server starts.
   int maxLeaseMillis = Leases.DEFAULT_MAX_LEASE_MILLIS;
+  long syncNanos;
   int segmentBytes = 64 << 10;
   CompactionPolicy compaction = CompactionPolicy.DEFAULT;
   RaftOptions.Limits raftLimits = RaftOptions.Limits.DEFAULT;
@@ -83,6 +85,7 @@ final class Cluster {
     committedLog = new CommittedLog(events);
     tasks = new TaskChecker(events, committedLog);
     clients = new Clients(this);
+    operator = new Operator(this);
     jobs = new JobModel(clients);
     logChecker = new LogChecker(committedLog, tasks);
     committedLog.addObserver((entry, _, _) -> clients.recordEntry(entry));
@@ -138,7 +141,7 @@ final class Cluster {
 
   List<Member> listMembers() {
     return servers.stream()
-        .map(server -> server.member)
+        .map(Server::getMember)
         .sorted(Comparator.comparingInt(Member::getId))
         .toList();
   }

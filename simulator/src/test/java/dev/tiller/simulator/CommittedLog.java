@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
@@ -24,7 +25,10 @@ final class CommittedLog {
     void onApplied(Entry entry, ClusterState before, ClusterState after);
   }
 
+  private record Step(Entry entry, ClusterState before, ClusterState after) {}
+
   private final EventQueue events;
+  private final NavigableMap<Long, Step> steps = new TreeMap<>();
   private final NavigableMap<Long, byte[]> records = new TreeMap<>();
   private final Set<Long> leaderTerms = new HashSet<>();
   private final List<Observer> observers = new ArrayList<>();
@@ -32,6 +36,8 @@ final class CommittedLog {
   private final List<String> rejectionReasons = new ArrayList<>();
   private ClusterState state = ClusterState.EMPTY;
   private long lastTerm;
+  private long lastTaskId;
+  private long cutNanos = -1;
 
   CommittedLog(EventQueue events) {
     this.events = events;
@@ -100,6 +106,37 @@ final class CommittedLog {
     }
   }
 
+  /** Returns the largest task id that has committed, even in a part of the history that was cut. */
+  long getLastTaskId() {
+    return lastTaskId;
+  }
+
+  /** Returns when the history was cut, or -1. */
+  long getCutNanos() {
+    return cutNanos;
+  }
+
+  /** Drops the records after {@code lastIndex}, and shows {@code observer} the remaining ones. */
+  void cutHistory(long lastIndex, Observer observer) {
+    records.tailMap(lastIndex, false).clear();
+    Map<Long, Step> lostSteps = steps.tailMap(lastIndex, false);
+    lostSteps.values().forEach(step -> digestsBySequence.remove(step.after().getSequence()));
+    lostSteps.clear();
+    state = steps.isEmpty() ? ClusterState.EMPTY : steps.lastEntry().getValue().after();
+    steps.values().forEach(step -> observer.onApplied(step.entry(), step.before(), step.after()));
+    leaderTerms.clear();
+    cutNanos = events.getNowNanos();
+    lastTerm = 0;
+  }
+
+  /** Begins the empty log of a restored cluster. */
+  void restartFrom(ClusterState restored) {
+    records.clear();
+    steps.clear();
+    state = restored;
+    digestsBySequence.put(state.getSequence(), state.getDigest());
+  }
+
   private void applyRecord(long index, byte[] bytes) {
     ClusterState before = state;
     EntryApplier.Outcome outcome = EntryApplier.applyEntry(state, bytes);
@@ -108,6 +145,8 @@ final class CommittedLog {
     switch (outcome) {
       case EntryApplier.Applied(ClusterState after, Entry entry) -> {
         digestsBySequence.put(after.getSequence(), after.getDigest());
+        steps.put(index, new Step(entry, before, after));
+        lastTaskId = Math.max(lastTaskId, after.getLastTaskId());
         for (Transaction transaction : entry.getTransactionsList()) {
           events.traceLine(() ->
               "index %d sequence %d: %s"

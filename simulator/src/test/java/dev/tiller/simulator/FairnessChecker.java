@@ -59,6 +59,10 @@ final class FairnessChecker {
     }
   }
 
+  void forgetBlockedJobs() {
+    blockedJobs.clear();
+  }
+
   void checkWrite(JobWrite write, ClusterState before, ClusterState after, long sequence) {
     JobState job = before.findVisibleJob(write.getName());
     for (Slot slot : write.getPutSlotsList()) {
@@ -73,6 +77,7 @@ final class FairnessChecker {
       blockedJobs.remove(write.getName());
       Job record = write.getJob();
       if (job != null
+          && !record.getFailed()
           && record.getWaitingSinceUs() != 0
           && !record.getBlockedReason().isEmpty()
           && !record.getBlockedReason().equals(job.job().getBlockedReason())
@@ -130,6 +135,7 @@ final class FairnessChecker {
     Rollout rollout = blocked.record.getRollout();
     if (job == null
         || state.getClusterInfo().getHoldMs() > 0
+        || (job.getSpec().getDependsOnCount() > 0 && !job.job().getDependenciesMet())
         || (blocked.record.hasRollout()
             && (!rollout.getPromoted() || rollout.getStatus() == Rollout.Status.FAILED))
         || job.slots().toList().stream().anyMatch(slot -> slot.getFailureCount() > 0)

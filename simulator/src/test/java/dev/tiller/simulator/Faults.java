@@ -53,9 +53,13 @@ final class Faults {
     return cluster.servers.stream().map(server -> server.id).toList();
   }
 
+  List<Integer> getServerHostIds() {
+    return cluster.listAllServers().stream().map(server -> server.hostId).distinct().toList();
+  }
+
   List<Integer> getHostIds() {
     return Stream.concat(
-            getServerIds().stream(), cluster.machines.stream().map(machine -> machine.hostId))
+            getServerHostIds().stream(), cluster.machines.stream().map(machine -> machine.hostId))
         .toList();
   }
 

@@ -56,6 +56,11 @@ final class JobModel {
     this.clients = clients;
   }
 
+  void forgetJobs() {
+    jobs.clear();
+    damagedNames.clear();
+  }
+
   void checkEntry(Entry entry, ClusterState before, ClusterState after) {
     Set<String> changedNames = new TreeSet<>();
     Map<String, Job> recordsByName = new HashMap<>();

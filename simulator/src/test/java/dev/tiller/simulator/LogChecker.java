@@ -44,12 +44,21 @@ final class LogChecker {
   LogChecker(CommittedLog log, TaskChecker tasks) {
     this.log = log;
     this.tasks = tasks;
-    this.availability = new AvailabilityChecker(tasks);
+    this.availability = new AvailabilityChecker(tasks, log);
   }
 
   /** Until this is called, any rejection, repair or reload is a violation. */
   void expectDamage() {
     damageInjected = true;
+  }
+
+  /** Forgets what a history that was cut back to {@code state} may repeat. */
+  void restartAt(ClusterState state) {
+    completionsByJob.clear();
+    fairness.forgetBlockedJobs();
+    state
+        .getJobs()
+        .forEach(job -> launchTimesByTemplate.put(job.name(), job.job().getLastLaunchAtMs()));
   }
 
   List<Incident> getIncidents(Incident.Kind kind) {
@@ -94,6 +103,7 @@ final class LogChecker {
     boolean expected =
         switch (incident.getKind()) {
           case DUPLICATE_WORKER -> true;
+          case HISTORY_FORKED -> log.getCutNanos() >= 0;
           case TRANSACTION_REJECTED -> false;
           case JOB_QUARANTINED -> damageInjected && !incident.getDetail().contains("Exception");
           default -> damageInjected;

@@ -53,6 +53,7 @@ final class ProgressChecker {
                     .filter(job -> job.job().getScheduledAtMs() <= maxScheduledAtMillis)
                     .map(this::checkJob),
             () -> cluster.servers.stream().map(this::checkServer),
+            () -> Stream.ofNullable(cluster.operator.findProblem()),
             () -> cluster.servers.stream().map(ProgressChecker::checkRecords))
         .flatMap(Supplier::get)
         .filter(Objects::nonNull)

@@ -15,6 +15,16 @@ import java.util.function.Supplier;
  */
 final class RandomFaults {
 
+  /** What else happens in the run, which limits the faults that the cluster must tolerate. */
+  enum Scope {
+    /** Faults hit only a fixed minority. */
+    MINORITY,
+    FIXED_MEMBERSHIP,
+    CHANGING_MEMBERSHIP,
+    /** A forced recovery may leave so few voters that one false server is half of them. */
+    FORCED_RECOVERY
+  }
+
   private record Fault(String name, Supplier<Runnable> injector) {}
 
   private final Cluster cluster;
@@ -23,20 +33,30 @@ final class RandomFaults {
   private final Faults faults;
   private final List<Server> servers;
   private final List<Machine> machines;
-  private final boolean keepsQuorum;
+  private final Scope scope;
+  private final DiskFaults diskFaults;
 
   /** The only server that may lie, have a fast clock or hold damaged primary records. */
   private final Server untrustedServer;
 
-  RandomFaults(Cluster cluster, List<Server> servers, List<Machine> machines, boolean keepsQuorum) {
+  private final int diskFaultPercent;
+
+  RandomFaults(
+      Cluster cluster,
+      DiskFaults diskFaults,
+      List<Server> servers,
+      List<Machine> machines,
+      Scope scope) {
     this.cluster = cluster;
     this.events = cluster.events;
     this.random = events.random;
     this.faults = new Faults(cluster);
     this.servers = servers;
     this.machines = machines;
-    this.keepsQuorum = keepsQuorum;
+    this.diskFaults = diskFaults;
+    this.scope = scope;
     this.untrustedServer = drawServer();
+    this.diskFaultPercent = events.drawElement(List.of(0, 15, 15, 60));
   }
 
   /** Schedules faults that all end within {@code durationNanos}. */
@@ -56,6 +76,7 @@ final class RandomFaults {
             if (server.isUp()) {
               server.getLog().requestSnapshot();
             }
+            diskFaults.takeImage(server);
           });
     }
   }
@@ -81,7 +102,11 @@ final class RandomFaults {
   private Fault drawFault(boolean includesDamage) {
     Server server = drawServer();
     Server leader = cluster.findLeader();
-    int kind = random.nextInt(includesDamage ? 16 : 10);
+    if (server.isUp() && events.drawPercent(diskFaultPercent)) {
+      return drawDiskFault(server);
+    }
+    boolean mayMisbehave = scope != Scope.FORCED_RECOVERY;
+    int kind = random.nextInt(includesDamage && mayMisbehave ? 16 : 10);
     if (kind >= 10 && leader != null && server.isUp() && untrustedServer.isUp()) {
       return drawDamage(leader, server);
     }
@@ -91,7 +116,9 @@ final class RandomFaults {
     if (kind < 6) {
       return drawNetworkFault(server);
     }
-    return kind < 7 ? drawMisbehavior() : drawMachineFault(events.drawElement(machines));
+    return kind < 7 && mayMisbehave
+        ? drawMisbehavior()
+        : drawMachineFault(events.drawElement(machines));
   }
 
   private static Fault createFault(String kind, Object target, Supplier<Runnable> injector) {
@@ -112,8 +139,8 @@ final class RandomFaults {
     Component component = events.drawElement(List.of(Component.values()));
     long stepMillis =
         events.drawElement(List.of(-3_600_000L, -70_000L, 2_000L, 70_000L, 90_000_000L));
-    boolean mayWipe = cluster.servers.stream().noneMatch(Server::isRecovering);
-    return switch (random.nextInt(mayWipe ? 13 : 12)) {
+
+    return switch (random.nextInt(12)) {
       case 0, 1 -> createFault("pause", server, () -> faults.pauseServer(server));
       case 2 ->
           createFault(
@@ -137,11 +164,43 @@ final class RandomFaults {
               () -> faults.stepWallClock(server, stepMillis));
       case 8 ->
           createFault("transfer leadership to", server, () -> transferLeadership(server), () -> {});
-      case 12 -> createFault("wipe", server, server::wipeDisk, server::start);
+
       default ->
           createFault(
               "crash", server, () -> server.crashProcess(random.nextBoolean()), server::start);
     };
+  }
+
+  private Fault drawDiskFault(Server server) {
+    boolean losesPower = random.nextBoolean();
+    String power = losesPower ? "with a power loss, " : "";
+    Map<String, Supplier<Runnable>> kinds = new LinkedHashMap<>();
+    kinds.put("reboot", () -> diskFaults.reboot(server));
+    kinds.put(power + "interrupt a write of", () -> diskFaults.interruptWrite(server, losesPower));
+    kinds.put("tear a write of", () -> diskFaults.interruptWrite(server, true));
+    kinds.put("fill the disk of", () -> diskFaults.fillDisk(server));
+    kinds.put("fail the syncs of", () -> diskFaults.failSyncs(server, random.nextInt(1, 100)));
+    if (scope != Scope.MINORITY) {
+      kinds.put(
+          "cut the power of all, and",
+          () -> Faults.combineUndos(cluster.servers.stream().map(diskFaults::reboot).toList()));
+    }
+    if (diskFaults.mayWipe(scope == Scope.MINORITY || scope == Scope.FIXED_MEMBERSHIP)) {
+      kinds.put("wipe", () -> diskFaults.wipeDisk(server));
+    }
+    if (diskFaults.mayLoseData()) {
+      kinds.put("corrupt a file of", () -> diskFaults.corruptFile(server));
+      if (diskFaults.hasImage(server)) {
+        kinds.put(power + "roll back", () -> diskFaults.rollBack(server, losesPower));
+      }
+      if (scope == Scope.CHANGING_MEMBERSHIP
+          && cluster.operator.listSettledServers().contains(server)) {
+        kinds.put(
+            "replace the directory of", () -> cluster.operator.replaceDirectory(server)::start);
+      }
+    }
+    String kind = events.drawElement(List.copyOf(kinds.keySet()));
+    return createFault(kind, server, kinds.get(kind));
   }
 
   private void transferLeadership(Server target) {
@@ -170,7 +229,9 @@ final class RandomFaults {
               "delay the messages of", server, () -> faults.delayMessages(server, _ -> true));
     }
     List<Integer> leftIds =
-        keepsQuorum || random.nextBoolean() ? List.of(server.id) : drawSubset(faults.getHostIds());
+        scope == Scope.MINORITY || random.nextBoolean()
+            ? List.of(server.hostId)
+            : drawSubset(faults.getHostIds());
     List<Integer> candidateIds =
         faults.getHostIds().stream().filter(id -> !leftIds.contains(id)).toList();
     return drawLinkFault(leftIds, random.nextBoolean() ? candidateIds : drawSubset(candidateIds));
@@ -211,7 +272,7 @@ final class RandomFaults {
 
   private Fault drawMachineFault(Machine machine) {
     return switch (random.nextInt(machine.hasAgent() ? 8 : 3)) {
-      case 0, 1 -> drawLinkFault(List.of(machine.hostId), faults.getServerIds());
+      case 0, 1 -> drawLinkFault(List.of(machine.hostId), faults.getServerHostIds());
       case 2 -> {
         Machine clone = cluster.addMachine(machine.info);
         yield createFault(

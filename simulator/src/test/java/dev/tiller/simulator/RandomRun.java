@@ -4,8 +4,12 @@ import static dev.tiller.simulator.EventQueue.MICROSECOND;
 import static dev.tiller.simulator.EventQueue.MILLISECOND;
 import static dev.tiller.simulator.EventQueue.SECOND;
 
+import dev.tiller.core.model.Leases;
+import dev.tiller.raft.RaftOptions;
 import dev.tiller.server.config.Timeouts;
+import dev.tiller.server.consensus.CompactionPolicy;
 import dev.tiller.server.replica.ServerEnvironment;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,6 +40,10 @@ final class RandomRun {
                 // A run is too short to lag by the default.
                 seed % 2 == 0 ? ServerEnvironment.MIN_FETCH_LAG_ENTRY_COUNT : 20));
     cluster.events.enableTrace(traceSink);
+    drawLogSettings(cluster);
+    var diskFaults = new DiskFaults(cluster);
+    // These images still hold their bootstrap tokens.
+    cluster.servers.forEach(diskFaults::takeImage);
     cluster.start();
     boolean keepsQuorum = random.nextInt(3) == 0;
     long durationNanos = random.nextLong(8 * SECOND, 22 * SECOND);
@@ -43,24 +51,75 @@ final class RandomRun {
     cluster.clients.responseLossPercent = 15;
     new RandomWorkload(cluster, keepsQuorum ? List.of(10_000) : List.of(5_000, 5_000, 7_500))
         .scheduleRequests(durationNanos);
-    createFaults(cluster, keepsQuorum).scheduleFaults(durationNanos, random.nextInt(3) == 0);
+    RandomFaults faults =
+        keepsQuorum
+            ? createMinorityFaults(cluster, diskFaults)
+            : new RandomFaults(
+                cluster,
+                diskFaults,
+                cluster.servers,
+                List.copyOf(cluster.machines),
+                scheduleOperations(cluster, durationNanos));
+    faults.scheduleFaults(durationNanos, random.nextInt(3) == 0);
     cluster.runFor(durationNanos + SECOND / 10);
     cluster.events.traceLine(() -> "all faults have ended");
     cluster.runUntilSettled();
     return cluster;
   }
 
-  /** With a quorum, faults hit a fixed minority and one worker, and no other lease may run out. */
-  private static RandomFaults createFaults(Cluster cluster, boolean keepsQuorum) {
-    if (!keepsQuorum) {
-      return new RandomFaults(cluster, cluster.servers, List.copyOf(cluster.machines), false);
+  /**
+   * Small limits make a short run fill segments, compact its log and read entries from the disk.
+   */
+  private static void drawLogSettings(Cluster cluster) {
+    EventQueue events = cluster.events;
+    cluster.maxLeaseMillis = Leases.DEFAULT_LEASE_MILLIS;
+    cluster.syncNanos = events.drawElement(List.of(0L, 0L, 300 * MICROSECOND, 3 * MILLISECOND));
+    cluster.segmentBytes = events.drawElement(List.of(2 << 10, 16 << 10));
+    if (events.drawPercent(60)) {
+      cluster.compaction =
+          new CompactionPolicy(
+              2 << 10,
+              Duration.ofMillis(events.random.nextInt(1_000, 8_000)),
+              1 << 20,
+              Duration.ofMillis(200));
     }
+    if (events.random.nextBoolean()) {
+      cluster.raftLimits =
+          new RaftOptions.Limits(1 << 10, 16 << 10, events.random.nextInt(2 << 10), 16 << 20);
+    }
+  }
+
+  private static RandomFaults.Scope scheduleOperations(Cluster cluster, long durationNanos) {
+    var operations = new RandomOperations(cluster);
+    boolean changesMembership = cluster.events.random.nextBoolean();
+    if (changesMembership) {
+      operations.scheduleMembershipChanges(durationNanos);
+    }
+    int kind = cluster.events.random.nextInt(12);
+    if (kind < 2) {
+      operations.scheduleForcedRecovery(durationNanos);
+      return RandomFaults.Scope.FORCED_RECOVERY;
+    }
+    if (kind == 2) {
+      operations.scheduleRestore(durationNanos);
+    }
+    return changesMembership
+        ? RandomFaults.Scope.CHANGING_MEMBERSHIP
+        : RandomFaults.Scope.FIXED_MEMBERSHIP;
+  }
+
+  /** With a quorum, faults hit a fixed minority and one worker, and no other lease may run out. */
+  private static RandomFaults createMinorityFaults(Cluster cluster, DiskFaults diskFaults) {
     List<Server> servers = new ArrayList<>(cluster.getFollowers());
     servers.add(cluster.events.drawPercent(70) ? 0 : servers.size(), cluster.findLeader());
     Machine faultyMachine = cluster.machines.getFirst();
     cluster.tasks.mustKeepLease =
         machine -> !machine.info.getName().equals(faultyMachine.info.getName());
     return new RandomFaults(
-        cluster, servers.subList(0, servers.size() / 2), List.of(faultyMachine), true);
+        cluster,
+        diskFaults,
+        servers.subList(0, servers.size() / 2),
+        List.of(faultyMachine),
+        RandomFaults.Scope.MINORITY);
   }
 }

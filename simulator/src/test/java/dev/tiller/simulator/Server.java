@@ -32,7 +32,6 @@ final class Server {
   /** Names the machine in the {@link Network}. It equals {@link #id} for a founding server. */
   final int hostId;
 
-  final Member member;
   final Peer peer;
   final Clock clock;
   final SimulatedDisk disk;
@@ -43,6 +42,7 @@ final class Server {
   final List<UnaryOperator<PeerMessage>> inboundFilters = new ArrayList<>();
   final List<MessageDelay> messageDelays = new ArrayList<>();
   int proposalLossPercent;
+  boolean isVoter;
 
   /** Takes effect at the next start. */
   long heapBytes = 4L << 30;
@@ -59,6 +59,7 @@ final class Server {
   private final EventQueue events;
   private Membership contacts;
   private ServerProcess process;
+  private boolean isDestroyed;
 
   /** The mark's creation count at the last loss of data. */
   private int lossMarkCount;
@@ -69,18 +70,21 @@ final class Server {
     this.events = cluster.events;
     this.id = id;
     this.hostId = hostId;
-    // A worker's connection finds its server by the port.
-    member =
-        Member.newBuilder()
-            .setId(id)
-            .setHost("server")
-            .setWorkerPort(hostId)
-            .setVoter(isVoter)
-            .build();
-    peer = Peers.toPeer(member, events.random.nextLong(1, Long.MAX_VALUE));
+    this.isVoter = isVoter;
+    peer = Peers.toPeer(getMember(), events.random.nextLong(1, Long.MAX_VALUE));
     clock = new Clock(events, cluster.options.wallOriginMillis());
     disk = new SimulatedDisk(events, clock);
     contacts = Peers.toMembership(cluster.listMembers(), _ -> 0);
+  }
+
+  /** A worker's connection finds its server by the port. */
+  Member getMember() {
+    return Member.newBuilder()
+        .setId(id)
+        .setHost("server")
+        .setWorkerPort(hostId)
+        .setVoter(isVoter)
+        .build();
   }
 
   /** Does what {@code tiller cluster init} does for each founder. */
@@ -113,9 +117,9 @@ final class Server {
     }
   }
 
-  /** Has no effect once another directory has taken this one's address. */
+  /** Has no effect on a destroyed machine. */
   void start() {
-    if (process == null && equals(cluster.findServerAt(peer.getAddress()))) {
+    if (process == null && !isDestroyed) {
       events.traceLine(() -> this + " starts");
       process =
           new ServerProcess(
@@ -147,6 +151,16 @@ final class Server {
       cluster.listAllServers().forEach(this::closeConnection);
     }
     process = null;
+  }
+
+  void destroyMachine() {
+    crashProcess(false);
+    isDestroyed = true;
+  }
+
+  void reviveMachine() {
+    isDestroyed = false;
+    start();
   }
 
   void losePower() {

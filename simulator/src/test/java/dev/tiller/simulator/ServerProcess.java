@@ -47,6 +47,7 @@ final class ServerProcess implements ServerEnvironment, LogEnvironment {
       logThreads.put(thread, new SimulatedThread(events, server + "/" + thread));
     }
     logThreads.put(LogThread.APPLY, threads.get(Component.REPLICA));
+    logThreads.get(LogThread.WRITER).setTaskCostNanos(cluster.syncNanos);
     ioThread = logThreads.get(LogThread.CONSENSUS);
     node = new ServerNode(server.id, this, events.random.nextLong());
     log = new ServerLog(cluster, server, this, options);

@@ -57,8 +57,8 @@ final class SimulatedDisk {
     interruption = null;
   }
 
-  boolean hasMark() {
-    return mark != null;
+  boolean isFailing() {
+    return fullCount > 0 || syncFailurePercent > 0;
   }
 
   /** Each completed recovery creates the mark. */

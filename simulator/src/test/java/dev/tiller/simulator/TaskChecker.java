@@ -108,7 +108,7 @@ final class TaskChecker {
       throw new Violation(
           "P3: the fencing token of %s is below that of the earlier %s", run, previous);
     }
-    if (run.launch.getTaskId() > committedLog.getState().getLastTaskId()) {
+    if (run.launch.getTaskId() > committedLog.getLastTaskId()) {
       throw new Violation("P1: %s starts before it is committed", run);
     }
     List<Run> running = runningByMachine.computeIfAbsent(run.machine, _ -> new ArrayList<>());
