@@ -157,7 +157,7 @@ class ClusterLifecycleTest {
     waitUntil(() -> cli.readJson("worker", "list", "--status=ready").size() == 1);
     assertThat(cli.runSuccessfully("cluster", "status")).contains("held until the leases");
     assertThat(cli.runSuccessfully("job", "list", "--status=blocked"))
-        .contains("saved", "restored from a backup");
+        .contains("saved", "restored or recovered");
     assertThat(cli.readJson("task", "list")).isEmpty();
   }
 

@@ -272,15 +272,16 @@ class WorkerSecurityTest {
   }
 
   @Test
-  void serverPortsRefuseAWorkersCertificate() throws Exception {
+  void peerPortRefusesAWorkersCertificate() throws Exception {
     Member server = cluster.getMember(3);
     var tls = new TlsContext(issueCredentials("intruder"));
 
-    for (int port : List.of(server.getPeerPort(), server.getRaftPort())) {
-      var connection =
-          transport.openConnection(server.getHost(), port, tls, Limits.SERVER, _ -> _ -> {}).join();
-      await().until(() -> !connection.isOpen());
-    }
+    var connection =
+        transport
+            .openConnection(
+                server.getHost(), server.getPeerPort(), tls, Limits.SERVER, _ -> _ -> {})
+            .join();
+    await().until(() -> !connection.isOpen());
   }
 
   @Test

@@ -13,6 +13,7 @@ import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.Histories;
 import dev.tiller.core.state.TransactionApplier;
 import dev.tiller.protocol.transport.Limits;
 import dev.tiller.protocol.wire.Assignment;
@@ -169,6 +170,7 @@ class AssignmentSenderTest implements WorkerConnection {
     assertThat(sent.getLast())
         .isEqualTo(
             Assignment.newBuilder()
+                .setPosition(Histories.getPosition(state))
                 .setVersion(3)
                 .setBaseVersion(1)
                 .addHealthyTaskIds(7)
