@@ -18,6 +18,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,9 @@ final class Holds {
 
   private static final int MAX_RESERVATIONS_PER_PLAN = 8;
 
+  /** The others get their turn at their periodic search. */
+  private static final int MAX_EXAMINED_CONTENDER_COUNT = 32;
+
   /** {@code progressNanos} is when the reservation began, or a task last ended on its worker. */
   private record Reservation(long rank, long progressNanos) {}
 
@@ -50,9 +55,12 @@ final class Holds {
   private final Consumer<String> onChanged;
   private final Map<String, JobHolds> holdsByJob = new HashMap<>();
   private final Int2ObjectMap<Reservation> reservations = new Int2ObjectLinkedOpenHashMap<>();
+  // The jobs that could not reserve a worker because of the limit.
+  private final NavigableSet<WaitingJob> contenders =
+      new TreeSet<>(Comparator.<WaitingJob>comparingLong(job -> job.rank).thenComparing(job -> job.name));
   private final IntLinkedOpenHashSet uncheckedWorkerIds = new IntLinkedOpenHashSet();
 
-  /** {@code onChanged} gets a job that has lost a hold, or whose reserved worker has freed some. */
+  /** {@code onChanged} gets a job that has lost a hold, whose reserved worker has freed capacity, or that may now reserve one. */
   Holds(Tip tip, Consumer<String> onChanged) {
     this.tip = tip;
     this.onChanged = onChanged;
@@ -70,6 +78,9 @@ final class Holds {
     if (oldHold != null && !isSame) {
       updateIndexes(workerId, oldHold, false);
       onChanged.accept(oldHold.getJobName());
+      if (oldHold.getAwaitedTaskCount() == 0) {
+        notifyContender(workerId);
+      }
     }
     if (hold == null) {
       return;
@@ -81,6 +92,23 @@ final class Holds {
       reservations.put(workerId, new Reservation(hold.getRank(), tip.getNowNanos()));
       onChanged.accept(hold.getJobName());
     }
+  }
+
+  private void notifyContender(int workerId) {
+    contenders.stream()
+        .limit(MAX_EXAMINED_CONTENDER_COUNT)
+        .filter(job -> job.position != null && job.position.workerClass().containsWorker(workerId))
+        .findFirst()
+        .ifPresent(job -> {
+          contenders.remove(job);
+          onChanged.accept(job.name);
+        });
+  }
+
+  /** Call it when the job stops waiting. */
+  void releaseJob(WaitingJob job) {
+    contenders.remove(job);
+    requestChecks(job.name);
   }
 
   private static @Nullable Hold findHold(@Nullable WorkerState worker) {
@@ -204,6 +232,7 @@ final class Holds {
   /** Returns how many more workers the job may reserve now. */
   int countAllowedReservations(WaitingJob job) {
     if (job.position == null
+        || job.isUnsatisfiable
         || job.getWaitedNanos(tip) < MIN_WAIT_FOR_RESERVATION_NANOS
         || tip.getNowNanos() - job.reservationAllowedAtNanos < 0) {
       return 0;
@@ -214,10 +243,13 @@ final class Holds {
     JobHolds holds = holdsByJob.getOrDefault(job.name, NO_HOLDS);
     int uncoveredCount =
         job.getTaskCount() - holds.awaitedTaskCount - holds.reservedWorkerIds.size();
-    return Math.clamp(
-        Math.min(uncoveredCount, getLimit(workerClass) - reservedIds.size()),
-        0,
-        MAX_RESERVATIONS_PER_PLAN);
+    int unusedCount = getLimit(workerClass) - reservedIds.size();
+    if (uncoveredCount > 0 && unusedCount <= 0) {
+      contenders.add(job);
+    } else {
+      contenders.remove(job);
+    }
+    return Math.clamp(Math.min(uncoveredCount, unusedCount), 0, MAX_RESERVATIONS_PER_PLAN);
   }
 
   private static int getLimit(WorkerClass workerClass) {

@@ -11,6 +11,7 @@ import dev.tiller.core.state.WorkerState;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +74,7 @@ final class Placer {
   private final MoveSearches moveSearches;
   private final ArrayDeque<QueuedPlan> smallPlans = new ArrayDeque<>();
   private final ArrayDeque<QueuedPlan> largePlans = new ArrayDeque<>();
+  private final ArrayDeque<QueuedPlan> hugePlans = new ArrayDeque<>();
   private final ArrayDeque<QueuedPlan> backgroundPlans = new ArrayDeque<>();
   private final Rotation smallWork;
   private final Rotation bulkWork;
@@ -102,6 +104,7 @@ final class Placer {
         new Rotation(
             () -> offerNextWorker(true),
             () -> applyNextPlan(largePlans),
+            () -> applyNextPlan(hugePlans),
             () -> applyNextPlan(backgroundPlans),
             () -> startNextSearch(true));
   }
@@ -218,7 +221,7 @@ final class Placer {
     job.isRecovered = false;
     Evaluation.Builder evaluation =
         job.createEvaluation(tip, faultyWorkers.getSuspectIds())
-            .setBackground(background)
+            .setBackground(background || job.isHuge())
             .setAwaitedTaskCount(holds.getAwaitedTaskCount(job.name))
             .setReservationCount(holds.countAllowedReservations(job));
     boolean hasConflicts = !job.conflictingWorkerIds.isEmpty();
@@ -227,12 +230,14 @@ final class Placer {
         dispatcher.dispatchEvaluation(
             evaluation,
             /* prefersLocal= */ hasConflicts && !job.isBulk(),
-            plan -> {
-              boolean isLarge = job.isBulk() && plan.getWorkerIdsCount() > PLACEMENTS_PER_UNIT;
-              boolean isIdle = background && plan.getWorkerIdsCount() == 0;
-              (isLarge ? largePlans : isIdle ? backgroundPlans : smallPlans)
-                  .add(new QueuedPlan(job, plan, 0));
-            });
+            plan -> choosePlanQueue(job, plan, background).add(new QueuedPlan(job, plan, 0)));
+  }
+
+  private Queue<QueuedPlan> choosePlanQueue(WaitingJob job, Plan plan, boolean background) {
+    if (job.isBulk() && plan.getWorkerIdsCount() > PLACEMENTS_PER_UNIT) {
+      return job.isHuge() ? hugePlans : largePlans;
+    }
+    return background && plan.getWorkerIdsCount() == 0 ? backgroundPlans : smallPlans;
   }
 
   private boolean applyNextPlan(ArrayDeque<QueuedPlan> plans) {

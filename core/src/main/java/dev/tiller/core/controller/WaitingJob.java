@@ -32,6 +32,7 @@ final class WaitingJob {
   private static final int MAX_TASKS_PER_EVALUATION = 1024;
   private static final int MAX_RECENT_PLACEMENT_COUNT = 3 * MAX_TASKS_PER_EVALUATION;
   private static final int BULK_TASK_COUNT = 512;
+  private static final int HUGE_TASK_COUNT = 16 * BULK_TASK_COUNT;
   private static final int EVALUATION_WORK = 20;
 
   final String name;
@@ -48,6 +49,7 @@ final class WaitingJob {
   final IntSet failedWorkerIds = new IntLinkedOpenHashSet(0);
 
   WorkerRequest request;
+  int peakTaskCount;
 
   /** Set while the job is in {@link BlockedJobs}. */
   BlockedJobs.@Nullable Position position;
@@ -79,6 +81,7 @@ final class WaitingJob {
     JobSpec spec = request.spec();
     this.name = request.jobName();
     this.request = request;
+    this.peakTaskCount = request.taskCount();
     this.isSystemJob = spec.getType() == JobType.SYSTEM;
     this.rank = Ranks.createRank(spec.getPriority(), isSystemJob, waitingSinceMicros);
     this.demand = Fit.getDemand(spec.getTask().getResources());
@@ -100,7 +103,12 @@ final class WaitingJob {
   }
 
   boolean isBulk() {
-    return getTaskCount() > BULK_TASK_COUNT;
+    return peakTaskCount > BULK_TASK_COUNT;
+  }
+
+  /** Such jobs share one turn of the bulk work, so that they do not slow down smaller ones. */
+  boolean isHuge() {
+    return peakTaskCount > HUGE_TASK_COUNT;
   }
 
   /** A step of the wall clock cannot shorten it below the time that this leader has seen. */

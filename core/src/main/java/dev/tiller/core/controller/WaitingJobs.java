@@ -127,10 +127,11 @@ final class WaitingJobs {
       job.needsAnotherSearch = true;
     }
     job.request = request;
+    job.peakTaskCount = request.taskCount() == 0 ? 0 : Math.max(job.peakTaskCount, request.taskCount());
     updateBlockedCount(job);
     if (request.taskCount() == 0) {
       if (oldTaskCount > 0) {
-        holds.requestChecks(job.name);
+        holds.releaseJob(job);
       }
       return;
     }
@@ -153,6 +154,6 @@ final class WaitingJobs {
     timers.cancelTimer(job);
     blockedJobs.removeJob(job);
     updateBlockedCount(job);
-    holds.requestChecks(job.name);
+    holds.releaseJob(job);
   }
 }

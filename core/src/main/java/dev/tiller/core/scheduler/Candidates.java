@@ -28,7 +28,7 @@ final class Candidates implements AutoCloseable {
   /** A constraint that accepts at most 1/SELECTIVITY of the workers has them listed. */
   static final int SELECTIVITY = 16;
 
-  private static final int UNITS_PER_SLOT = 4;
+  private static final int UNITS_PER_SLOT = 8;
 
   final Evaluation evaluation;
   final ClusterState state;

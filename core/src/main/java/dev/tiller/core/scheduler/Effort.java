@@ -7,8 +7,8 @@ package dev.tiller.core.scheduler;
 public enum Effort {
   /** About 0.1 ms: enough for a small job that fits. */
   QUICK(8_192, 64),
-  /** About 5 ms: enough to test every worker, or to place a thousand tasks. */
-  THOROUGH(600_000, 512),
+  /** About 3 ms: enough to test every worker, or to place a thousand tasks. */
+  THOROUGH(300_000, 512),
   UNLIMITED(Long.MAX_VALUE, Long.MAX_VALUE);
 
   /** One unit is the test of one worker, about 10 ns. */

@@ -1,0 +1,57 @@
+package dev.tiller.simulator;
+
+import static dev.tiller.simulator.EventQueue.MILLISECOND;
+import static dev.tiller.simulator.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.core.model.Constraint;
+import dev.tiller.core.model.JobSpec;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Random batch jobs arrive faster than they finish. {@link FairnessChecker} checks their order. */
+class StarvationTest extends DirectedTest {
+  private static final int EARLY_JOB_COUNT = 40;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void earlyJobsOfEverySizeFinishWhileSmallOnesKeepArriving(long seed) {
+    var random = new SplittableRandom(seed);
+    startCluster(3, random.nextInt(2, 5));
+
+    int jobCount = 0;
+    for (; jobCount < 1_000 && !haveEarlyJobsFinished(); jobCount++) {
+      boolean isLarge = jobCount < EARLY_JOB_COUNT && jobCount > 20 && random.nextInt(4) == 0;
+      int cpuMillis = isLarge ? random.nextInt(3_000, 4_001) : random.nextInt(400, 1_200);
+      JobSpec.Builder spec =
+          setCpu(Jobs.createBatch("job-" + jobCount, 1, random.nextInt(500, 3_000)), cpuMillis);
+      if (random.nextInt(3) == 0) {
+        Jobs.addConstraint(spec, "name", Constraint.Operator.REGEXP, "w[0%d]".formatted(jobCount % 4));
+      }
+      cluster.clients.submitCommand(Jobs.putJob(spec));
+      cluster.runFor(random.nextLong(100 * MILLISECOND));
+      if (random.nextInt(200) == 0) {
+        changeLeader();
+      }
+    }
+
+    assertThat(haveEarlyJobsFinished()).isTrue();
+    assertThat(cluster.getState().getJobs())
+        .filteredOn(job -> !job.job().getBlockedReason().isEmpty())
+        .as("the queue behind them")
+        .isNotEmpty();
+    assertThat(cluster.logChecker.fairness.getWakeUpCount()).isPositive();
+  }
+
+  private boolean haveEarlyJobsFinished() {
+    for (int index = 0; index < EARLY_JOB_COUNT; index++) {
+      var job = cluster.getState().findJob("job-" + index);
+      if (job == null || job.job().getFinishedAtMs() == 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+}
