@@ -24,11 +24,7 @@ final class CandidatePool {
   /**
    * How many standard deviations of a random choice a worker's recent tasks may exceed the mean.
    */
-  private static final double BURST_TOLERANCE =
-      Double.parseDouble(System.getProperty("tolerance", "1"));
-
-  private static final boolean STACKS_REPLICAS = Boolean.getBoolean("stack");
-  private static final boolean PREFERS_EMPTIEST = Boolean.getBoolean("emptiest");
+  private static final double BURST_TOLERANCE = 1;
 
   private final Candidates candidates;
   private final WorkerCapacities capacities;
@@ -71,12 +67,12 @@ final class CandidatePool {
       int workerId = workerIds[index];
       // A temporary task of the job is no peer, but its worker is still the second choice.
       int penalty =
-          (!STACKS_REPLICAS && maxPeerCount == 0 && (capacities.getFlags(workerId) & WorkerCapacities.OCCUPIED) != 0
+          (maxPeerCount == 0 && (capacities.getFlags(workerId) & WorkerCapacities.OCCUPIED) != 0
                   ? 4
                   : 0)
               + (capacities.keepsHeadroom(workerId, candidates.demand, headroomFraction) ? 0 : 2)
               + (capacities.getRecentTaskCount(workerId) > recentLimit ? 1 : 0);
-      double slack = (PREFERS_EMPTIEST ? -1 : 1) * capacities.getSlack(workerId);
+      double slack = capacities.getSlack(workerId);
       if (penalty < bestPenalty || (penalty == bestPenalty && slack < bestSlack)) {
         bestPenalty = penalty;
         bestSlack = slack;
@@ -106,7 +102,7 @@ final class CandidatePool {
       if (!candidates.isEligible(workerId)) {
         swapWorkers(index, --candidateCount);
         swapWorkers(candidateCount, --remainingCount);
-      } else if (!STACKS_REPLICAS && capacities.getPeerCount(workerId) > maxPeerCount) {
+      } else if (capacities.getPeerCount(workerId) > maxPeerCount) {
         nextPeerCount = Math.min(nextPeerCount, capacities.getPeerCount(workerId));
         swapWorkers(index, --candidateCount);
       } else {

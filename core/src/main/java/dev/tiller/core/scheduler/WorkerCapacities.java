@@ -24,8 +24,6 @@ final class WorkerCapacities {
   static final int CONFLICTING = 1 << 8;
   private static final int SEARCH_FLAGS = OCCUPIED | AVOIDED | FAILED | CONFLICTING;
 
-  private static final boolean COUNTS_ALL_TASKS = Boolean.getBoolean("total");
-
   private static final int CPU = 0;
   private static final int MEMORY = 1;
   private static final int PORTS = 2;
@@ -58,7 +56,7 @@ final class WorkerCapacities {
     }
     if (previous != null && current != null) {
       cells[workerId * STRIDE + RECENT_TASKS] +=
-          Math.max(COUNTS_ALL_TASKS ? Integer.MIN_VALUE : 0, current.getSlotCount() - previous.getSlotCount());
+          Math.max(0, current.getSlotCount() - previous.getSlotCount());
     }
     cells[workerId * STRIDE + FLAGS] = current == null ? UNPLACEABLE : computeFlags(current);
   }
@@ -134,7 +132,7 @@ final class WorkerCapacities {
 
   /** No amount may be held by {@link #allocateCapacity}. */
   void decayRecentTaskCounts(long halvingCount) {
-    for (int offset = RECENT_TASKS; !COUNTS_ALL_TASKS && offset < cells.length; offset += STRIDE) {
+    for (int offset = RECENT_TASKS; offset < cells.length; offset += STRIDE) {
       cells[offset] >>= (int) Math.min(halvingCount, Integer.SIZE - 1);
     }
   }
