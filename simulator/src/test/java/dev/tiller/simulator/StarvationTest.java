@@ -1,12 +1,10 @@
 package dev.tiller.simulator;
 
 import static dev.tiller.simulator.EventQueue.MILLISECOND;
-import static dev.tiller.simulator.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.core.model.Constraint;
 import dev.tiller.core.model.JobSpec;
-import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,7 +26,8 @@ class StarvationTest extends DirectedTest {
       JobSpec.Builder spec =
           setCpu(Jobs.createBatch("job-" + jobCount, 1, random.nextInt(500, 3_000)), cpuMillis);
       if (random.nextInt(3) == 0) {
-        Jobs.addConstraint(spec, "name", Constraint.Operator.REGEXP, "w[0%d]".formatted(jobCount % 4));
+        Jobs.addConstraint(
+            spec, "name", Constraint.Operator.REGEXP, "w[0%d]".formatted(jobCount % 4));
       }
       cluster.clients.submitCommand(Jobs.putJob(spec));
       cluster.runFor(random.nextLong(100 * MILLISECOND));

@@ -15,6 +15,7 @@ final class Commands {
       case REVERT_JOB -> command.getRevertJob().getName();
       case PROMOTE_JOB -> command.getPromoteJob().getName();
       case REBALANCE_JOB -> command.getRebalanceJob().getName();
+      case DELETE_VOLUME -> command.getDeleteVolume().getJobName();
       case RESTART_JOB -> command.getRestartJob().getName();
       case DISPATCH_JOB -> command.getDispatchJob().getName();
       case STOP_TASK -> command.getStopTask().getJobName();

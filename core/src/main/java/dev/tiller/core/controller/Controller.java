@@ -159,6 +159,7 @@ public final class Controller {
       case REVERT_JOB -> jobCommands.revertJob(command.getRevertJob());
       case PROMOTE_JOB -> jobCommands.promoteJob(command.getPromoteJob());
       case REBALANCE_JOB -> jobCommands.rebalanceJob(command.getRebalanceJob());
+      case DELETE_VOLUME -> VolumeCommands.deleteVolume(tip, queue, command.getDeleteVolume());
       case RESTART_JOB -> jobCommands.restartJob(command.getRestartJob());
       case STOP_TASK -> jobCommands.stopTask(command.getStopTask());
       case DISPATCH_JOB -> jobCommands.dispatchJob(command.getDispatchJob());

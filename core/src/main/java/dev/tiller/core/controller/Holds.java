@@ -57,10 +57,14 @@ final class Holds {
   private final Int2ObjectMap<Reservation> reservations = new Int2ObjectLinkedOpenHashMap<>();
   // The jobs that could not reserve a worker because of the limit.
   private final NavigableSet<WaitingJob> contenders =
-      new TreeSet<>(Comparator.<WaitingJob>comparingLong(job -> job.rank).thenComparing(job -> job.name));
+      new TreeSet<>(
+          Comparator.<WaitingJob>comparingLong(job -> job.rank).thenComparing(job -> job.name));
   private final IntLinkedOpenHashSet uncheckedWorkerIds = new IntLinkedOpenHashSet();
 
-  /** {@code onChanged} gets a job that has lost a hold, whose reserved worker has freed capacity, or that may now reserve one. */
+  /**
+   * {@code onChanged} gets a job that has lost a hold, whose reserved worker has freed capacity, or
+   * that may now reserve one.
+   */
   Holds(Tip tip, Consumer<String> onChanged) {
     this.tip = tip;
     this.onChanged = onChanged;

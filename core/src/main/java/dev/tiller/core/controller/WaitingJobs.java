@@ -127,7 +127,8 @@ final class WaitingJobs {
       job.needsAnotherSearch = true;
     }
     job.request = request;
-    job.peakTaskCount = request.taskCount() == 0 ? 0 : Math.max(job.peakTaskCount, request.taskCount());
+    job.peakTaskCount =
+        request.taskCount() == 0 ? 0 : Math.max(job.peakTaskCount, request.taskCount());
     updateBlockedCount(job);
     if (request.taskCount() == 0) {
       if (oldTaskCount > 0) {

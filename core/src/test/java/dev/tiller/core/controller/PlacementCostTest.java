@@ -11,7 +11,9 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
-/** What an event costs the leader in a full cluster, at 1 and 10 times the workers and the queue. */
+/**
+ * What an event costs the leader in a full cluster, at 1 and 10 times the workers and the queue.
+ */
 @ExtendWith(OperationCounter.class)
 class PlacementCostTest {
   private static final int WORKER_COUNT = 140;
@@ -47,10 +49,14 @@ class PlacementCostTest {
     fleet.submitJob(
         constrainJob(small.clone().setName("site" + suffix), "meta.site", Operator.EQUAL, suffix));
     fleet.submitJob(
-        constrainJob(small.clone().setName("regexp" + suffix), "name", Operator.REGEXP, "x" + index));
+        constrainJob(
+            small.clone().setName("regexp" + suffix), "name", Operator.REGEXP, "x" + index));
     fleet.submitJob(
         constrainJob(
-            small.clone().setName("rack" + suffix), "meta.rack", Operator.EQUAL, "r" + (index + 1)));
+            small.clone().setName("rack" + suffix),
+            "meta.rack",
+            Operator.EQUAL,
+            "r" + (index + 1)));
     fleet.submitJob(
         constrainJob(small.clone().setName("dc" + suffix), "datacenter", Operator.EQUAL, "dc1"));
     JobSpec.Builder wide = createSpec("wide" + suffix, 1, 1001 + index).setPriority(30);

@@ -22,8 +22,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Random jobs overfill a cluster with narrow and broad classes of workers, while plans come late and
- * from old snapshots. Less than a second passes, so no periodic search can repair a lost wake-up.
+ * Random jobs overfill a cluster with narrow and broad classes of workers, while plans come late
+ * and from old snapshots. Less than a second passes, so no periodic search can repair a lost
+ * wake-up.
  */
 class WakeUpTest {
   private final Fleet fleet = new Fleet();
@@ -89,15 +90,20 @@ class WakeUpTest {
       case 3, 4 ->
           spec.getPlacementBuilder()
               .addConstraints(
-                  constraint.setOperator(Constraint.Operator.REGEXP).addValues(random.nextInt(10) + "$"));
+                  constraint
+                      .setOperator(Constraint.Operator.REGEXP)
+                      .addValues(random.nextInt(10) + "$"));
       case 5, 6 ->
           spec.getPlacementBuilder()
               .addConstraints(
-                  constraint.setOperator(Constraint.Operator.NOT_EQUAL).addValues("w" + random.nextInt(9)));
+                  constraint
+                      .setOperator(Constraint.Operator.NOT_EQUAL)
+                      .addValues("w" + random.nextInt(9)));
       case 7 ->
           spec.getPlacementBuilder()
               .addConstraints(constraint.setOperator(Constraint.Operator.DISTINCT_HOSTS));
-      case 8 -> spec.setType(JobType.SYSTEM).setCount(0).getPlacementBuilder().addDatacenters("dc1");
+      case 8 ->
+          spec.setType(JobType.SYSTEM).setCount(0).getPlacementBuilder().addDatacenters("dc1");
       default -> {}
     }
     return spec;

@@ -55,7 +55,7 @@ public final class EventViews {
       switch (transaction.getWorkerChange()) {
         case STATUS -> addWorker(worker);
         case FAULT -> addFault(worker);
-        case HOLD, UNRECOGNIZED -> {}
+        case HOLD, VOLUMES, UNRECOGNIZED -> {}
       }
     }
     transaction.getJobWritesList().forEach(this::addJobWrite);
