@@ -3,6 +3,8 @@
 Written after the decision, from the code, the commits and [roofline.md](roofline.md#throughput), which has the method
 and all the figures below. Only variants of the immutable state were measured.
 
+[Editing in place, cached hashes and deltas](#editing-in-place-cached-hashes-and-deltas) has what was built and measured later.
+
 ## Problem
 
 Several versions of the state are in use at once. The leader decides against its tip, keeps the state of each entry in flight,
@@ -21,9 +23,10 @@ version on another thread, while apply continues.
 
 | Records | Structure |
 |---|---|
-| Jobs, tokens, worker names, idempotency keys | Bifurcan's persistent hash map |
+| Jobs, content chunks, idempotency keys | `HashTrie`, at first Bifurcan's persistent hash map |
+| Tokens, worker names | Bifurcan's persistent hash map |
 | Workers and renewals by worker id; a job's slots by index | `IntTrie`, a 32-way trie on small, dense keys |
-| A worker's slots | Parallel arrays in `WorkerState`: job names, slots, task ids and usage |
+| A worker's slots | Parallel arrays in `WorkerState`: job names, slots, task ids and usage. Later a [trie of them](worker-protocol.md#deltas) |
 
 `IntTrie` compares two versions in time proportional to their difference, because it skips the nodes that they share. The
 gateway, the planners, the controller and the scrubber find the changed workers that way, so apply keeps no list of changes for them.
@@ -54,3 +57,31 @@ workers' arrays 17%, the job map 16%, the tries 12% and idempotency keys 4%.
 - **Loading a snapshot** copied a worker's arrays once for each slot. They are now built once ([catch-up.md](catch-up.md#results)).
 
 The garbage also shaped the choice of [collector](garbage-collector.md).
+
+## Editing in place, cached hashes and deltas
+
+The estimate above was that 20,000 changes a second need these three. Each was prototyped by itself, in its most favourable form, and
+replayed against the same 300,000 changes of the wave's mix on the reference cluster. The figure is the CPU time of parsing and applying one change
+with its reports, over twelve intervals in four runs. All variants ran at the same time on a busy machine, so compare them only with each other.
+
+| Variant | Median, µs | Range | Allocation, kB | Log, bytes |
+|---|---|---|---|---|
+| Immutable, as shipped | 50.2 | 43.5 to 55.4 | 44 | 1,190 |
+| Tries and workers' slots edited in place, without the undo log and copies that it would need | 47.5 | 42.0 to 52.7 | 35 | 1,190 |
+| The replaced slot's hash is free, as with a perfect cache | 46.0 | 40.1 to 51.4 | 43 | 1,190 |
+| Slots hashed field by field, without serializing them | 46.2 | 34.8 to 53.1 | 41 | 1,190 |
+| A task's status as a delta | 51.2 | 39.0 to 57.8 | 45 | 985 |
+
+No gain exceeds the spread. I expected 15% from the hashes, which is their share of the profile, but that share is mostly cache misses on the old
+record, which the invariant checks then take instead. A delta saves 17% of the log, and no time: apply must build the slot that it would have parsed.
+
+In a real wave at full size, apply was 20% of the samples of the leader's thread, and digests 5%. The rest is reconciling (22%, with its writes),
+reports (20%, likewise), placement (14%) and serialization (6%), all flat and led by first touches of a worker or job. So even a free apply would
+raise the leader's rate by a quarter, and 8% of it is under 2%. The state stays immutable, and the digest unchanged.
+The prototypes are in the commit before "Remove the prototypes of a mutable state".
+
+## Scrubbing in proportion to the change
+
+An ordinary pass visited every job and worker, and rehashed every slot of a job in which one had changed. That was the reason to replace the library's map of
+jobs with a trie whose versions can be compared. A pass now reads only what differs from the previous one, on both sides of each slot list, so
+an idle server's background thread used 0.6 ms of CPU a second at 250,000 tasks. Under the wave a pass costs about 18 µs for each change.
