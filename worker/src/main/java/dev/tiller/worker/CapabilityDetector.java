@@ -2,9 +2,15 @@ package dev.tiller.worker;
 
 import dev.tiller.core.model.Capabilities;
 import dev.tiller.worker.exec.ExecDriver;
+import dev.tiller.worker.supervisor.Programs;
+import dev.tiller.worker.supervisor.UserIds;
 import dev.tiller.worker.wire.ExecSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Finds the capabilities that the agent, its supervisor and the machine all support. */
 final class CapabilityDetector {
@@ -17,6 +23,43 @@ final class CapabilityDetector {
     if (settings.getCgroups().getPidsPrefix().isEmpty() && !settings.getRootless()) {
       capabilities.remove(Capabilities.PROCESS_LIMIT);
     }
+    if (!hasPrograms(settings, "runc", "skopeo", "umoci")) {
+      capabilities.remove(Capabilities.CONTAINERS);
+    }
+    if (!hasPrograms(settings, "pasta") || !Files.isWritable(Path.of("/dev/net/tun"))) {
+      capabilities.remove(Capabilities.PORT_MAPPING);
+    }
+    if (!hasPrograms(settings, "curl", "tar")) {
+      capabilities.remove(Capabilities.ARTIFACTS);
+    }
+    if (capabilities.remove(Capabilities.HOST_VOLUME)) {
+      for (String name : settings.getHostVolumesMap().keySet()) {
+        capabilities.add(Capabilities.HOST_VOLUME + "." + name);
+      }
+    }
+    if (capabilities.remove(Capabilities.USER)) {
+      for (String name : settings.getAllowedUsersList()) {
+        if (isHostUser(name)) {
+          capabilities.add(Capabilities.USER + "." + name);
+        }
+        if (capabilities.contains(Capabilities.CONTAINERS) && !settings.getRootless()) {
+          capabilities.add(Capabilities.CONTAINER_USER + "." + name);
+        }
+      }
+    }
     return capabilities;
+  }
+
+  private static boolean hasPrograms(ExecSettings settings, String... names) {
+    return Stream.of(names).allMatch(name -> Programs.findProgram(settings, name).isPresent());
+  }
+
+  private static boolean isHostUser(String name) {
+    try {
+      var _ = UserIds.lookUpUser(name);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 }

@@ -20,6 +20,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
+import dev.tiller.worker.supervisor.UserIds;
 import java.util.TreeMap;
 
 /** Completes a {@link WorkerConfig} with what this machine offers. */
@@ -29,18 +31,24 @@ final class MachineDetector {
   private static final long LOG_SEGMENT_BYTES = 10 << 20;
   private static final int LOG_SEGMENT_COUNT = 5;
   private static final long MAX_RESERVED_MEMORY_MIB = 1024;
+  private static final Pattern DOWNLOAD_VARIABLE =
+      Pattern.compile(
+          "HOME|PATH|XDG_(RUNTIME_DIR|CONFIG_HOME)|REGISTRY_AUTH_FILE|DOCKER_CONFIG|CONTAINERS_REGISTRIES_CONF|SSL_CERT_(FILE|DIR)|(?i:(https?|no)_proxy)");
 
   private MachineDetector() {}
 
   static ExecSettings detectSettings(WorkerConfig config) throws IOException {
     boolean root = Linux.isRoot();
-    String user = config.isolation().taskUser();
-    if (root) {
-      user = requireNonNullElse(user, DEFAULT_TASK_USER);
-    } else if (user != null && readId("-u", List.of(user)) != readId("-u", List.of())) {
-      throw new IOException("only a root worker can run tasks as user " + user);
+    String ownUser = root ? DEFAULT_TASK_USER : System.getProperty("user.name");
+    String user = requireNonNullElse(config.isolation().taskUser(), ownUser);
+    UserIds ids = UserIds.lookUpUser(root ? user : "");
+    List<String> allowedUsers = new ArrayList<>(config.isolation().allowedUsers());
+    allowedUsers.add(user);
+    for (String name : allowedUsers) {
+      if (!root && !name.equals(ownUser) && UserIds.lookUpUser(name).userId() != ids.userId()) {
+        throw new IOException("only a root worker can run tasks as user " + name);
+      }
     }
-    List<String> users = root && user != null ? List.of(user) : List.of();
     String address = config.capacity().address();
 
     ExecSettings.Builder settings =
@@ -49,8 +57,9 @@ final class MachineDetector {
             .setWorkerAddress(
                 address != null ? address : AddressDetector.detectAddress(config.servers()))
             .setSearchPath(requireNonNullElse(System.getenv("PATH"), DEFAULT_SEARCH_PATH))
-            .setUserId(readId("-u", users))
-            .setGroupId(readId("-g", users))
+            .setUserId(ids.userId())
+            .setGroupId(ids.groupId())
+            .addAllAllowedUsers(allowedUsers)
             .setRootless(!root)
             .setLogSegmentBytes(LOG_SEGMENT_BYTES)
             .setLogSegmentCount(LOG_SEGMENT_COUNT);
@@ -59,6 +68,25 @@ final class MachineDetector {
     }
     for (WorkerConfig.HostPath exposed : config.isolation().exposedPaths()) {
       settings.addExposedPaths(convertHostPath(exposed));
+    }
+    for (var volume : config.isolation().hostVolumes().entrySet()) {
+      HostPath path = convertHostPath(volume.getValue());
+      if (!root && config.dataDirectory().toRealPath().startsWith(path.getPath())) {
+        throw new IOException(
+            "host volume %s contains the data directory, whose keys tasks could then read"
+                .formatted(volume.getKey()));
+      }
+      settings.putHostVolumes(volume.getKey(), path);
+    }
+    System.getenv()
+        .forEach((name, value) -> {
+          if (DOWNLOAD_VARIABLE.matcher(name).matches()) {
+            settings.addDownloadEnv(Variable.newBuilder().setName(name).setValue(value));
+          }
+        });
+    String authFile = System.getenv("REGISTRY_AUTH_FILE");
+    if (authFile != null) {
+      settings.addHiddenPaths(Path.of(authFile).toAbsolutePath().toString());
     }
     if (!root) {
       for (Path path : findOwnPaths(settings.getUserId())) {
@@ -128,12 +156,5 @@ final class MachineDetector {
     long totalMib =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
     return Math.toIntExact(totalMib - Math.min(totalMib / 10, MAX_RESERVED_MEMORY_MIB));
-  }
-
-  /** Returns an id of the one user in {@code users}, or of this process if there is none. */
-  private static long readId(String option, List<String> users) throws IOException {
-    List<String> command = new ArrayList<>(List.of("id", option, "--"));
-    command.addAll(users);
-    return Long.parseLong(Programs.runProgram(command));
   }
 }

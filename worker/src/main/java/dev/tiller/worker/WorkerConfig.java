@@ -63,9 +63,11 @@ public record WorkerConfig(
    * @param hiddenPaths files and directories that tasks must not see, besides the data directory,
    *     such as the file that holds the join token
    * @param exposedPaths files and directories that tasks see although they are hidden by default
+   * @param hostVolumes what jobs may mount, by name
+   * @param allowedUsers the users that jobs may ask for, besides {@code taskUser}
    */
   public record Isolation(
-      @Nullable String taskUser, List<Path> hiddenPaths, List<HostPath> exposedPaths) {}
+      @Nullable String taskUser, List<Path> hiddenPaths, List<HostPath> exposedPaths, Map<String, HostPath> hostVolumes, List<String> allowedUsers) {}
 
   /** A file or directory of the worker's machine that tasks may use. */
   public record HostPath(Path path, boolean readOnly) {

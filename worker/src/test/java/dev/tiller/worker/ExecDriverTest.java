@@ -346,8 +346,7 @@ record ExecDriverTest(User user) {
   }
 
   private static TaskReport runTask(TaskLaunch.Builder launch) {
-    gateway.launchTask(launch);
-    return gateway.waitForEnd(launch.getTaskId());
+    return gateway.runTask(launch);
   }
 
   private static void launchCheckedTask(HealthCheck.Builder check, int port) {

@@ -4,6 +4,7 @@ import dev.tiller.core.model.Resources;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.Variable;
 import dev.tiller.protocol.wire.TaskLaunch;
+import dev.tiller.core.model.AuxiliaryCommand;
 import java.util.List;
 
 /** Builds task launches for tests. */
@@ -35,5 +36,9 @@ public final class Launches {
   public static TaskLaunch.Builder setLease(TaskLaunch.Builder launch, int leaseMs) {
     launch.getTemplateBuilder().setLeaseMs(leaseMs);
     return launch;
+  }
+
+  public static AuxiliaryCommand.Builder createAuxiliaryCommand(String name, String script) {
+    return AuxiliaryCommand.newBuilder().setName(name).addAllCommand(List.of("sh", "-c", script));
   }
 }

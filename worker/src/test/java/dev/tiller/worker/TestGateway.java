@@ -111,6 +111,11 @@ public final class TestGateway implements AutoCloseable {
     return waitForReport(taskId, report -> report.getStopReason() != StopReason.NONE);
   }
 
+  public TaskReport runTask(TaskLaunch.Builder launch) {
+    launchTask(launch);
+    return waitForEnd(launch.getTaskId());
+  }
+
   public LogChunk readLog(long taskId, boolean stderr) throws InterruptedException {
     connection.sendMessage(
         GatewayMessage.newBuilder()

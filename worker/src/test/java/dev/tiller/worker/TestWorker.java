@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import dev.tiller.core.model.Capabilities;
 import java.util.Map;
 
 /** A worker in its own process, with its own {@link TestGateway}. */
@@ -42,6 +43,12 @@ final class TestWorker implements AutoCloseable {
 
   /** Skips the test if this machine does not let {@code user} create the namespaces. */
   TestWorker(User user, Path directory, boolean stopTasksOnExit) throws Exception {
+    this(user, directory, stopTasksOnExit, Map.of());
+  }
+
+  TestWorker(User user, Path directory, boolean stopTasksOnExit, Map<String, String> environment)
+      throws Exception {
+    agentEnvironment.putAll(environment);
     assumeTrue(user == User.ORDINARY || Linux.isRoot(), "the tests do not run as root");
     boolean dropsRoot = user == User.ORDINARY && Linux.isRoot();
     commandPrefix =
@@ -132,7 +139,15 @@ final class TestWorker implements AutoCloseable {
     return supervisorRoots
         .getLast()
         .descendants()
-        .filter(p -> isRunningProgram(p, "sleep"))
+        .filter(p -> readCommandName(p).equals("sleep"))
+        .toList();
+  }
+
+  List<String> listCapabilities() {
+    return gateway.getRegistration().getInfo().getAttributesList().stream()
+        .map(Variable::getName)
+        .filter(name -> name.startsWith(Capabilities.ATTRIBUTE_PREFIX))
+        .map(name -> name.substring(Capabilities.ATTRIBUTE_PREFIX.length()))
         .toList();
   }
 
@@ -172,6 +187,15 @@ final class TestWorker implements AutoCloseable {
 
   private static boolean isRunningProgram(ProcessHandle process, String programName) {
     return process.info().command().orElse("").endsWith("/" + programName);
+  }
+
+  /** In a container, the executable is busybox. */
+  private static String readCommandName(ProcessHandle process) {
+    try {
+      return isRunning(process) ? Files.readString(Path.of("/proc/" + process.pid() + "/comm")).strip() : "";
+    } catch (IOException _) {
+      return "";
+    }
   }
 
   private static String getJava() {

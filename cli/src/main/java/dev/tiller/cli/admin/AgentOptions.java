@@ -20,6 +20,8 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import com.google.common.collect.Maps;
+import dev.tiller.server.jobspec.Fields;
 import picocli.CommandLine.Option;
 
 /** The options with which {@code tiller worker} runs a worker. */
@@ -102,6 +104,19 @@ final class AgentOptions {
       description = "A file or directory that tasks see although it is private. Repeatable.")
   List<String> exposedPaths = new ArrayList<>();
 
+  @Option(
+      names = "--host-volume",
+      paramLabel = "NAME=PATH[:ro]",
+      description = "A file or directory that jobs may mount as host_volume NAME. Repeatable.")
+  Map<String, String> hostVolumes = new LinkedHashMap<>();
+
+  @Option(
+      names = "--allow-user",
+      split = ",",
+      paramLabel = "USER",
+      description = "A value that a job's user may have, besides the task user. Repeatable.")
+  List<String> allowedUsers = new ArrayList<>();
+
   @Option(names = "--no-standby", description = "Keep no second connection for immediate failover.")
   boolean noStandby;
 
@@ -116,6 +131,7 @@ final class AgentOptions {
   }
 
   WorkerConfig createConfig() throws IOException {
+    hostVolumes.keySet().forEach(volumeName -> Fields.parseName("--host-volume", volumeName));
     List<Path> allHiddenPaths = new ArrayList<>(hiddenPaths);
     JoinToken joinToken = null;
     if (joinTokenFile != null) {
@@ -138,7 +154,8 @@ final class AgentOptions {
         new WorkerConfig.Isolation(
             taskUser,
             allHiddenPaths,
-            exposedPaths.stream().map(WorkerConfig.HostPath::parse).toList()),
+            exposedPaths.stream().map(WorkerConfig.HostPath::parse).toList(),
+ Maps.transformValues(hostVolumes, WorkerConfig.HostPath::parse), allowedUsers),
         !noStandby,
         stopTasksOnExit);
   }

@@ -1,6 +1,7 @@
 package dev.tiller.core.model;
 
 import java.util.ArrayList;
+import com.google.common.collect.Iterables;
 import java.util.List;
 
 /**
@@ -11,10 +12,33 @@ public final class Capabilities {
   public static final String ATTRIBUTE_PREFIX = "capability.";
   public static final String ATTRIBUTE_VALUE = "true";
 
+  public static final String ARTIFACTS = "artifacts";
+  public static final String AUXILIARY_COMMANDS = "init_and_sidecars";
+  public static final String CONTAINERS = "containers";
+  public static final String DISK_LIMIT = "disk_limit";
+  public static final String INPUTS = "inputs";
+  public static final String PORT_MAPPING = "port_mapping";
   public static final String PROCESS_LIMIT = "process_limit";
+  public static final String SLOT_VOLUMES = "slot_volumes";
+
+  // In a capability, each of these is followed by a dot and a name.
+  public static final String HOST_VOLUME = "host_volume";
+  public static final String USER = "user";
+  public static final String CONTAINER_USER = "container_user";
 
   /** What the code of this release understands. */
-  public static final List<String> FEATURES = List.of(PROCESS_LIMIT);
+  public static final List<String> FEATURES =
+      List.of(
+          ARTIFACTS,
+          AUXILIARY_COMMANDS,
+          CONTAINERS,
+          DISK_LIMIT,
+          HOST_VOLUME,
+          INPUTS,
+          PORT_MAPPING,
+          PROCESS_LIMIT,
+          SLOT_VOLUMES,
+          USER);
 
   private Capabilities() {}
 
@@ -23,6 +47,31 @@ public final class Capabilities {
     List<String> required = new ArrayList<>();
     if (task.getResources().getProcessCount() > 0) {
       required.add(PROCESS_LIMIT);
+    }
+    if (task.getResources().getDiskMib() > 0) {
+      required.add(DISK_LIMIT);
+    }
+    if (task.getResources().getPortMappingsCount() > 0) {
+      required.add(PORT_MAPPING);
+    }
+    if (task.getArtifactsCount() > 0) {
+      required.add(ARTIFACTS);
+    }
+    if (!task.getImage().isEmpty()) {
+      required.add(CONTAINERS);
+    }
+    for (AuxiliaryCommand command :
+        Iterables.concat(task.getInitCommandsList(), task.getSidecarsList())) {
+      required.add(AUXILIARY_COMMANDS);
+      if (!command.getImage().isEmpty()) {
+        required.add(CONTAINERS);
+      }
+    }
+    if (!task.getUser().isEmpty()) {
+      required.add((task.getImage().isEmpty() ? USER : CONTAINER_USER) + "." + task.getUser());
+    }
+    for (VolumeMount volume : task.getVolumesList()) {
+      required.add(volume.hasName() ? SLOT_VOLUMES : HOST_VOLUME + "." + volume.getHostVolume());
     }
     return required.stream().distinct().map(Capabilities::createConstraint).toList();
   }

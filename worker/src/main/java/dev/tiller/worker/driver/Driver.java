@@ -4,6 +4,7 @@ import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskReport;
 import dev.tiller.protocol.wire.TaskLaunch;
 import java.util.List;
+import dev.tiller.core.model.InlineFile;
 import java.util.function.Consumer;
 
 /**
@@ -31,6 +32,12 @@ public interface Driver {
   void stopTask(long taskId, StopReason reason);
 
   void killTask(long taskId, StopReason reason);
+
+  /**
+   * Replaces each of the task's inline files that has the path of one of {@code files}, atomically,
+   * and then sends {@code signals} to its main process. The task fails if that is impossible.
+   */
+  void updateFiles(long taskId, List<InlineFile> files, List<String> signals);
 
   /** Forgets a task that has ended. */
   void releaseTask(long taskId);

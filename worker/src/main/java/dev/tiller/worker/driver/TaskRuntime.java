@@ -1,6 +1,8 @@
 package dev.tiller.worker.driver;
 
 import dev.tiller.core.model.StopReason;
+import dev.tiller.core.model.InlineFile;
+import java.util.List;
 import dev.tiller.protocol.wire.TaskLaunch;
 
 /** Creates processes for a {@link TaskSupervisor}. Callbacks run on the supervisor's event loop. */
@@ -14,6 +16,8 @@ public interface TaskRuntime {
     /** Sends SIGKILL, which reaches every process of the task without further help. */
     void killProcess(StopReason reason);
 
+    void updateFiles(List<InlineFile> files, List<String> signals);
+
     /** Runs the task's health check once. The listener is called once, within its timeout. */
     void checkHealth(HealthListener listener);
   }
@@ -25,6 +29,11 @@ public interface TaskRuntime {
 
   /** Receives the events of one {@link TaskProcess}, possibly from within its methods. */
   interface ProcessListener {
+    /** Says what the task waits for before its start, such as a download. */
+    void onPreparing(String activity);
+
+    void onInitCommandStarted(String name);
+
     void onStarted();
 
     /**

@@ -13,6 +13,9 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import dev.tiller.core.model.InlineFile;
+import java.util.Map;
+import com.google.common.collect.Maps;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,6 +107,23 @@ public final class TaskSupervisor implements Driver {
   }
 
   @Override
+  public void updateFiles(long taskId, List<InlineFile> files, List<String> signals) {
+    SupervisedTask task = tasks.get(taskId);
+    if (task != null && task.process != null) {
+      Map<String, InlineFile> filesByPath = Maps.uniqueIndex(files, InlineFile::getPath);
+      TaskLaunch.Builder launch = task.launch.toBuilder();
+      for (InlineFile.Builder file : launch.getTemplateBuilder().getFilesBuilderList()) {
+        InlineFile replacement = filesByPath.get(file.getPath());
+        if (replacement != null) {
+          file.clear().mergeFrom(replacement);
+        }
+      }
+      task.launch = launch.build();
+      task.process.updateFiles(files, signals);
+    }
+  }
+
+  @Override
   public void releaseTask(long taskId) {
     SupervisedTask task = tasks.get(taskId);
     if (task != null && task.process == null) {
@@ -158,7 +178,7 @@ public final class TaskSupervisor implements Driver {
   }
 
   private final class SupervisedTask implements ProcessListener, HealthMonitor.Listener {
-    private final TaskLaunch launch;
+    private TaskLaunch launch;
     private TaskReport report = TaskReport.getDefaultInstance();
 
     /** Null once the task has ended. */
@@ -192,17 +212,35 @@ public final class TaskSupervisor implements Driver {
     }
 
     @Override
-    public void onStarted() {
-      if (process == null || stopReason != StopReason.NONE) {
-        return;
+    public void onPreparing(String activity) {
+      if (process != null && stopReason == StopReason.NONE) {
+        publishReport(TaskReport.newBuilder().setPreparing(true).setDetail(activity));
       }
+    }
+
+    @Override
+    public void onInitCommandStarted(String name) {
+      scheduleTimeout();
+      onPreparing("running init command " + name);
+    }
+
+    /** The timeout covers all commands, and no download. */
+    private void scheduleTimeout() {
       long timeoutMs = launch.getTemplate().getTimeoutMs();
-      if (timeoutMs > 0) {
+      if (timeoutMs > 0 && timeoutTimer == null && live && stopReason == StopReason.NONE) {
         timeoutTimer =
             loop.scheduleAction(
                 MILLISECONDS.toNanos(timeoutMs),
                 () -> stop(StopReason.TIMED_OUT, "exceeded its timeout of " + timeoutMs + " ms"));
       }
+    }
+
+    @Override
+    public void onStarted() {
+      if (process == null || stopReason != StopReason.NONE) {
+        return;
+      }
+      scheduleTimeout();
       boolean healthy = HealthMonitor.isHealthyAtStart(launch);
       if (!healthy) {
         healthMonitor = new HealthMonitor(loop, launch, process, this);

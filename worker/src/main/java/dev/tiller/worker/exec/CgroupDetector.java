@@ -48,7 +48,7 @@ public record CgroupDetector(Path mountPoint, Path membershipFile, Set<Long> wor
       CgroupSettings settings = locateCgroups(namePrefix);
       var probe = new TaskCgroup(settings, PROBE_TASK_ID);
       try {
-        probe.create(Resources.newBuilder().setCpuMillis(10).setMemoryMib(16).build());
+        probe.create(Resources.newBuilder().setCpuMillis(10).setMemoryMib(16).build(), 0);
       } finally {
         probe.deleteDirectories();
       }

@@ -23,6 +23,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
+import dev.tiller.worker.wire.UpdateFiles;
+import dev.tiller.core.model.InlineFile;
 import org.slf4j.LoggerFactory;
 
 /** The {@code exec} driver: one connection to the supervisor process, which runs the tasks. */
@@ -174,6 +176,14 @@ public final class ExecDriver implements Driver, AutoCloseable {
     sendRequest(
         SupervisorRequest.newBuilder()
             .setKillTask(EndTask.newBuilder().setTaskId(taskId).setReason(reason)));
+  }
+
+  @Override
+  public void updateFiles(long taskId, List<InlineFile> files, List<String> signals) {
+    sendRequest(
+        SupervisorRequest.newBuilder()
+            .setUpdateFiles(
+                UpdateFiles.newBuilder().setTaskId(taskId).addAllFiles(files).addAllSignals(signals)));
   }
 
   @Override

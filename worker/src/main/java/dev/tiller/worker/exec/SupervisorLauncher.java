@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
+import dev.tiller.worker.supervisor.Programs;
 import org.jspecify.annotations.Nullable;
 
 /** Connects to the supervisor of a data directory, and starts one if none runs. */
@@ -25,7 +26,6 @@ final class SupervisorLauncher {
   static final int PROCESS_COUNT = 3;
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
-  private static final String SYSTEM_PATH = "/usr/sbin:/usr/bin:/sbin:/bin";
 
   private static final List<String> JVM_FLAGS =
       List.of(
@@ -101,7 +101,7 @@ final class SupervisorLauncher {
             .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
     // The agent's environment may hold tokens.
     builder.environment().clear();
-    builder.environment().put("PATH", SYSTEM_PATH);
+    builder.environment().put("PATH", Programs.SYSTEM_PATH);
     builder.environment().put("LC_ALL", "C.UTF-8");
     builder.environment().put("CLASSPATH", getAbsoluteClassPath());
     return builder.start();

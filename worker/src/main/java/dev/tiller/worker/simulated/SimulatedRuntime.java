@@ -8,6 +8,8 @@ import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.driver.EventLoop;
 import dev.tiller.worker.driver.EventLoop.Timer;
 import dev.tiller.worker.driver.TaskRuntime;
+import dev.tiller.core.model.InlineFile;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code simulated} driver's tasks: timers whose behavior the task's environment describes. */
@@ -109,6 +111,9 @@ public final class SimulatedRuntime implements TaskRuntime {
     public void killProcess(StopReason reason) {
       reportExit(reason, SIGKILL_EXIT_CODE);
     }
+
+    @Override
+    public void updateFiles(List<InlineFile> files, List<String> signals) {}
 
     @Override
     public void checkHealth(HealthListener healthListener) {

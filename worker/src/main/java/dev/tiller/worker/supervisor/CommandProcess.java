@@ -19,6 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** One command in its own namespaces, whose PID 1 is task-init.sh. Thread-safe. */
@@ -28,6 +30,7 @@ final class CommandProcess {
   private static final Pattern PID_LINE = Pattern.compile("(\\d+) (\\d+)");
   private static final int THREAD_STACK_BYTES = 256 << 10;
   private static final int MAX_ERROR_BYTES = 300;
+  private static final Duration START_POLL_INTERVAL = Duration.ofMillis(10);
 
   /**
    * Forks PID 1 and waits for it. "unshare --fork" of util-linux 2.38 prints an error and exits
@@ -38,10 +41,12 @@ final class CommandProcess {
   private final Process process;
   private final ProcessHandle init;
   private final long mainPid;
+  private final @Nullable Path startFile;
   private final CompletableFuture<Boolean> started = new CompletableFuture<>();
   private final CompletableFuture<Integer> exited = new CompletableFuture<>();
 
-  private CommandProcess(Process process, ProcessHandle init, long mainPid) {
+  private CommandProcess(Process process, ProcessHandle init, long mainPid, @Nullable Path startFile) {
+    this.startFile = startFile;
     this.process = process;
     this.init = init;
     this.mainPid = mainPid;
@@ -50,9 +55,14 @@ final class CommandProcess {
   /**
    * Creates the namespaces, in which the command waits for {@link #allowStart}. They die with the
    * calling thread, even if PID 1 of the supervisor's namespace is stopped.
+   *
+   * @param network the process whose network namespace to join, or null for the worker's
    */
-  static CommandProcess createProcess(Sandbox.Launch launch, TaskLogs logs) throws IOException {
+  static CommandProcess createProcess(Sandbox.Launch launch, TaskLogs logs, @Nullable CommandProcess network) throws IOException {
     List<String> command = new ArrayList<>();
+    if (network != null) {
+      Collections.addAll(command, "nsenter", "--net", "--target=" + network.mainPid);
+    }
     Collections.addAll(command, "setpriv", "--pdeathsig", "KILL");
     Collections.addAll(command, "unshare", "--pid", "--mount", "--ipc", "--propagation=slave");
     Collections.addAll(command, "/bin/sh", "-c", FORK_SCRIPT, "tiller-task");
@@ -72,7 +82,7 @@ final class CommandProcess {
                 + new String(errors.readNBytes(MAX_ERROR_BYTES), UTF_8).strip());
       }
     }
-    var created = new CommandProcess(process, init, Long.parseLong(pids.group(2)));
+    var created = new CommandProcess(process, init, Long.parseLong(pids.group(2)), launch.startFile());
     startThread(() -> created.copyOutputUntilExit(logs));
     return created;
   }
@@ -108,6 +118,9 @@ final class CommandProcess {
     } catch (IOException e) {
       logger.debug("pid={} exited before its start", mainPid, e);
     }
+    if (startFile != null) {
+      Thread.startVirtualThread(() -> waitForStartFile(startFile));
+    }
   }
 
   /** Signals the main process only. PID 1 exits as soon as it has reaped that process. */
@@ -121,15 +134,24 @@ final class CommandProcess {
     init.destroyForcibly();
   }
 
+  private void waitForStartFile(Path file) {
+    while (!exited.isDone() && !Files.exists(file)) {
+      Uninterruptibles.sleepUninterruptibly(START_POLL_INTERVAL);
+    }
+    started.complete(Files.exists(file));
+  }
+
   private void copyOutputUntilExit(TaskLogs logs) {
-    Thread stderrCopier = startThread(() -> copyOutput(process.getErrorStream(), logs.stderr()));
+    Thread stderrCopier = startThread(() -> copyOutput(process.getErrorStream(), logs.stderr));
     try {
-      started.complete(process.getInputStream().read() >= 0);
+      if (startFile == null) {
+        started.complete(process.getInputStream().read() >= 0);
+      }
     } catch (IOException e) {
       logger.warn("cannot read the output of pid={}: {}", mainPid, e.toString());
       started.complete(false);
     }
-    copyOutput(process.getInputStream(), logs.stdout());
+    copyOutput(process.getInputStream(), logs.stdout);
     Uninterruptibles.joinUninterruptibly(stderrCopier);
     exited.complete(process.onExit().join().exitValue());
   }

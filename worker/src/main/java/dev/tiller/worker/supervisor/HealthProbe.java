@@ -23,9 +23,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the health check of one task, whose PID 1 is {@code initPid}. */
-record HealthProbe(
-    TaskContext task, TaskCommand command, Sandbox sandbox, long initPid, TaskCgroup cgroup) {
+/** Runs the health check of one task, in the sandbox of its {@code main} command. */
+record HealthProbe(TaskContext task, TaskProcesses.Step main, Sandbox sandbox, TaskCgroup cgroup) {
   private static final int MAX_OUTPUT_BYTES = 200;
   private static final Duration OUTPUT_POLL_INTERVAL = Duration.ofMillis(20);
 
@@ -54,10 +53,20 @@ record HealthProbe(
     HealthCheck check = task.getTemplate().getHealthCheck();
     switch (check.getKind()) {
       case HTTP -> checkHttp(check);
-      case TCP -> new Socket(task.settings().getWorkerAddress(), getPort(check)).close();
+      case TCP -> checkTcp(check);
       case COMMAND -> checkCommand(check);
       case UNRECOGNIZED -> throw new IOException("unknown check kind " + check.getKindValue());
     }
+  }
+
+  private void checkTcp(HealthCheck check) throws IOException {
+    int index = getPortIndex(check);
+    // pasta accepts a connection before it tries the task.
+    if (task.hasOwnNetwork()
+        && !TaskNetwork.isListening(main.process().getInitPid(), task.getListeningPort(index))) {
+      throw new IOException("nothing listens on port " + task.getListeningPort(index));
+    }
+    new Socket(task.settings().getWorkerAddress(), task.launch().getPorts(index)).close();
   }
 
   private void checkHttp(HealthCheck check) throws IOException {
@@ -66,7 +75,7 @@ record HealthProbe(
     URI uri =
         URI.create(
             "http://"
-                + HostAndPort.fromParts(task.settings().getWorkerAddress(), getPort(check))
+                + HostAndPort.fromParts(task.settings().getWorkerAddress(), task.launch().getPorts(getPortIndex(check)))
                 + path);
     var connection =
         (HttpURLConnection) URI.create(uri.toASCIIString()).toURL().openConnection(Proxy.NO_PROXY);
@@ -85,12 +94,14 @@ record HealthProbe(
   private void checkCommand(HealthCheck check) throws IOException, InterruptedException {
     List<String> arguments = new ArrayList<>();
     Collections.addAll(arguments, "/bin/sh", "-c", "read -r _ && exec \"$@\" <\"$0\"");
-    arguments.add(task.getSandboxDirectory(command).resolve("check").toString());
-    Collections.addAll(arguments, "nsenter", "--target=" + initPid, "--pid", "--mount", "--ipc");
-    // timeout makes its own process group, and kills all of it.
-    String timeoutSeconds = BigDecimal.valueOf(check.getTimeoutMs(), 3).toPlainString();
-    Collections.addAll(arguments, "timeout", "--signal=KILL", timeoutSeconds);
-    arguments.addAll(sandbox.createCheckCommand());
+    arguments.add(task.getSandboxDirectory(main.command()).resolve("check").toString());
+    Collections.addAll(arguments, "nsenter", "--target=" + main.process().getInitPid());
+    Collections.addAll(arguments, "--pid", "--mount", "--ipc");
+    if (task.hasOwnNetwork()) {
+      arguments.add("--net");
+    }
+    arguments.addAll(
+        sandbox.createCheckCommand(BigDecimal.valueOf(check.getTimeoutMs(), 3).toPlainString()));
     Process process = new ProcessBuilder(arguments).redirectErrorStream(true).start();
     try (OutputStream gate = process.getOutputStream()) {
       CommandProcess.shareOutputPipes(process.pid());
@@ -115,11 +126,11 @@ record HealthProbe(
     }
   }
 
-  private int getPort(HealthCheck check) throws IOException {
+  private int getPortIndex(HealthCheck check) throws IOException {
     int index = task.getTemplate().getResources().getPortNamesList().indexOf(check.getPortName());
     if (index < 0) {
       throw new IOException("the task has no port named " + check.getPortName());
     }
-    return task.launch().getPorts(index);
+    return index;
   }
 }

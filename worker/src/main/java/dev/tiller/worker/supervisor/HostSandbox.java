@@ -10,6 +10,10 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import com.google.common.collect.ImmutableMap;
+import dev.tiller.core.model.VolumeMounts;
+import dev.tiller.worker.supervisor.TaskVolumes.Volume;
 import java.util.Objects;
 
 /** Runs a command from the worker's own file system, without privileges. */
@@ -22,24 +26,38 @@ final class HostSandbox implements Sandbox {
   private final TaskContext task;
   private final TaskCommand command;
   private final ExecSettings settings;
+  private final UserIds ids;
+  private final List<Path> inputFiles;
 
-  HostSandbox(TaskContext task, TaskCommand command) {
+  /** The command can read {@code inputFiles}, although they are in the data directory. */
+  HostSandbox(TaskContext task, TaskCommand command, UserIds ids, List<Path> inputFiles) {
     this.task = task;
     this.command = command;
     this.settings = task.settings();
+    this.ids = ids;
+    this.inputFiles = inputFiles;
+  }
+
+  @Override
+  public UserIds getHostIds() {
+    return ids;
   }
 
   @Override
   public Launch prepareLaunch() throws IOException {
     Path directory = Files.createDirectories(task.getSandboxDirectory(command));
-    var environment = TaskEnvironment.forHost(task, command);
+    Map<String, String> defaults =
+        ImmutableMap.of(
+            "PATH", settings.getSearchPath(), "HOME", "" + task.getWorkDirectory(), "LANG", "C.UTF-8");
+    var environment = new TaskEnvironment(task, command, defaults, task.getWorkDirectory());
     Files.writeString(directory.resolve("input"), environment.createScript(command.arguments()));
-    if (!command.checkArguments().isEmpty()) {
-      Files.writeString(
-          directory.resolve("check"), environment.createScript(command.checkArguments()));
+    List<String> check = task.getTemplate().getHealthCheck().getCommandList();
+    if (command.role() == TaskCommand.Role.MAIN && !check.isEmpty()) {
+      Files.writeString(directory.resolve("check"), environment.createScript(check));
     }
+    List<Volume> volumes = listVolumes();
     var root = new RootFileSystem(directory);
-    addHostDirectories(root);
+    addHostDirectories(root, volumes);
     addPrivateDirectories(root);
     for (HostPath exposed : settings.getExposedPathsList()) {
       Path path = Path.of(exposed.getPath());
@@ -52,23 +70,49 @@ final class HostSandbox implements Sandbox {
     hideUnsearchableAncestor(root, task.directory().root());
     root.hidePath(task.directory().root());
     root.addPrivateDirectory(task.getWorkDirectory(), task.getWorkDirectory());
+    inputFiles.forEach(file -> root.addHostPath(file, file, true));
+    for (Volume volume : volumes) {
+      root.addVolume(
+          volume.source(), task.getWorkDirectory().resolve(volume.path()), volume.readOnly());
+    }
     root.writeMountTable();
-    return new Launch(directory, createUnprivilegedShell());
+    return new Launch(directory, createUnprivilegedShell(), null);
   }
 
   @Override
-  public List<String> createCheckCommand() {
-    return createUnprivilegedShell();
+  public List<String> createCheckCommand(String timeoutSeconds) {
+    // timeout makes its own process group, and kills all of it.
+    List<String> check = new ArrayList<>(List.of("timeout", "--signal=KILL", timeoutSeconds));
+    check.addAll(createUnprivilegedShell());
+    return check;
   }
 
-  private void addHostDirectories(RootFileSystem root) throws IOException {
-    if (!settings.getRootless()) {
+  /** An artifact's path is relative, and the absolute paths may be meant for a container. */
+  private List<Volume> listVolumes() throws IOException {
+    if (command.role() == TaskCommand.Role.ARTIFACT) {
+      return TaskVolumes.listVolumes(task).stream()
+          .filter(volume -> !volume.path().isAbsolute())
+          .toList();
+    }
+    if (task.getTemplate().getVolumesList().stream().anyMatch(VolumeMounts::isInSystemDirectory)) {
+      throw new IOException("only a container can have a volume in a system directory");
+    }
+    return TaskVolumes.listVolumes(task);
+  }
+
+  /** A volume replaces its top-level directory, so that no mount point is made on the machine. */
+  private void addHostDirectories(RootFileSystem root, List<Volume> volumes) throws IOException {
+    boolean rootless = settings.getRootless();
+    if (!rootless && volumes.stream().noneMatch(volume -> volume.path().isAbsolute())) {
       root.addHostPath(ROOT, ROOT, false);
       return;
     }
-    try (DirectoryStream<Path> entries = Files.newDirectoryStream(ROOT, SYSTEM_DIRECTORIES)) {
+    try (DirectoryStream<Path> entries =
+        Files.newDirectoryStream(ROOT, rootless ? SYSTEM_DIRECTORIES : "*")) {
       for (Path entry : entries) {
-        root.addTopLevelEntry(entry, true);
+        if (volumes.stream().noneMatch(volume -> volume.path().startsWith(entry))) {
+          root.addTopLevelEntry(entry, rootless);
+        }
       }
     }
     root.addTopLevelEntry(Path.of("/dev"), false);
@@ -104,7 +148,7 @@ final class HostSandbox implements Sandbox {
   private void hideUnsearchableAncestor(RootFileSystem root, Path path) throws IOException {
     for (int count = 1; count < path.getNameCount() && !settings.getRootless(); count++) {
       Path ancestor = ROOT.resolve(path.subpath(0, count));
-      if (!Files.getAttribute(ancestor, "unix:uid").equals((int) settings.getUserId())
+      if (!Files.getAttribute(ancestor, "unix:uid").equals((int) ids.userId())
           && !Files.getPosixFilePermissions(ancestor)
               .contains(PosixFilePermission.OTHERS_EXECUTE)) {
         root.hidePath(ancestor);
@@ -118,8 +162,8 @@ final class HostSandbox implements Sandbox {
   }
 
   private List<String> createUnprivilegedShell() {
-    long userId = settings.getUserId();
-    long groupId = settings.getGroupId();
+    long userId = ids.userId();
+    long groupId = ids.groupId();
     List<String> shell = new ArrayList<>(List.of("setpriv", "--no-new-privs"));
     if (settings.getRootless()) {
       // A nested user namespace restores the worker's ids, and locks the mounts of the outer one.

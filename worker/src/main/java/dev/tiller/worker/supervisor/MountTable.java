@@ -73,7 +73,7 @@ final class MountTable {
     return optionsByMountPoint;
   }
 
-  static String escapeField(String field) {
+  private static String escapeField(String field) {
     return SPECIAL_CHARACTER
         .matcher(field)
         .replaceAll(match -> "\\\\%03o".formatted((int) match.group().charAt(0)));

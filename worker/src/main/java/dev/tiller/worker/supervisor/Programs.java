@@ -6,26 +6,50 @@ import com.google.common.base.Ascii;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
+import com.google.common.base.Splitter;
+import dev.tiller.worker.wire.ExecSettings;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.List;
 
 /** Runs helper programs. Blocks its thread, which should be a platform thread. */
 public final class Programs {
+  public static final String SYSTEM_PATH = "/usr/sbin:/usr/bin:/sbin:/bin";
+
   private static final int MAX_ERROR_LENGTH = 400;
 
   private Programs() {}
 
   public static String runProgram(List<String> command) throws IOException {
-    return runProgram(new ProcessBuilder(command));
+    return runProgram(new ProcessBuilder(command), new CompletableFuture<>());
+  }
+
+  /** Looks in the agent's PATH, and then in the system's. */
+  public static Optional<Path> findProgram(ExecSettings settings, String name) {
+    return Splitter.on(':')
+        .splitToStream(settings.getSearchPath() + ":" + SYSTEM_PATH)
+        .map(directory -> Path.of(directory, name))
+        .filter(path -> path.isAbsolute() && Files.isExecutable(path))
+        .findFirst();
+  }
+
+  static String requireProgram(ExecSettings settings, String name) throws IOException {
+    return findProgram(settings, name)
+        .orElseThrow(() -> new IOException(name + " is not installed on the worker"))
+        .toString();
   }
 
   /**
-   * Returns the program's output.
+   * Returns the program's output. Kills the program if {@code cancellation} completes.
    *
    * @throws IOException with that output, if the exit code is not 0
    */
-  static String runProgram(ProcessBuilder builder) throws IOException {
+  static String runProgram(ProcessBuilder builder, CompletableFuture<?> cancellation) throws IOException {
     Process process =
         builder.redirectInput(new File("/dev/null")).redirectErrorStream(true).start();
+    var _ = cancellation.thenRun(process.toHandle()::destroyForcibly);
     String output;
     try (InputStream input = process.getInputStream()) {
       output = new String(input.readAllBytes(), UTF_8).strip();
@@ -35,7 +59,7 @@ public final class Programs {
       throw new IOException(
           output.isEmpty()
               ? "%s exited with code %s".formatted(builder.command().getFirst(), exitCode)
-              : Ascii.truncate(output, MAX_ERROR_LENGTH, "..."));
+              : output.substring(Math.max(0, output.length() - MAX_ERROR_LENGTH)));
     }
     return output;
   }

@@ -24,6 +24,9 @@ final class RootFileSystem {
   /** A directory that belongs to the task. */
   private record PrivateDirectory(Path source, boolean readOnly) implements Mount {}
 
+  /** A directory that a job chose, and whose content it may control. */
+  private record Volume(Path source, boolean readOnly) implements Mount {}
+
   private record FileSystem(String type, String options) implements Mount {}
 
   private record Hidden() implements Mount {}
@@ -53,6 +56,10 @@ final class RootFileSystem {
 
   void addHostPath(Path source, Path target, boolean readOnly) {
     mounts.put(target, new HostPath(source, readOnly));
+  }
+
+  void addVolume(Path source, Path target, boolean readOnly) {
+    mounts.put(target, new Volume(source, readOnly));
   }
 
   void addPrivateDirectory(Path source, Path target) {
@@ -85,8 +92,15 @@ final class RootFileSystem {
                 ? new PrivateDirectory(createEmptyDirectory(), true)
                 : new HostPath(Path.of("/dev/null"), false);
       }
+      if (parent != null
+          && (parent.getValue() instanceof Volume
+              || (mount instanceof Volume && !(parent.getValue() instanceof PrivateDirectory)))) {
+        throw new IOException(
+            "a volume conflicts with another mount: %s is inside %s".formatted(path, parent.getKey()));
+      }
       if (parent != null && parent.getValue() instanceof PrivateDirectory(Path source, _)) {
-        boolean isFile = mount instanceof HostPath host && !Files.isDirectory(host.source());
+        boolean isFile =
+ (mount instanceof HostPath host && !Files.isDirectory(host.source())) || (mount instanceof Volume volume && !Files.isDirectory(volume.source()));
         createMountPoint(source, parent.getKey().relativize(path), isFile);
       } else if (parent != null && parent.getValue() instanceof FileSystem) {
         table.addFileSystem("tmpfs", resolveTarget(path), "X-mount.mkdir");
@@ -95,6 +109,8 @@ final class RootFileSystem {
         case HostPath(Path source, boolean readOnly) ->
             table.addBind(source, resolveTarget(path), readOnly);
         case PrivateDirectory(Path source, boolean readOnly) ->
+            table.addBind(source, resolveTarget(path), readOnly);
+        case Volume(Path source, boolean readOnly) ->
             table.addBind(source, resolveTarget(path), readOnly);
         case FileSystem(String type, String options) ->
             table.addFileSystem(type, resolveTarget(path), options);

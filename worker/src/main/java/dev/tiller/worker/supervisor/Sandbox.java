@@ -3,18 +3,27 @@ package dev.tiller.worker.supervisor;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The isolation of one command of a task. */
 interface Sandbox {
-  /** What task-init.sh runs, after it has created the mounts that {@code directory} describes. */
-  record Launch(Path directory, List<String> command) {}
+  /**
+   * What task-init.sh runs, after it has created the mounts that {@code directory} describes.
+   *
+   * @param startFile appears when the program has started; if null, {@code command} instead prints
+   *     an empty line just before that
+   */
+  record Launch(Path directory, List<String> command, @Nullable Path startFile) {}
 
-  /** Writes the sandbox's files. The command prints an empty line once its program can start. */
+  /** Returns the ids that the command has on the worker's machine. */
+  UserIds getHostIds();
+
+  /** Writes the sandbox's files. */
   Launch prepareLaunch() throws IOException;
 
   /**
-   * Returns the command that runs the health check in the namespaces of task-init.sh. Its standard
-   * input is the sandbox's file "check".
+   * Returns the command that runs the health check in the namespaces of task-init.sh, and kills it
+   * after {@code timeoutSeconds}. Its standard input is the sandbox's file "check".
    */
-  List<String> createCheckCommand();
+  List<String> createCheckCommand(String timeoutSeconds);
 }

@@ -28,6 +28,7 @@ import java.time.Instant;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
+import dev.tiller.worker.wire.UpdateFiles;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -141,6 +142,10 @@ public final class SupervisorProcess implements TaskRuntime {
           tasks.stopTask(request.getStopTask().getTaskId(), request.getStopTask().getReason());
       case KILL_TASK ->
           tasks.killTask(request.getKillTask().getTaskId(), request.getKillTask().getReason());
+      case UPDATE_FILES -> {
+        UpdateFiles update = request.getUpdateFiles();
+        tasks.updateFiles(update.getTaskId(), update.getFilesList(), update.getSignalsList());
+      }
       case RELEASE_TASK_ID -> tasks.releaseTask(request.getReleaseTaskId());
       case EXIT -> Runtime.getRuntime().halt(0);
       case KIND_NOT_SET -> logger.warn("ignoring a request of an unknown kind");
@@ -203,6 +208,7 @@ public final class SupervisorProcess implements TaskRuntime {
     while (true) {
       try {
         services.collector().deleteOldDirectories(Instant.now());
+        services.downloadCache().deleteOldEntries(Instant.now());
       } catch (IOException | RuntimeException e) {
         logger.warn("cannot collect task directories: {}", e.toString());
       }

@@ -22,6 +22,7 @@ public final class TaskCgroup {
   private static final int CPU_PERIOD_MICROS = 100_000;
   private static final int MIN_CPU_QUOTA_MICROS = 1_000;
   private static final int DEFAULT_PROCESS_LIMIT = 4096;
+  private static final int MAX_PROCESS_LIMIT = 1 << 22;
 
   private final int version;
   private final Path cpuDirectory;
@@ -63,7 +64,7 @@ public final class TaskCgroup {
     }
   }
 
-  public void create(Resources resources) throws IOException {
+  public void create(Resources resources, int runtimeThreadCount) throws IOException {
     for (Path directory : directories) {
       Files.createDirectories(directory);
     }
@@ -81,7 +82,7 @@ public final class TaskCgroup {
       writeSwapLimit("memory.swap.max", "0");
     }
     if (pidsDirectory != null) {
-      Files.writeString(pidsDirectory.resolve("pids.max"), "" + getProcessLimit(resources));
+      Files.writeString(pidsDirectory.resolve("pids.max"), "" + Math.min(MAX_PROCESS_LIMIT, getProcessLimit(resources) + runtimeThreadCount));
     }
   }
 

@@ -5,6 +5,8 @@ import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.wire.ExecSettings;
 import java.io.IOException;
 import java.nio.file.Path;
+import com.google.common.base.Ascii;
+import dev.tiller.core.model.PortMapping;
 import java.util.List;
 
 /** A task, the worker's settings at its start, and the layout of its directory. */
@@ -29,8 +31,38 @@ record TaskContext(TaskLaunch launch, ExecSettings settings, WorkerDirectory dir
     return directory.getWorkDirectory(getId());
   }
 
+  Path getSandboxesDirectory() {
+    return directory.getSandboxesDirectory(getId());
+  }
+
   Path getSandboxDirectory(TaskCommand command) {
-    return getTaskDirectory().resolve("sandboxes").resolve(command.name());
+    return getSandboxesDirectory().resolve(Ascii.toLowerCase(command.role().name()) + "-" + command.name());
+  }
+
+  boolean hasOwnNetwork() {
+    return getTemplate().getResources().getPortMappingsCount() > 0;
+  }
+
+  /** Returns the port on which the task listens, for the name at {@code index} of its resources. */
+  int getListeningPort(int index) {
+    String name = getTemplate().getResources().getPortNames(index);
+    return getTemplate().getResources().getPortMappingsList().stream()
+        .filter(mapping -> mapping.getName().equals(name))
+        .mapToInt(PortMapping::getTaskPort)
+        .findAny()
+        .orElse(launch.getPorts(index));
+  }
+
+  int countContainers() {
+    return (int)
+        TaskCommand.listCommands(getTemplate()).stream()
+            .filter(command -> !command.image().isEmpty())
+            .count();
+  }
+
+  /** Returns the threads in the task's cgroup that do not count against its process limit. */
+  int countRuntimeThreads() {
+    return countContainers() * ContainerSandbox.RUNTIME_THREAD_COUNT;
   }
 
   /** Returns the task's instance of one of {@link #TEMPORARY_DIRECTORIES}. */

@@ -22,7 +22,7 @@ final class TaskDirectoryCollector {
   static final int MAX_ENDED_TASK_COUNT = 200;
   static final Duration MAX_AGE = Duration.ofDays(3);
 
-  private record EndedTask(Path directory, Instant endedAt) {}
+  private record EndedTask(long id, Instant endedAt) {}
 
   private static final Logger logger = LoggerFactory.getLogger(TaskDirectoryCollector.class);
 
@@ -37,9 +37,10 @@ final class TaskDirectoryCollector {
     runningTaskIds.add(taskId);
   }
 
-  /** Records the end of the task as the modification time of its directory. */
+  /** Deletes the sandboxes, and records the end of the task as the modification time of its directory. */
   void releaseDirectory(long taskId) {
     try {
+      Directories.deleteTree(directory.getSandboxesDirectory(taskId));
       Files.setLastModifiedTime(directory.getTaskDirectory(taskId), FileTime.from(Instant.now()));
     } catch (NoSuchFileException e) {
       logger.debug("task {} ended before its directory was created", taskId, e);
@@ -55,19 +56,22 @@ final class TaskDirectoryCollector {
       for (Path path : paths.toList()) {
         Long taskId = Longs.tryParse(path.getFileName().toString());
         if (taskId != null && !runningTaskIds.contains(taskId)) {
-          endedTasks.add(new EndedTask(path, Files.getLastModifiedTime(path).toInstant()));
+          endedTasks.add(new EndedTask(taskId, Files.getLastModifiedTime(path).toInstant()));
         }
       }
     }
     endedTasks.sort(Comparator.comparing(EndedTask::endedAt).reversed());
     for (int index = 0; index < endedTasks.size(); index++) {
       EndedTask task = endedTasks.get(index);
-      if (index >= MAX_ENDED_TASK_COUNT || task.endedAt().plus(MAX_AGE).isBefore(now)) {
-        try {
-          Directories.deleteTree(task.directory());
-        } catch (IOException e) {
-          logger.warn("cannot delete {}: {}", task.directory(), e.toString());
+      try {
+        if (index >= MAX_ENDED_TASK_COUNT || task.endedAt().plus(MAX_AGE).isBefore(now)) {
+          directory.deleteTaskDirectory(task.id());
+        } else {
+          // A killed supervisor leaves them behind.
+          Directories.deleteTree(directory.getSandboxesDirectory(task.id()));
         }
+      } catch (IOException e) {
+        logger.warn("cannot delete the directory of task {}: {}", task.id(), e.toString());
       }
     }
   }

@@ -11,6 +11,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
+import java.util.Collections;
+import com.google.common.collect.Iterables;
 import java.util.regex.Pattern;
 
 /** A task's environment variables, and the scripts that run a command with them. */
@@ -20,18 +22,17 @@ final class TaskEnvironment {
 
   private final Map<String, String> variables = new LinkedHashMap<>();
 
-  static TaskEnvironment forHost(TaskContext task, TaskCommand command) {
-    return new TaskEnvironment(task.launch(), task.settings(), task.getWorkDirectory());
-  }
-
-  TaskEnvironment(TaskLaunch launch, ExecSettings settings, Path workDirectory) {
-    variables.put("PATH", settings.getSearchPath());
-    variables.put("HOME", workDirectory.toString());
-    variables.put("LANG", "C.UTF-8");
-    launch
-        .getTemplate()
-        .getEnvList()
-        .forEach(variable -> variables.put(variable.getName(), variable.getValue()));
+  /** {@code defaults} are the variables that the job may override. */
+  TaskEnvironment(
+      TaskContext task, TaskCommand command, Map<String, String> defaults, Path workDirectory) {
+    TaskLaunch launch = task.launch();
+    ExecSettings settings = task.settings();
+    variables.putAll(defaults);
+    // The job's PATH or TAR_OPTIONS must not affect the unpacking of its artifacts.
+    if (command.role() != TaskCommand.Role.ARTIFACT) {
+      Iterables.concat(launch.getTemplate().getEnvList(), command.env())
+          .forEach(variable -> variables.put(variable.getName(), variable.getValue()));
+    }
     variables.put("TILLER_JOB", launch.getJobName());
     variables.put("TILLER_JOB_VERSION", Long.toString(launch.getJobVersion()));
     variables.put("TILLER_SLOT", Integer.toString(launch.getSlotIndex()));
@@ -41,10 +42,14 @@ final class TaskEnvironment {
     variables.put("TILLER_TASK_DIR", workDirectory.toString());
     List<String> portNames = launch.getTemplate().getResources().getPortNamesList();
     for (int index = 0; index < launch.getPortsCount(); index++) {
-      variables.put(
-          "TILLER_PORT_" + portNames.get(index).toUpperCase(Locale.ROOT).replace('-', '_'),
-          Integer.toString(launch.getPorts(index)));
+      String name = portNames.get(index).toUpperCase(Locale.ROOT).replace('-', '_');
+      variables.put("TILLER_PORT_" + name, Integer.toString(task.getListeningPort(index)));
+      variables.put("TILLER_HOST_PORT_" + name, Integer.toString(launch.getPorts(index)));
     }
+  }
+
+  Map<String, String> getVariables() {
+    return Collections.unmodifiableMap(variables);
   }
 
   /**

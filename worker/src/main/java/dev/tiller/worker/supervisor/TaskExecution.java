@@ -1,29 +1,33 @@
 package dev.tiller.worker.supervisor;
 
+import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.worker.driver.TaskRuntime.HealthListener;
 import dev.tiller.worker.driver.TaskRuntime.ProcessListener;
 import dev.tiller.worker.driver.TaskRuntime.TaskProcess;
+import dev.tiller.worker.supervisor.TaskCommand.Role;
+import dev.tiller.worker.supervisor.TaskProcesses.Prepared;
+import dev.tiller.worker.supervisor.TaskProcesses.Step;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes one task from its start to its end, on a virtual thread. The methods that the event loop
- * calls neither create a platform thread nor wait for the disk, so no task delays a lease
+ * Takes one task from its downloads to its end, on a virtual thread. The methods that the event
+ * loop calls neither create a platform thread nor wait for the disk, so no task delays a lease
  * extension.
  */
 final class TaskExecution implements TaskProcess {
   private record Exit(StopReason reason, int exitCode, String detail) {}
 
   private static final Logger logger = LoggerFactory.getLogger(TaskExecution.class);
-  private static final int MAX_DETAIL_BYTES = 300;
   private static final int SIGNAL_EXIT_CODE_BASE = 128;
 
   private final TaskContext task;
@@ -31,10 +35,16 @@ final class TaskExecution implements TaskProcess {
   private final ProcessListener listener;
   private final TaskCgroup cgroup;
   private final TaskLogs logs;
+  private final TaskDownloads downloads;
+  private final TaskProcesses processes;
+  private final DiskLimit diskLimit;
+  private final FileUpdates fileUpdates;
   private final CompletableFuture<Boolean> cancellation = new CompletableFuture<>();
 
-  // Guarded by this.
-  private final List<CommandProcess> processes = new ArrayList<>();
+  /** Completes with the first failure that is not the exit of an init command or the main one. */
+  private final CompletableFuture<Exit> failure = new CompletableFuture<>();
+
+  /** The running init command or main command. Guarded by this. */
   private @Nullable CommandProcess signalTarget;
 
   private volatile @Nullable HealthProbe healthProbe;
@@ -45,6 +55,10 @@ final class TaskExecution implements TaskProcess {
     this.listener = listener;
     this.cgroup = new TaskCgroup(task.settings().getCgroups(), task.getId());
     this.logs = new TaskLogs(task);
+    this.downloads = new TaskDownloads(task, services.downloadCache());
+    this.processes = new TaskProcesses(task, cgroup, logs);
+    this.diskLimit = new DiskLimit(task, services.blockingExecutor());
+    this.fileUpdates = new FileUpdates(services.blockingExecutor());
   }
 
   @Override
@@ -63,18 +77,20 @@ final class TaskExecution implements TaskProcess {
   @Override
   public synchronized void killProcess(StopReason reason) {
     cancellation.complete(true);
-    processes.forEach(CommandProcess::killProcesses);
+    processes.killProcesses();
+  }
+
+  @Override
+  public void updateFiles(List<InlineFile> files, List<String> signals) {
+    fileUpdates.addUpdate(files, signals);
   }
 
   @Override
   public void checkHealth(HealthListener healthListener) {
     HealthProbe probe = healthProbe;
     Thread.startVirtualThread(() -> {
-      String failure = probe == null ? "the task has not started" : probe.findFailure();
-      services
-          .loop()
-          .execute(() ->
-              healthListener.onHealthChecked(failure == null, failure == null ? "" : failure));
+      String error = probe == null ? "the task has not started" : probe.findFailure();
+      runOnLoop(() -> healthListener.onHealthChecked(error == null, error == null ? "" : error));
     });
   }
 
@@ -82,85 +98,156 @@ final class TaskExecution implements TaskProcess {
     services.collector().retainDirectory(task.getId());
     Exit exit;
     try {
-      exit = runCommands();
+      exit = runSteps(prepareSteps());
     } catch (CancellationException e) {
       exit = new Exit(StopReason.START_FAILED, 0, "stopped before its start");
     } catch (IOException | RuntimeException e) {
       exit = new Exit(StopReason.START_FAILED, 0, describeError(e));
     }
     killProcess(exit.reason());
-    copyProcesses().forEach(process -> process.whenExited().join());
+    processes.waitForExits();
     CompletableFuture.runAsync(this::releaseResources, services.blockingExecutor()).join();
     Exit result = exit;
-    services
-        .loop()
-        .execute(() -> listener.onExited(result.reason(), result.exitCode(), result.detail()));
+    runOnLoop(() -> listener.onExited(result.reason(), result.exitCode(), result.detail()));
+    // A container may have written many files, and its successor need not wait for their deletion.
+    services.blockingExecutor().execute(() -> services.collector().releaseDirectory(task.getId()));
   }
 
-  private Exit runCommands() throws IOException {
-    CommandProcess main =
-        services.startQueue().submitStart(this::createProcesses, cancellation).join();
+  private Prepared prepareSteps() throws IOException {
+    List<TaskCommand> commands = TaskCommand.listCommands(task.getTemplate());
+    downloads.waitForDownloads(
+        commands, activity -> runOnLoop(() -> listener.onPreparing(activity)), cancellation);
+    Prepared prepared =
+        services
+            .startQueue()
+            .submitStart(() -> processes.createProcesses(commands, downloads), cancellation)
+            .join();
+    healthProbe = prepared.probe();
+    diskLimit.startMeasuring();
+    var _ =
+        diskLimit
+            .whenExceeded()
+            .thenAccept(detail -> {
+              recordFailure(0, detail);
+              processes.killProcesses();
+            });
+    var _ =
+        fileUpdates
+            .whenFailed()
+            .thenAccept(e -> recordFailure(0, "cannot update a file: " + describeError(e)));
+    if (prepared.network() != null) {
+      var _ = prepared.network().whenExited().thenRun(() -> recordFailure(0, "pasta exited"));
+    }
+    return prepared;
+  }
+
+  private Exit runSteps(Prepared prepared) throws IOException {
+    List<CommandProcess> sidecars = new ArrayList<>();
+    for (Step step : prepared.steps().subList(0, prepared.steps().size() - 1)) {
+      if (step.command().role() == Role.INIT) {
+        runOnLoop(() -> listener.onInitCommandStarted(step.command().name()));
+      }
+      allowStart(step);
+      if (step.command().role() == Role.SIDECAR && waitForStart(step)) {
+        sidecars.add(step.process());
+        Thread.startVirtualThread(() -> watchSidecar(step));
+      } else {
+        Exit exit = waitForExit(step);
+        if (exit.reason() != StopReason.COMPLETED) {
+          return exit;
+        }
+      }
+    }
+    Step main = prepared.steps().getLast();
+    fileUpdates.applyEarlyUpdates(prepared.files());
     allowStart(main);
-    if (main.whenStarted().join()) {
-      services.loop().execute(listener::onStarted);
+    if (waitForStart(main)) {
+      fileUpdates.recordStart(main.process());
+      runOnLoop(listener::onStarted);
     }
-    return classifyExit(main);
-  }
-
-  private CommandProcess createProcesses() throws IOException {
-    new TaskFiles(task).createWorkDirectory();
-    cgroup.create(task.getTemplate().getResources());
-    TaskCommand command = TaskCommand.forMainCommand(task.getTemplate());
-    Sandbox sandbox = new HostSandbox(task, command);
-    CommandProcess process = CommandProcess.createProcess(sandbox.prepareLaunch(), logs);
-    synchronized (this) {
-      processes.add(process);
-    }
-    CommandProcess.shareOutputPipes(process.getMainPid());
-    // PID 1 stays outside: the task ends when it acts on SIGKILL, which throttling would delay.
-    cgroup.addProcess(process.getMainPid());
-    healthProbe = new HealthProbe(task, command, sandbox, process.getInitPid(), cgroup);
-    return process;
+    Exit exit = waitForExit(main);
+    stopProcesses(sidecars, "SIGTERM");
+    return exit;
   }
 
   /** A stop that comes first wins, so no command starts after its lease has run out. */
-  private synchronized void allowStart(CommandProcess process) {
+  private synchronized void allowStart(Step step) {
     if (cancellation.isDone()) {
       throw new CancellationException();
     }
-    signalTarget = process;
-    process.allowStart();
+    signalTarget = step.command().role() == Role.SIDECAR ? null : step.process();
+    step.process().allowStart();
   }
 
-  private synchronized List<CommandProcess> copyProcesses() {
-    return List.copyOf(processes);
+  private static boolean waitForStart(Step step) {
+    return step.process().whenStarted().join();
+  }
+
+  /** Stops the command if another part of the task fails first. */
+  private Exit waitForExit(Step step) throws IOException {
+    CompletableFuture.anyOf(step.process().whenExited(), failure).join();
+    if (step.process().whenExited().isDone() && !diskLimit.whenExceeded().isDone()) {
+      Exit exit = classifyExit(step);
+      diskLimit.checkUsage();
+      if (!diskLimit.whenExceeded().isDone()) {
+        return exit;
+      }
+    }
+    stopProcesses(List.of(step.process()), task.getTemplate().getStopSignal());
+    return failure.join();
+  }
+
+  private void watchSidecar(Step sidecar) {
+    try {
+      Exit exit = classifyExit(sidecar);
+      if (exit.reason() == StopReason.COMPLETED) {
+        recordFailure(0, sidecar.command().getMessagePrefix() + "exited before the task");
+      } else {
+        failure.complete(exit);
+      }
+    } catch (IOException e) {
+      recordFailure(0, sidecar.command().getMessagePrefix() + describeError(e));
+    }
+  }
+
+  private void recordFailure(int exitCode, String detail) {
+    failure.complete(new Exit(StopReason.FAILED, exitCode, detail));
+  }
+
+  /** Waits for at most the stop timeout. */
+  private void stopProcesses(List<CommandProcess> stopping, String signal) {
+    stopping.forEach(process -> process.sendSignal(signal));
+    CompletableFuture.allOf(
+            stopping.stream().map(CommandProcess::whenExited).toArray(CompletableFuture[]::new))
+        .completeOnTimeout(null, task.getTemplate().getStopTimeoutMs(), TimeUnit.MILLISECONDS)
+        .join();
   }
 
   /** Waits for the exit. */
-  private Exit classifyExit(CommandProcess process) throws IOException {
-    int exitCode = process.whenExited().join();
-    boolean started = process.whenStarted().join();
+  private Exit classifyExit(Step step) throws IOException {
+    int exitCode = step.process().whenExited().join();
+    boolean started = waitForStart(step);
     if (started && exitCode == 0) {
       return new Exit(StopReason.COMPLETED, 0, "");
     }
+    String prefix = step.command().getMessagePrefix();
     if (cgroup.hasOutOfMemoryKill()) {
-      int memoryMib = task.getTemplate().getResources().getMemoryMib();
-      return new Exit(
-          StopReason.OUT_OF_MEMORY, exitCode, "exceeded its memory limit of " + memoryMib + " MiB");
+      int limitMib = task.getTemplate().getResources().getMemoryMib();
+      String detail = "exceeded its memory limit of " + limitMib + " MiB";
+      return new Exit(StopReason.OUT_OF_MEMORY, exitCode, prefix + detail);
     }
-    if (!started) {
-      TaskLog stderr = task.directory().getTaskLog(task.getId(), true);
-      String message =
-          stderr.readChunk(-MAX_DETAIL_BYTES, MAX_DETAIL_BYTES).data().toStringUtf8().strip();
-      return new Exit(StopReason.START_FAILED, exitCode, message);
-    }
-    if (cgroup.hasRefusedProcess()) {
-      int limit = TaskCgroup.getProcessLimit(task.getTemplate().getResources());
-      return new Exit(StopReason.FAILED, exitCode, "reached its limit of " + limit + " processes");
+    if (!started || step.command().role() == Role.ARTIFACT) {
+      return new Exit(StopReason.START_FAILED, exitCode, prefix + logs.readLastError());
     }
     int signal = exitCode - SIGNAL_EXIT_CODE_BASE;
-    return new Exit(
-        StopReason.FAILED, exitCode, signal > 0 && signal < 32 ? "killed by signal " + signal : "");
+    String detail = prefix.isEmpty() ? "" : "exit code " + exitCode;
+    if (cgroup.hasRefusedProcess()) {
+      int limit = TaskCgroup.getProcessLimit(task.getTemplate().getResources());
+      detail = "reached its limit of " + limit + " processes";
+    } else if (signal > 0 && signal < 32) {
+      detail = "killed by signal " + signal;
+    }
+    return new Exit(StopReason.FAILED, exitCode, prefix + detail);
   }
 
   private void releaseResources() {
@@ -169,8 +256,13 @@ final class TaskExecution implements TaskProcess {
     } catch (IOException e) {
       logger.warn("cannot close the logs of task {}: {}", task.getId(), e.toString());
     }
+    diskLimit.close();
+    downloads.close();
     cgroup.deleteDirectories();
-    services.collector().releaseDirectory(task.getId());
+  }
+
+  private void runOnLoop(Runnable action) {
+    services.loop().execute(action);
   }
 
   /** The message of a subclass, such as NoSuchFileException, is often a bare path. */

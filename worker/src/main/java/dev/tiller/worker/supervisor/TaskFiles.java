@@ -6,43 +6,69 @@ import dev.tiller.core.model.InlineFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.SecureDirectoryStream;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
 import java.util.stream.Stream;
 
-/** Fills a task's work directory, before any of its commands runs. */
-record TaskFiles(TaskContext task) {
+/** Writes the inline files of a task, for {@code owner}. */
+record TaskFiles(TaskContext task, UserIds owner) {
+  /** Must precede the task's first command. */
   void createWorkDirectory() throws IOException {
-    // Only another cluster's task can have had this id.
-    Directories.deleteTree(task.getTaskDirectory());
-    Directories.createPublic(task.getWorkDirectory());
+    Path workDirectory = Directories.createPublic(task.getWorkDirectory());
     for (InlineFile file : task.getTemplate().getFilesList()) {
-      writeInlineFile(file);
+      Path path = resolvePath(file);
+      Directories.createBelow(workDirectory, Objects.requireNonNull(path.getParent()));
+      writeFile(path, file);
     }
-    if (!task.settings().getRootless()) {
-      changeOwner();
+    try (Stream<Path> paths = Files.walk(workDirectory)) {
+      for (Path path : paths.toList()) {
+        owner.changeOwner(task.settings(), path);
+      }
+    }
+    if (task.countContainers() > 0) {
+      // Each image has its own users. Only this task can reach the directory.
+      Files.setPosixFilePermissions(workDirectory, PosixFilePermissions.fromString("rwxrwxrwx"));
     }
   }
 
-  private void writeInlineFile(InlineFile file) throws IOException {
+  /** Replaces a file atomically, and follows no link that the running task may have made. */
+  void replaceFile(InlineFile file) throws IOException {
+    Path path = task.getTaskDirectory().relativize(resolvePath(file));
+    Path staged = task.getTaskDirectory().resolve("staged-file");
+    writeFile(staged, file);
+    owner.changeOwner(task.settings(), staged);
+    try (var source = (SecureDirectoryStream<Path>) Files.newDirectoryStream(task.getTaskDirectory())) {
+      moveFile(source, Objects.requireNonNull(staged.getFileName()), source, path);
+    }
+  }
+
+  private static void moveFile(
+      SecureDirectoryStream<Path> source, Path name, SecureDirectoryStream<Path> target, Path path)
+      throws IOException {
+    if (path.getNameCount() == 1) {
+      source.move(name, target, path);
+      return;
+    }
+    try (SecureDirectoryStream<Path> child =
+        target.newDirectoryStream(path.getName(0), NOFOLLOW_LINKS)) {
+      moveFile(source, name, child, path.subpath(1, path.getNameCount()));
+    }
+  }
+
+  private Path resolvePath(InlineFile file) throws IOException {
     Path workDirectory = task.getWorkDirectory();
     Path path = workDirectory.resolve(file.getPath()).normalize();
     if (!path.startsWith(workDirectory) || path.equals(workDirectory)) {
       throw new IOException(
           "file path \"%s\" is outside the task's directory".formatted(file.getPath()));
     }
-    Directories.createBelow(workDirectory, Objects.requireNonNull(path.getParent()));
+    return path;
+  }
+
+  private static void writeFile(Path path, InlineFile file) throws IOException {
     Files.writeString(path, file.getContent());
     Files.setPosixFilePermissions(
         path, PosixFilePermissions.fromString(file.getExecutable() ? "rwxr-xr-x" : "rw-r--r--"));
-  }
-
-  private void changeOwner() throws IOException {
-    try (Stream<Path> paths = Files.walk(task.getWorkDirectory())) {
-      for (Path path : paths.toList()) {
-        Files.setAttribute(path, "unix:uid", (int) task.settings().getUserId(), NOFOLLOW_LINKS);
-        Files.setAttribute(path, "unix:gid", (int) task.settings().getGroupId(), NOFOLLOW_LINKS);
-      }
-    }
   }
 }

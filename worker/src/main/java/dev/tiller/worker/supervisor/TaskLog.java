@@ -30,6 +30,10 @@ public record TaskLog(Path directory, String streamName) {
   private static final Logger logger = LoggerFactory.getLogger(TaskLog.class);
   private static final int BUFFER_BYTES = 32 << 10;
 
+  static TaskLog forStream(Path directory, boolean stderr) {
+    return new TaskLog(directory, stderr ? "stderr" : "stdout");
+  }
+
   /**
    * Reads from {@code offset}, or from the oldest stored byte if that is later.
    *
@@ -123,6 +127,8 @@ public record TaskLog(Path directory, String streamName) {
           segment =
               FileChannel.open(
                   getSegment(offset), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+          // A log shipper may read it through a host volume.
+          Files.setAttribute(getSegment(offset), "unix:mode", 0644);
         }
         int length = (int) Math.min(data.remaining(), segmentBytes - offset % segmentBytes);
         int writtenBytes = segment.write(data.slice(data.position(), length));

@@ -2,21 +2,31 @@ package dev.tiller.worker.supervisor;
 
 import java.io.IOException;
 
-/** The writers of a task's two output streams, which all of its commands share. */
-record TaskLogs(TaskLog.Writer stdout, TaskLog.Writer stderr) implements AutoCloseable {
+/** A task's two output streams, which all of its commands share. */
+final class TaskLogs implements AutoCloseable {
+  private static final int MAX_ERROR_BYTES = 400;
+
+  private final TaskLog errorLog;
+  final TaskLog.Writer stdout;
+  final TaskLog.Writer stderr;
+
   TaskLogs(TaskContext task) {
-    this(createWriter(task, false), createWriter(task, true));
+    var directory = task.directory().getLogDirectory(task.launch());
+    long segmentBytes = task.settings().getLogSegmentBytes();
+    int segmentCount = task.settings().getLogSegmentCount();
+    errorLog = TaskLog.forStream(directory, true);
+    stdout = TaskLog.forStream(directory, false).createWriter(segmentBytes, segmentCount);
+    stderr = errorLog.createWriter(segmentBytes, segmentCount);
+  }
+
+  /** Returns the end of standard error. */
+  String readLastError() throws IOException {
+    return errorLog.readChunk(-MAX_ERROR_BYTES, MAX_ERROR_BYTES).data().toStringUtf8().strip();
   }
 
   @Override
   public void close() throws IOException {
     stdout.close();
     stderr.close();
-  }
-
-  private static TaskLog.Writer createWriter(TaskContext task, boolean stderr) {
-    return task.directory()
-        .getTaskLog(task.getId(), stderr)
-        .createWriter(task.settings().getLogSegmentBytes(), task.settings().getLogSegmentCount());
   }
 }

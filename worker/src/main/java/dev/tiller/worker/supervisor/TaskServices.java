@@ -12,12 +12,16 @@ record TaskServices(
     Executor loop,
     Executor blockingExecutor,
     StartQueue startQueue,
-    TaskDirectoryCollector collector) {
+    TaskDirectoryCollector collector,
+    DownloadCache downloadCache) {
   static TaskServices create(Executor loop, WorkerDirectory directory) {
+    Executor blockingExecutor =
+        Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("task-io").factory());
     return new TaskServices(
         loop,
-        Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("task-io").factory()),
+        blockingExecutor,
         new StartQueue(),
-        new TaskDirectoryCollector(directory));
+        new TaskDirectoryCollector(directory),
+        new DownloadCache(directory.getCacheDirectory(), blockingExecutor));
   }
 }

@@ -5,11 +5,15 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.Files;
+import dev.tiller.protocol.wire.TaskLaunch;
 import org.jspecify.annotations.Nullable;
 
 /** The layout of a worker's data directory, whose {@code root} is a real, absolute path. */
 public record WorkerDirectory(Path root) {
   public static final String SOCKET_NAME = "supervisor.sock";
+
+  private static final String LOGS = "logs";
 
   /** Creates {@code path} and its private subdirectories, unless they exist. */
   public static WorkerDirectory create(Path path) throws IOException {
@@ -17,6 +21,9 @@ public record WorkerDirectory(Path root) {
     var directory = new WorkerDirectory(path.toRealPath());
     PrivateFiles.createDirectories(directory.getRunDirectory());
     PrivateFiles.createDirectories(directory.getTasksDirectory());
+    PrivateFiles.createDirectories(directory.getCacheDirectory());
+    PrivateFiles.createDirectories(directory.getVolumesDirectory());
+    Directories.createPublic(directory.getLogsDirectory());
     return directory;
   }
 
@@ -37,7 +44,7 @@ public record WorkerDirectory(Path root) {
     return root.resolve("tasks");
   }
 
-  /** Holds the task's logs and scripts, and its work directory. */
+  /** Holds the task's sandboxes, its work and temporary directories, and a link to its logs. */
   Path getTaskDirectory(long taskId) {
     return getTasksDirectory().resolve(Long.toString(taskId));
   }
@@ -47,8 +54,54 @@ public record WorkerDirectory(Path root) {
     return getTaskDirectory(taskId).resolve("work");
   }
 
+  /** Exists only while the task runs, since it holds the task's variables. */
+  Path getSandboxesDirectory(long taskId) {
+    return getTaskDirectory(taskId).resolve("sandboxes");
+  }
+
+  Path getCacheDirectory() {
+    return root.resolve("cache");
+  }
+
+  Path getSlotVolumesDirectory(TaskLaunch launch) {
+    return getVolumesDirectory().resolve(formatSlot(launch));
+  }
+
+  Path getLogDirectory(TaskLaunch launch) {
+    return getLogsDirectory().resolve(formatSlot(launch) + "." + launch.getTaskId());
+  }
+
+  void createLogDirectory(TaskLaunch launch) throws IOException {
+    Path logs = Directories.createPublic(getLogDirectory(launch));
+    Path taskDirectory = getTaskDirectory(launch.getTaskId());
+    Files.createSymbolicLink(taskDirectory.resolve(LOGS), taskDirectory.relativize(logs));
+  }
+
+  /** A supervisor of release 0.1.0 writes the logs in the task's directory itself. */
   public TaskLog getTaskLog(long taskId, boolean stderr) {
-    return new TaskLog(getTaskDirectory(taskId), stderr ? "stderr" : "stdout");
+    Path link = getTaskDirectory(taskId).resolve(LOGS);
+    return TaskLog.forStream(Files.isSymbolicLink(link) ? link : getTaskDirectory(taskId), stderr);
+  }
+
+  void deleteTaskDirectory(long taskId) throws IOException {
+    Path link = getTaskDirectory(taskId).resolve(LOGS);
+    if (Files.exists(link)) {
+      Directories.deleteTree(link.toRealPath());
+    }
+    Directories.deleteTree(getTaskDirectory(taskId));
+  }
+
+  /** Holds nothing but logs, so that it can be a host volume. */
+  private Path getLogsDirectory() {
+    return getTasksDirectory().resolve(LOGS);
+  }
+
+  private Path getVolumesDirectory() {
+    return root.resolve("volumes");
+  }
+
+  private static String formatSlot(TaskLaunch launch) {
+    return launch.getJobName().replace('/', '+') + "." + launch.getSlotIndex();
   }
 
   /** Returns the supervisor's JVM. It must be called from another process. */

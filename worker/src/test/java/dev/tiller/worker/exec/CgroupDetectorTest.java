@@ -22,7 +22,7 @@ final class CgroupDetectorTest {
   void agentThatIsAloneMovesToAChildAndEnablesControllers() throws IOException {
     CgroupSettings settings = detectCgroups("unit", PID + "\n");
     new TaskCgroup(settings, 7)
-        .create(Resources.newBuilder().setCpuMillis(500).setMemoryMib(2).build());
+        .create(Resources.newBuilder().setCpuMillis(500).setMemoryMib(2).build(), 0);
 
     assertThat(root.resolve("unit/tiller-agent/cgroup.procs")).hasContent(PID);
     assertThat(root.resolve("unit/cgroup.subtree_control")).hasContent("+cpu +memory +pids");

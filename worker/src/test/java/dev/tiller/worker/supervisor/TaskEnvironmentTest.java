@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Map;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class TaskEnvironmentTest {
@@ -63,11 +64,7 @@ final class TaskEnvironmentTest {
         "flock file -c"
       })
   void scriptIsFoundAfterAnyOptionsOfAnyShell(String prefix) {
-    var environment =
-        new TaskEnvironment(
-            addVariable(addVariable(createLaunch(1), "A", "; exit"), "SHELL", "/bin/sh").build(),
-            ExecSettings.getDefaultInstance(),
-            Path.of("/work"));
+    TaskEnvironment environment = createEnvironment("A", "; exit");
     List<String> command = new ArrayList<>(Splitter.on(' ').splitToList(prefix));
     command.add("echo \"${A}\"");
 
@@ -102,9 +99,12 @@ final class TaskEnvironmentTest {
   }
 
   private static TaskEnvironment createEnvironment(String name, String value) {
-    return new TaskEnvironment(
-        addVariable(createLaunch(1), name, value).build(),
-        ExecSettings.getDefaultInstance(),
-        Path.of("/work"));
+    var task =
+        new TaskContext(
+            addVariable(createLaunch(1), name, value).build(),
+            ExecSettings.getDefaultInstance(),
+            new WorkerDirectory(Path.of("/data")));
+    TaskCommand command = TaskCommand.listCommands(task.getTemplate()).getLast();
+    return new TaskEnvironment(task, command, Map.of("SHELL", "/bin/sh"), Path.of("/work"));
   }
 }

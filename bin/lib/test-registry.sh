@@ -1,0 +1,57 @@
+#!/bin/bash
+# Runs an image registry on loopback for tests, with images built from this machine's programs.
+# Usage: test-registry.sh DIRECTORY PORT IMAGE...
+# Once the images are pushed, it writes DIRECTORY/auth.json, and each image's digest to
+# DIRECTORY/IMAGE.digest, and prints "ready". It ends when its standard input does.
+set -euo pipefail
+directory=$1 registry=127.0.0.1:$2
+shift 2
+cd "$directory"
+export PATH=$PATH:/usr/sbin:/sbin REGISTRY_AUTH_FILE=$directory/auth.json
+
+# The bcrypt hash of "secret".
+echo 'tester:$2y$04$abcdefghijklmnopqrstuu2r9OfJnfCsdneAXAGHnS4UpFFP8WIrW' >htpasswd
+cat >registry.yaml <<END
+version: 0.1
+log: {level: error, accesslog: {disabled: true}}
+http: {addr: "$registry"}
+storage: {filesystem: {rootdirectory: storage}}
+auth: {htpasswd: {realm: test, path: htpasswd}}
+END
+setpriv --pdeathsig KILL env -u REGISTRY_AUTH_FILE docker-registry serve registry.yaml >registry.log 2>&1 &
+echo "{\"auths\": {\"$registry\": {\"auth\": \"$(printf tester:secret | base64)\"}}}" >auth.json
+
+# Copies programs or libraries, and the libraries that they need, to the root directory $1.
+copy_programs() {
+  { printf '%s\n' "${@:2}" && ldd "${@:2}" | grep -o '/[^ :]*'; } | sort -u |
+    xargs cp --parents --dereference --target-directory "$1"
+}
+
+until curl --silent --output /dev/null "$registry"; do
+  kill -0 $! 2>/dev/null || { cat registry.log && exit 1; }
+  sleep 0.05
+done
+umoci init --layout layers
+for image; do
+  root=root-$image
+  mkdir -p "$root"/{bin,etc,tmp,srv}
+  chmod 1777 "$root/tmp"
+  cp "$(command -v busybox)" "$root/bin"
+  for applet in $(busybox --list | grep -vx busybox); do ln -s busybox "$root/bin/$applet"; done
+  printf '%s\n' root:x:0:0::/root:/bin/sh app:x:101:102::/srv:/bin/sh >"$root/etc/passwd"
+  printf '%s\n' root:x:0: app:x:102: >"$root/etc/group"
+  echo "$image" >"$root/etc/image"
+  options=(--config.env=FROM_IMAGE=yes)
+  case $image in
+    tools*) options+=(--config.entrypoint=cat --config.cmd=/etc/image) ;;
+    app) options+=(--config.user=app --config.workingdir=/srv) ;;
+  esac
+  chmod -R go+rX "$root"
+  umoci new --image "layers:$image"
+  umoci --log=error insert --rootless --image "layers:$image" "$root" /
+  umoci config --image "layers:$image" "${options[@]}"
+  skopeo copy --quiet --dest-tls-verify=false --digestfile "$image.digest" \
+    "oci:layers:$image" "docker://$registry/test/$image:latest"
+done
+echo ready
+read -r _ || true

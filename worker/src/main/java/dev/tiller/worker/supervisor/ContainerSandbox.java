@@ -1,0 +1,262 @@
+package dev.tiller.worker.supervisor;
+
+import dev.tiller.worker.supervisor.ContainerUsers.IdMapping;
+import dev.tiller.worker.supervisor.TaskVolumes.Volume;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Runs a command in a container. runc runs in the foreground below task-init.sh, so the container
+ * dies like any other command, and its mounts and runc's state end with the mount namespace.
+ */
+final class ContainerSandbox implements Sandbox {
+  /** runc stays in the task's cgroup with up to this many threads. */
+  static final int RUNTIME_THREAD_COUNT = 16;
+
+  private static final Path TASK_DIRECTORY = Path.of("/task");
+
+  /** Where runc sees the bundle. The container's root could not search the data directory. */
+  private static final String BUNDLE = "/tmp";
+
+  private static final String CONTAINER_ID = "task";
+  private static final String DEFAULT_SEARCH_PATH =
+      "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
+
+  /** The defaults of Docker that have an effect inside a user namespace. */
+  private static final List<String> CAPABILITIES =
+      List.of(
+          "CAP_CHOWN",
+          "CAP_DAC_OVERRIDE",
+          "CAP_FOWNER",
+          "CAP_FSETID",
+          "CAP_KILL",
+          "CAP_SETFCAP",
+          "CAP_SETGID",
+          "CAP_SETPCAP",
+          "CAP_SETUID",
+          "CAP_SYS_CHROOT");
+
+  /** runc starts the check in a session of its own, which the signal of timeout does not reach. */
+  private static final String CHECK_SCRIPT =
+      """
+      rm -f "$0"; timeout --signal=KILL "$@"; status=$?
+      [ $status != 137 ] || kill -s KILL -- "-$(cat "$0")" 2>/dev/null
+      exit $status
+      """;
+
+  private final TaskContext task;
+  private final TaskCommand command;
+  private final Path imageDirectory;
+  private final String runtime;
+  private final JsonNode imageProcess;
+  private final ContainerUsers users;
+  private final UserIds containerIds;
+  private final UserIds hostIds;
+  private final TaskEnvironment environment;
+  private final Path directory;
+  private final Path bundle;
+  private final MountTable table = new MountTable();
+  private final ObjectNode config = JsonMapper.shared().createObjectNode();
+
+  ContainerSandbox(TaskContext task, TaskCommand command, Path imageDirectory) throws IOException {
+    this.task = task;
+    this.command = command;
+    this.imageDirectory = imageDirectory;
+    this.directory = task.getSandboxDirectory(command);
+    this.bundle = directory.resolve("bundle");
+    this.runtime = Programs.requireProgram(task.settings(), "runc");
+    this.imageProcess =
+        JsonMapper.shared().readTree(imageDirectory.resolve("config.json")).path("process");
+    this.users = ContainerUsers.forWorker(task.settings());
+    this.containerIds = findContainerIds();
+    this.hostIds =
+        task.settings().getRootless()
+            ? UserIds.forHostCommand(task.settings(), command)
+            : users.mapToHost(containerIds);
+    this.environment =
+        new TaskEnvironment(task, command, readImageVariables(), TASK_DIRECTORY);
+  }
+
+  @Override
+  public UserIds getHostIds() {
+    return hostIds;
+  }
+
+  @Override
+  public Launch prepareLaunch() throws IOException {
+    Directories.createPublic(bundle);
+    config.put("ociVersion", "1.0.2").putObject("root").put("path", "rootfs");
+    describeProcess(config.putObject("process"));
+    describeNamespaces(config.putObject("linux"));
+    addRootFileSystem();
+    addMounts();
+    // runc then creates no cgroup, and the container stays in that of its task.
+    Path cgroups = Path.of("/sys/fs/cgroup");
+    table.addBind(bundle.resolve("mounts/0/fs/cgroup"), cgroups, false);
+    table.addBind(bundle, Path.of(BUNDLE), false);
+    table.writeFile(directory);
+    JsonMapper.shared().writeValue(bundle.resolve("config.json"), config);
+    Files.createFile(directory.resolve("input"));
+    Files.createFile(directory.resolve("check"));
+
+    List<String> run = new ArrayList<>(List.of("env", "--default-signal"));
+    addRuntimeCommand(run, "run", BUNDLE + "/pid");
+    Collections.addAll(run, "--no-new-keyring", "--bundle=" + BUNDLE, CONTAINER_ID);
+    return new Launch(directory, run, bundle.resolve("pid"));
+  }
+
+  @Override
+  public List<String> createCheckCommand(String timeoutSeconds) {
+    String pidFile = BUNDLE + "/check-pid";
+    List<String> check =
+        new ArrayList<>(List.of("/bin/sh", "-c", CHECK_SCRIPT, pidFile, timeoutSeconds));
+    addRuntimeCommand(check, "exec", pidFile);
+    check.add(CONTAINER_ID);
+    check.addAll(environment.expandCommand(task.getTemplate().getHealthCheck().getCommandList()));
+    return check;
+  }
+
+  private void addRuntimeCommand(List<String> arguments, String subcommand, String pidFile) {
+    Collections.addAll(arguments, runtime, "--rootless=true", "--root=" + BUNDLE + "/state");
+    Collections.addAll(arguments, subcommand, "--pid-file=" + pidFile);
+  }
+
+  private UserIds findContainerIds() throws IOException {
+    if (task.settings().getRootless()) {
+      return new UserIds(0, 0);
+    }
+    if (!command.user().isEmpty()) {
+      UserIds.requireAllowed(task.settings(), command.user());
+      return ContainerUsers.lookUpUser(imageDirectory.resolve("rootfs"), command.user());
+    }
+    JsonNode user = imageProcess.path("user");
+    return new UserIds(user.path("uid").asLong(0), user.path("gid").asLong(0));
+  }
+
+  private Map<String, String> readImageVariables() {
+    Map<String, String> variables = new LinkedHashMap<>(Map.of("PATH", DEFAULT_SEARCH_PATH));
+    for (JsonNode entry : imageProcess.path("env")) {
+      String[] nameAndValue = entry.asString().split("=", 2);
+      variables.put(nameAndValue[0], nameAndValue[nameAndValue.length - 1]);
+    }
+    // umoci adds these for an interactive shell of the image's user. runc sets HOME itself.
+    variables.remove("TERM", "xterm");
+    if (!command.user().isEmpty()) {
+      variables.remove("HOME");
+    }
+    return variables;
+  }
+
+  private void describeProcess(ObjectNode process) {
+    if (command.arguments().isEmpty()) {
+      process.set("args", imageProcess.path("args"));
+    } else {
+      environment.expandCommand(command.arguments()).forEach(process.putArray("args")::add);
+    }
+    ArrayNode env = process.putArray("env");
+    environment.getVariables().forEach((name, value) -> env.add(name + "=" + value));
+    String workingDirectory = imageProcess.path("cwd").asString("/");
+    process.put("cwd", workingDirectory.equals("/") ? "" + TASK_DIRECTORY : workingDirectory);
+    ObjectNode user = process.putObject("user");
+    user.put("uid", containerIds.userId()).put("gid", containerIds.groupId()).put("umask", 0022);
+    if (!task.settings().getRootless() && command.user().isEmpty()) {
+      user.set("additionalGids", imageProcess.path("user").get("additionalGids"));
+    }
+    process.put("noNewPrivileges", true);
+    ObjectNode capabilities = process.putObject("capabilities");
+    CAPABILITIES.forEach(capabilities.putArray("bounding")::add);
+    if (containerIds.userId() == 0) {
+      CAPABILITIES.forEach(capabilities.putArray("effective")::add);
+      CAPABILITIES.forEach(capabilities.putArray("permitted")::add);
+    }
+    if (task.needsProcessRlimit()) {
+      long limit = task.getProcessRlimit();
+      ObjectNode rlimit = process.putArray("rlimits").addObject();
+      rlimit.put("type", "RLIMIT_NPROC").put("soft", limit).put("hard", limit);
+    }
+  }
+
+  private void describeNamespaces(ObjectNode linux) {
+    for (String type : List.of("user", "pid", "mount", "ipc")) {
+      linux.withArrayProperty("namespaces").addObject().put("type", type);
+    }
+    describeMappings(linux.putArray("uidMappings"), users.userMappings());
+    describeMappings(linux.putArray("gidMappings"), users.groupMappings());
+    // The worker's volumes may contain mounts that the machine adds later.
+    linux.put("rootfsPropagation", "rslave");
+  }
+
+  private static void describeMappings(ArrayNode array, List<IdMapping> mappings) {
+    for (IdMapping mapping : mappings) {
+      array
+          .addObject()
+          .put("containerID", mapping.containerId())
+          .put("hostID", mapping.hostId())
+          .put("size", mapping.size());
+    }
+  }
+
+  private void addRootFileSystem() throws IOException {
+    // The options of an overlay cannot hold every path, so its directories are relative.
+    Files.createSymbolicLink(directory.resolve("lower"), imageDirectory.resolve("rootfs"));
+    Path upper = Directories.createPublic(directory.resolve("upper"));
+    users.mapToHost(new UserIds(0, 0)).changeOwner(task.settings(), upper);
+    Files.createDirectory(directory.resolve("overlay"));
+    // Without "volatile", the end of the task would wait for a sync of the whole file system.
+    table.addFileSystem(
+        "overlay",
+        Directories.createPublic(bundle.resolve("rootfs")),
+        "lowerdir=lower,upperdir=upper,workdir=overlay,volatile,nodev"
+            + (task.settings().getRootless() ? ",userxattr" : ""));
+    table.addFileSystem("tmpfs", Files.createDirectory(bundle.resolve("state")), "mode=711");
+    table.addFileSystem("proc", Path.of("/proc"), "nosuid,nodev,noexec");
+  }
+
+  private void addMounts() throws IOException {
+    // This becomes mounts/0.
+    addBind(Path.of("/sys"), Path.of("/sys"), true);
+    addMount("proc", "proc", "/proc", "nosuid", "nodev", "noexec");
+    addMount("tmpfs", "tmpfs", "/dev", "nosuid", "mode=755", "size=64m");
+    addMount("devpts", "devpts", "/dev/pts", "nosuid", "newinstance", "ptmxmode=666", "mode=620");
+    addMount("tmpfs", "shm", "/dev/shm", "nosuid", "nodev", "mode=1777");
+    addMount("mqueue", "mqueue", "/dev/mqueue", "nosuid", "nodev", "noexec");
+    for (Path file : List.of(Path.of("/etc/hosts"), Path.of("/etc/resolv.conf"))) {
+      Path source = task.hasOwnNetwork() ? TaskNetwork.findSubstitute(file) : file;
+      if (Files.exists(source)) {
+        addBind(source.toRealPath(), file, true);
+      }
+    }
+    addBind(task.getWorkDirectory(), TASK_DIRECTORY, false);
+    for (Volume volume : TaskVolumes.listVolumes(task)) {
+      addBind(volume.source(), TASK_DIRECTORY.resolve(volume.path()), volume.readOnly());
+    }
+  }
+
+  /** Passes through the bundle, since runc does not make the mounts below a bind read-only. */
+  private void addBind(Path source, Path target, boolean readOnly) throws IOException {
+    String name = "mounts/" + config.path("mounts").size();
+    Directories.createPublic(bundle.resolve("mounts"));
+    Path staged = bundle.resolve(name);
+    table.addBind(
+        source,
+        Files.isDirectory(source) ? Files.createDirectory(staged) : Files.createFile(staged),
+        readOnly);
+    addMount("bind", BUNDLE + "/" + name, target.toString(), "rbind");
+  }
+
+  private void addMount(String type, String source, String target, String... options) {
+    ObjectNode mount = config.withArrayProperty("mounts").addObject();
+    mount.put("type", type).put("source", source).put("destination", target);
+    List.of(options).forEach(mount.putArray("options")::add);
+  }
+}

@@ -1,0 +1,75 @@
+package dev.tiller.worker.supervisor;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.common.base.Splitter;
+import com.google.common.primitives.Ints;
+import dev.tiller.worker.wire.ExecSettings;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * The user namespace of a worker's containers. A container's root is the task user, so it has no
+ * more rights on the machine than any other task.
+ */
+record ContainerUsers(List<IdMapping> userMappings, List<IdMapping> groupMappings) {
+  /** A range of ids. Its text is the syntax of umoci. */
+  record IdMapping(long containerId, long hostId, long size) {
+    @Override
+    public String toString() {
+      return containerId + ":" + hostId + ":" + size;
+    }
+  }
+
+  /** Lies above the ranges that useradd and systemd assign. */
+  private static final long HOST_ID_OFFSET = 1_900_000_000;
+
+  private static final int MAX_ID = 65_535;
+  private static final int MAX_PASSWD_BYTES = 1 << 20;
+
+  /** A worker that is not root has one id, which is 0 in the supervisor's user namespace. */
+  static ContainerUsers forWorker(ExecSettings settings) {
+    if (settings.getRootless()) {
+      return new ContainerUsers(List.of(new IdMapping(0, 0, 1)), List.of(new IdMapping(0, 0, 1)));
+    }
+    var otherIds = new IdMapping(1, HOST_ID_OFFSET + 1, MAX_ID);
+    return new ContainerUsers(
+        List.of(new IdMapping(0, settings.getUserId(), 1), otherIds),
+        List.of(new IdMapping(0, settings.getGroupId(), 1), otherIds));
+  }
+
+  UserIds mapToHost(UserIds ids) throws IOException {
+    if (ids.userId() > MAX_ID || ids.groupId() > MAX_ID) {
+      throw new IOException(
+          "the container's user %s:%s has an id above %s"
+              .formatted(ids.userId(), ids.groupId(), MAX_ID));
+    }
+    return new UserIds(
+        ids.userId() == 0 ? userMappings.getFirst().hostId() : HOST_ID_OFFSET + ids.userId(),
+        ids.groupId() == 0 ? groupMappings.getFirst().hostId() : HOST_ID_OFFSET + ids.groupId());
+  }
+
+  /** Looks up a name or a number in an image's /etc/passwd. A number need not be listed. */
+  static UserIds lookUpUser(Path rootfs, String user) throws IOException {
+    Path passwd = rootfs.resolve("etc/passwd");
+    if (Files.isRegularFile(passwd) && passwd.toRealPath().startsWith(rootfs)) {
+      try (InputStream input = Files.newInputStream(passwd)) {
+        String text = new String(input.readNBytes(MAX_PASSWD_BYTES), ISO_8859_1);
+        for (String line : Splitter.on('\n').split(text)) {
+          List<String> fields = Splitter.on(':').splitToList(line);
+          if (fields.size() > 3 && (fields.get(0).equals(user) || fields.get(2).equals(user))) {
+            return new UserIds(Long.parseLong(fields.get(2)), Long.parseLong(fields.get(3)));
+          }
+        }
+      }
+    }
+    Integer userId = Ints.tryParse(user);
+    if (userId == null) {
+      throw new IOException("the image's /etc/passwd has no user " + user);
+    }
+    return new UserIds(userId, userId);
+  }
+}

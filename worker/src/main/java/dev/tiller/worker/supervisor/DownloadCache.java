@@ -1,0 +1,167 @@
+package dev.tiller.worker.supervisor;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Holds images and artifacts, each in a directory named after its hash. Every download has its own
+ * thread, so none waits for another. Thread-safe.
+ */
+final class DownloadCache {
+  static final int MAX_UNUSED_COUNT = 20;
+  static final Duration MAX_UNUSED_AGE = Duration.ofDays(3);
+
+  /** Fills an empty directory, and gives up once {@code cancellation} completes. */
+  interface Download {
+    void writeContent(Path directory, CompletableFuture<?> cancellation) throws IOException;
+  }
+
+  /** A task's use of an entry, which is not deleted until every use is closed. */
+  interface Use extends AutoCloseable {
+    CompletableFuture<Path> whenAvailable();
+
+    @Override
+    void close();
+  }
+
+  private static final class Entry {
+    final CompletableFuture<Path> content = new CompletableFuture<>();
+    final CompletableFuture<Boolean> unused = new CompletableFuture<>();
+    int useCount;
+  }
+
+  private record UnusedEntry(Path directory, Instant usedAt) {}
+
+  private static final Logger logger = LoggerFactory.getLogger(DownloadCache.class);
+  private static final String TEMPORARY_PREFIX = "temporary-";
+
+  /** With less free space than this, an entry is kept only briefly, for a restart of its task. */
+  private static final double MIN_FREE_FRACTION = 0.1;
+
+  private static final Duration MAX_UNUSED_AGE_ON_FULL_DISK = Duration.ofMinutes(2);
+
+  private final Path directory;
+  private final Executor executor;
+
+  /** Marks this supervisor's temporary directories, which their own threads delete. */
+  private final String ownPrefix = TEMPORARY_PREFIX + UUID.randomUUID() + "-";
+
+  // Guarded by this.
+  private final Map<String, Entry> entriesByKey = new HashMap<>();
+
+  DownloadCache(Path directory, Executor executor) {
+    this.directory = directory;
+    this.executor = executor;
+  }
+
+  synchronized Use openEntry(String key, Download download) {
+    Entry known = entriesByKey.get(key);
+    Entry entry = known == null || known.content.isCompletedExceptionally() ? new Entry() : known;
+    if (entry != known) {
+      entriesByKey.put(key, entry);
+      executor.execute(() -> fillEntry(directory.resolve(key), entry, download));
+    }
+    entry.useCount++;
+    return new Use() {
+      @Override
+      public CompletableFuture<Path> whenAvailable() {
+        return entry.content;
+      }
+
+      @Override
+      public void close() {
+        closeEntry(key, entry);
+      }
+    };
+  }
+
+  /** Deletes unused entries by age and by count, and what a killed supervisor left incomplete. */
+  void deleteOldEntries(Instant now) throws IOException {
+    List<UnusedEntry> unused = new ArrayList<>();
+    try (Stream<Path> paths = Files.list(directory)) {
+      for (Path path : paths.toList()) {
+        String name = path.getFileName().toString();
+        if (!name.startsWith(TEMPORARY_PREFIX) && !isUsed(name)) {
+          unused.add(new UnusedEntry(path, Files.getLastModifiedTime(path).toInstant()));
+        } else if (name.startsWith(TEMPORARY_PREFIX) && !name.startsWith(ownPrefix)) {
+          Directories.deleteTree(path);
+        }
+      }
+    }
+    unused.sort(Comparator.comparing(UnusedEntry::usedAt).reversed());
+    boolean isDiskFull =
+        directory.toFile().getUsableSpace() < MIN_FREE_FRACTION * directory.toFile().getTotalSpace();
+    Instant oldest = now.minus(isDiskFull ? MAX_UNUSED_AGE_ON_FULL_DISK : MAX_UNUSED_AGE);
+    for (int index = 0; index < unused.size(); index++) {
+      if (index >= MAX_UNUSED_COUNT || unused.get(index).usedAt().isBefore(oldest)) {
+        Path renamed = createTemporaryPath();
+        renameIfUnused(unused.get(index).directory(), renamed);
+        Directories.deleteTree(renamed);
+      }
+    }
+  }
+
+  private synchronized boolean isUsed(String key) {
+    return entriesByKey.containsKey(key);
+  }
+
+  private synchronized void renameIfUnused(Path source, Path target) throws IOException {
+    if (!isUsed(source.getFileName().toString())) {
+      Files.move(source, target);
+    }
+  }
+
+  private synchronized void closeEntry(String key, Entry entry) {
+    if (--entry.useCount == 0) {
+      entry.unused.complete(true);
+      entriesByKey.remove(key, entry);
+      var _ = directory.resolve(key).toFile().setLastModified(System.currentTimeMillis());
+    }
+  }
+
+  private void fillEntry(Path target, Entry entry, Download download) {
+    Path partial = createTemporaryPath();
+    try {
+      if (!Files.exists(target)) {
+        download.writeContent(Files.createDirectory(partial), entry.unused);
+        // After a power loss, the name must not exist without all of the content.
+        Programs.runProgram(List.of("sync", "--file-system", partial.toString()));
+        publishEntry(partial, target);
+      }
+      entry.content.complete(target);
+    } catch (IOException | RuntimeException e) {
+      entry.content.completeExceptionally(e);
+    }
+    try {
+      Directories.deleteTree(partial);
+    } catch (IOException e) {
+      logger.warn("cannot delete {}: {}", partial, e.toString());
+    }
+  }
+
+  /** A download that was abandoned at its very end may have published the same content. */
+  private synchronized void publishEntry(Path partial, Path target) throws IOException {
+    if (!Files.exists(target)) {
+      Files.setLastModifiedTime(Files.move(partial, target), FileTime.from(Instant.now()));
+    }
+  }
+
+  private Path createTemporaryPath() {
+    return directory.resolve(ownPrefix + UUID.randomUUID());
+  }
+}

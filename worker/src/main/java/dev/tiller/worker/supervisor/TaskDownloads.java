@@ -1,0 +1,176 @@
+package dev.tiller.worker.supervisor;
+
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
+import dev.tiller.core.model.Artifact;
+import dev.tiller.core.model.ImageReference;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+
+/** The images and artifacts of one task, which stay in the cache until {@link #close}. */
+final class TaskDownloads implements AutoCloseable {
+  private record Item(String activity, DownloadCache.Use use) {}
+
+  private static final String ARTIFACT_FILE = "file";
+  private static final long MAX_ARTIFACT_BYTES = 16L << 30;
+
+  private final TaskContext task;
+  private final DownloadCache cache;
+  private final Map<String, Item> itemsByKey = new LinkedHashMap<>();
+
+  TaskDownloads(TaskContext task, DownloadCache cache) {
+    this.task = task;
+    this.cache = cache;
+  }
+
+  /** Downloads everything at once, and tells {@code progress} what it waits for. */
+  void waitForDownloads(
+      List<TaskCommand> commands, Consumer<String> progress, CompletableFuture<?> cancellation)
+      throws IOException {
+    for (TaskCommand command : commands) {
+      if (!command.image().isEmpty()) {
+        ImageReference image = ImageReference.parse(command.image());
+        addItem(
+            getImageKey(command.image()),
+            "pulling image " + image.withSha256(""),
+            (directory, unused) -> pullImage(image, directory, unused));
+      }
+    }
+    for (Artifact artifact : task.getTemplate().getArtifactsList()) {
+      addItem(
+          getArtifactKey(artifact),
+          "downloading artifact " + getFileName(artifact),
+          (directory, unused) -> downloadArtifact(artifact, directory, unused));
+    }
+    for (Item item : itemsByKey.values()) {
+      progress.accept(item.activity());
+      try {
+        CompletableFuture.anyOf(item.use().whenAvailable(), cancellation).join();
+      } catch (CompletionException e) {
+        throw new IOException(item.activity() + " failed: " + TaskExecution.describeError(e), e);
+      }
+      if (cancellation.isDone()) {
+        throw new CancellationException();
+      }
+    }
+  }
+
+  /** Returns the directory that holds the image's "rootfs" and its runtime "config.json". */
+  Path getImageDirectory(String image) {
+    return getContent(getImageKey(image));
+  }
+
+  Path getArtifactFile(Artifact artifact) {
+    return getContent(getArtifactKey(artifact)).resolve(ARTIFACT_FILE);
+  }
+
+  /** Returns the last segment of the URL's path. The rest of a URL may hold credentials. */
+  static String getFileName(Artifact artifact) {
+    String path = URI.create(artifact.getUrl()).getPath();
+    return path.substring(path.lastIndexOf('/') + 1);
+  }
+
+  @Override
+  public void close() {
+    itemsByKey.values().forEach(item -> item.use().close());
+  }
+
+  private void addItem(String key, String activity, DownloadCache.Download download) {
+    itemsByKey.computeIfAbsent(key, _ -> new Item(activity, cache.openEntry(key, download)));
+  }
+
+  private Path getContent(String key) {
+    return Objects.requireNonNull(itemsByKey.get(key)).use().whenAvailable().resultNow();
+  }
+
+  /** The files of an unpacked image have the ids of the task user. */
+  private String getImageKey(String image) {
+    return "image-%s-%s-%s"
+        .formatted(
+            ImageReference.parse(image).sha256(),
+            task.settings().getUserId(),
+            task.settings().getGroupId());
+  }
+
+  private static String getArtifactKey(Artifact artifact) {
+    return "artifact-" + artifact.getSha256();
+  }
+
+  /** skopeo verifies the manifest against the digest, and each layer against the manifest. */
+  private void pullImage(ImageReference image, Path directory, CompletableFuture<?> cancellation)
+      throws IOException {
+    List<String> copy = new ArrayList<>(List.of("skopeo", "--command-timeout=1h", "copy"));
+    Collections.addAll(copy, "--quiet", "--retry-times=2", "--remove-signatures");
+    copy.addAll(image.listSkopeoArguments("--src-tls-verify"));
+    copy.add("oci:layers:image");
+    runProgram(copy, directory, cancellation);
+
+    List<String> unpack = new ArrayList<>(List.of("umoci", "--log=error", "raw", "unpack"));
+    if (task.settings().getRootless()) {
+      unpack.add("--rootless");
+    } else {
+      var users = ContainerUsers.forWorker(task.settings());
+      users.userMappings().forEach(mapping -> unpack.add("--uid-map=" + mapping));
+      users.groupMappings().forEach(mapping -> unpack.add("--gid-map=" + mapping));
+    }
+    Collections.addAll(unpack, "--image=layers:image", "rootfs");
+    runProgram(unpack, directory, cancellation);
+    runProgram(
+        List.of(
+            "umoci",
+            "--log=error",
+            "raw",
+            "runtime-config",
+            "--image=layers:image",
+            "--rootfs=rootfs",
+            "config.json"),
+        directory,
+        cancellation);
+    Directories.deleteTree(directory.resolve("layers"));
+  }
+
+  private void downloadArtifact(
+      Artifact artifact, Path directory, CompletableFuture<?> cancellation) throws IOException {
+    // As an argument, a URL with credentials would appear in process lists.
+    Path options =
+        Files.writeString(directory.resolve("options"), "url = \"%s\"".formatted(artifact.getUrl()));
+    List<String> curl = new ArrayList<>(List.of("curl", "--disable", "--config", "options"));
+    Collections.addAll(curl, "--silent", "--show-error", "--fail", "--globoff", "--location");
+    Collections.addAll(curl, "--proto", "=http,https", "--max-filesize", "" + MAX_ARTIFACT_BYTES);
+    Collections.addAll(curl, "--connect-timeout", "30", "--speed-time", "120", "--retry", "2");
+    Collections.addAll(curl, "--output", ARTIFACT_FILE);
+    runProgram(curl, directory, cancellation);
+    Files.delete(options);
+    Path file = directory.resolve(ARTIFACT_FILE);
+    String sha256 = MoreFiles.asByteSource(file).hash(Hashing.sha256()).toString();
+    if (!sha256.equals(artifact.getSha256())) {
+      throw new IOException("its sha256 is %s, expected %s".formatted(sha256, artifact.getSha256()));
+    }
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("r--r--r--"));
+  }
+
+  private void runProgram(List<String> command, Path directory, CompletableFuture<?> cancellation)
+      throws IOException {
+    var builder = new ProcessBuilder(new ArrayList<>(command)).directory(directory.toFile());
+    builder.command().set(0, Programs.requireProgram(task.settings(), command.getFirst()));
+    // skopeo would otherwise read /run/containers, which only the machine's root may.
+    builder.environment().put("XDG_RUNTIME_DIR", task.directory().getRunDirectory().toString());
+    task.settings()
+        .getDownloadEnvList()
+        .forEach(variable -> builder.environment().put(variable.getName(), variable.getValue()));
+    Programs.runProgram(builder, cancellation);
+  }
+}

@@ -1,0 +1,84 @@
+package dev.tiller.worker.supervisor;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The network namespace of a task that listens on fixed ports. pasta connects it to the worker's
+ * network from user space, so it needs no privileges and leaves no rule or interface behind.
+ */
+final class TaskNetwork {
+  /**
+   * Arguments: pasta and its options. pasta detaches when it is ready. The script's process then
+   * enters the namespace, and ends when pasta does.
+   */
+  private static final String SCRIPT =
+      """
+      set -e
+      mkdir /run/netns
+      : >/run/netns/task
+      unshare --net=/run/netns/task /bin/sh -c 'echo 0 >/proc/sys/net/ipv4/ip_unprivileged_port_start'
+      "$@" --pid /run/pid --netns /run/netns/task >/run/log 2>&1 || { grep -v syslog /run/log >&2; exit 1; }
+      exec nsenter --net=/run/netns/task /bin/sh -c 'echo; exec tail --pid="$(cat /run/pid)" -f /dev/null'
+      """;
+
+  /** With the worker's own address, as by default, the task could not reach the worker's ports. */
+  private static final List<String> PASTA_OPTIONS =
+      List.of(
+          "--quiet",
+          "--runas=0",
+          "--config-net",
+          "--ipv4-only",
+          "--address=169.254.77.2",
+          "--netmask=24",
+          "--gateway=169.254.77.1",
+          "--tcp-ns=none",
+          "--udp-ns=none");
+
+  private static final Path UPSTREAM_RESOLVERS = Path.of("/run/systemd/resolve/resolv.conf");
+
+  private TaskNetwork() {}
+
+  static Sandbox.Launch prepareLaunch(TaskContext task) throws IOException {
+    Path directory = Files.createDirectories(task.getSandboxesDirectory().resolve("network"));
+    Files.createFile(directory.resolve("input"));
+    var table = new MountTable();
+    table.addFileSystem("proc", Path.of("/proc"), "nosuid,nodev,noexec");
+    table.addFileSystem("tmpfs", Path.of("/run"), "mode=755");
+    table.writeFile(directory);
+    List<String> command = new ArrayList<>(List.of("/bin/sh", "-c", SCRIPT, "tiller-network"));
+    command.add(Programs.requireProgram(task.settings(), "pasta"));
+    command.addAll(PASTA_OPTIONS);
+    for (int index = 0; index < task.launch().getPortsCount(); index++) {
+      String ports = task.launch().getPorts(index) + ":" + task.getListeningPort(index);
+      command.add("--tcp-ports=" + ports);
+      command.add("--udp-ports=" + ports);
+    }
+    return new Sandbox.Launch(directory, command, null);
+  }
+
+  /** Returns {@code file}, unless it names the resolver of systemd on the worker's loopback. */
+  static Path findSubstitute(Path file) {
+    return file.endsWith("resolv.conf") && Files.exists(UPSTREAM_RESOLVERS)
+        ? UPSTREAM_RESOLVERS
+        : file;
+  }
+
+  /** Returns whether a TCP socket listens on {@code port} in the namespace of {@code pid}. */
+  static boolean isListening(long pid, int port) throws IOException {
+    String pattern = "\\s*\\d+: \\w+:%04X \\w+:0000 0A .*".formatted(port);
+    for (String name : List.of("tcp", "tcp6")) {
+      Path table = Path.of("/proc", "" + pid, "net", name);
+      try (Stream<String> lines = Files.exists(table) ? Files.lines(table) : Stream.empty()) {
+        if (lines.anyMatch(line -> line.matches(pattern))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,111 @@
+package dev.tiller.worker.supervisor;
+
+import dev.tiller.core.model.Artifact;
+import dev.tiller.worker.supervisor.TaskCommand.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Creates the sandboxes of all of a task's commands before the first one runs, so that no command
+ * can change a path on which another's mount is about to be made.
+ */
+final class TaskProcesses {
+  /** A command that waits for its start. */
+  record Step(TaskCommand command, CommandProcess process) {}
+
+  /** {@code steps} are in the order of their starts. {@code network} holds the task's namespace. */
+  record Prepared(
+      List<Step> steps, @Nullable CommandProcess network, TaskFiles files, HealthProbe probe) {}
+
+  private final TaskContext task;
+  private final TaskCgroup cgroup;
+  private final TaskLogs logs;
+  private final List<CommandProcess> processes = new CopyOnWriteArrayList<>();
+
+  TaskProcesses(TaskContext task, TaskCgroup cgroup, TaskLogs logs) {
+    this.task = task;
+    this.cgroup = cgroup;
+    this.logs = logs;
+  }
+
+  /** Must run on a thread of the {@link StartQueue}. */
+  Prepared createProcesses(List<TaskCommand> commands, TaskDownloads downloads) throws IOException {
+    Map<TaskCommand, Sandbox> sandboxes = new LinkedHashMap<>();
+    for (TaskCommand command : commands) {
+      sandboxes.put(command, createSandbox(command, downloads));
+    }
+    Sandbox mainSandbox = List.copyOf(sandboxes.values()).getLast();
+    var files = new TaskFiles(task, mainSandbox.getHostIds());
+    createDirectories(files);
+    cgroup.create(task.getTemplate().getResources(), task.countRuntimeThreads());
+    CommandProcess network = task.hasOwnNetwork() ? startNetwork() : null;
+
+    List<Step> steps = new ArrayList<>();
+    for (Artifact artifact : task.getTemplate().getArtifactsList()) {
+      Path file = downloads.getArtifactFile(artifact);
+      TaskCommand command = TaskArtifacts.createCommand(steps.size(), artifact, file);
+      var sandbox = new HostSandbox(task, command, files.owner(), List.of(file));
+      steps.add(createStep(command, sandbox, null));
+    }
+    for (Map.Entry<TaskCommand, Sandbox> entry : sandboxes.entrySet()) {
+      steps.add(createStep(entry.getKey(), entry.getValue(), network));
+    }
+    return new Prepared(
+        steps, network, files, new HealthProbe(task, steps.getLast(), mainSandbox, cgroup));
+  }
+
+  void killProcesses() {
+    processes.forEach(CommandProcess::killProcesses);
+  }
+
+  void waitForExits() {
+    processes.forEach(process -> process.whenExited().join());
+  }
+
+  private Sandbox createSandbox(TaskCommand command, TaskDownloads downloads) throws IOException {
+    return command.image().isEmpty()
+        ? new HostSandbox(task, command, UserIds.forHostCommand(task.settings(), command), List.of())
+        : new ContainerSandbox(task, command, downloads.getImageDirectory(command.image()));
+  }
+
+  private void createDirectories(TaskFiles files) throws IOException {
+    // Only another cluster's task can have had this id.
+    task.directory().deleteTaskDirectory(task.getId());
+    Files.createDirectory(task.getTaskDirectory());
+    task.directory().createLogDirectory(task.launch());
+    files.createWorkDirectory();
+    TaskVolumes.createSlotVolumes(task, files.owner());
+  }
+
+  private CommandProcess startNetwork() throws IOException {
+    CommandProcess network =
+        CommandProcess.createProcess(TaskNetwork.prepareLaunch(task), logs, null);
+    processes.add(network);
+    network.allowStart();
+    if (!network.whenStarted().join()) {
+      network.whenExited().join();
+      throw new IOException("cannot create the task's network: " + logs.readLastError());
+    }
+    return network;
+  }
+
+  private Step createStep(TaskCommand command, Sandbox sandbox, @Nullable CommandProcess network)
+      throws IOException {
+    CommandProcess process = CommandProcess.createProcess(sandbox.prepareLaunch(), logs, network);
+    processes.add(process);
+    CommandProcess.shareOutputPipes(process.getMainPid());
+    // PID 1 stays outside: the task ends when it acts on SIGKILL, which throttling would delay.
+    // So does the unpacking of an artifact, which a small CPU limit would draw out for minutes.
+    if (command.role() != Role.ARTIFACT) {
+      cgroup.addProcess(process.getMainPid());
+    }
+    return new Step(command, process);
+  }
+}

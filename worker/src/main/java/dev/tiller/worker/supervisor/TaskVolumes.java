@@ -1,0 +1,48 @@
+package dev.tiller.worker.supervisor;
+
+import dev.tiller.core.model.VolumeMount;
+import dev.tiller.worker.wire.HostPath;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Finds the directories of a task's volumes on the worker's machine. */
+final class TaskVolumes {
+  /** {@code path} is absolute, or relative to the task's directory. */
+  record Volume(Path source, Path path, boolean readOnly) {}
+
+  private TaskVolumes() {}
+
+  static List<Volume> listVolumes(TaskContext task) throws IOException {
+    List<Volume> volumes = new ArrayList<>();
+    for (VolumeMount mount : task.getTemplate().getVolumesList()) {
+      Path path = Path.of(mount.getPath());
+      if (mount.hasHostVolume()) {
+        HostPath declared = task.settings().getHostVolumesMap().get(mount.getHostVolume());
+        if (declared == null) {
+          throw new IOException("the worker has no host volume " + mount.getHostVolume());
+        }
+        boolean readOnly = declared.getReadOnly() || mount.getReadOnly();
+        volumes.add(new Volume(Path.of(declared.getPath()), path, readOnly));
+      } else {
+        volumes.add(new Volume(getSlotVolume(task, mount), path, mount.getReadOnly()));
+      }
+    }
+    return volumes;
+  }
+
+  /** Creates the slot's volumes that do not exist yet, for {@code owner}. */
+  static void createSlotVolumes(TaskContext task, UserIds owner) throws IOException {
+    for (VolumeMount mount : task.getTemplate().getVolumesList()) {
+      if (mount.hasName() && !Files.exists(getSlotVolume(task, mount))) {
+        owner.changeOwner(task.settings(), Directories.createPublic(getSlotVolume(task, mount)));
+      }
+    }
+  }
+
+  private static Path getSlotVolume(TaskContext task, VolumeMount mount) {
+    return task.directory().getSlotVolumesDirectory(task.launch()).resolve(mount.getName());
+  }
+}

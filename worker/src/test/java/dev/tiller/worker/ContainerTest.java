@@ -1,0 +1,284 @@
+package dev.tiller.worker;
+
+import static dev.tiller.worker.Launches.addVariable;
+import static dev.tiller.worker.Launches.createAuxiliaryCommand;
+import static dev.tiller.worker.Launches.createLaunch;
+import static dev.tiller.worker.Launches.setLease;
+import static dev.tiller.worker.TestGateway.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.tiller.core.model.HealthCheck;
+import dev.tiller.core.model.InlineFile;
+import dev.tiller.core.model.Leases;
+import dev.tiller.core.model.PortMapping;
+import dev.tiller.core.model.StopReason;
+import dev.tiller.core.model.TaskReport;
+import dev.tiller.core.model.VolumeMount;
+import dev.tiller.protocol.wire.TaskLaunch;
+import dev.tiller.worker.TestWorker.User;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Runs images from a registry on loopback, which requires a password. */
+@ParameterizedClass
+@EnumSource(User.class)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+record ContainerTest(User user) {
+  @TempDir private static Path registryDirectory;
+  private static Process registry;
+  private static int registryPort;
+  private static TestWorker worker;
+  private static TestGateway gateway;
+  private static long lastTaskId;
+
+  @BeforeAll
+  static void startRegistry() throws IOException {
+    assumeTrue(
+        Stream.of("docker-registry", "skopeo", "umoci", "busybox")
+            .allMatch(name -> Files.exists(Path.of("/usr/bin", name))),
+        "the packages that .ci/run installs are missing");
+    registryPort = findFreePort();
+    registry =
+        new ProcessBuilder(
+                "../bin/lib/test-registry.sh", "" + registryDirectory, "" + registryPort, "tools", "app")
+            .redirectErrorStream(true)
+            .start();
+    assertThat(registry.inputReader(UTF_8).readLine()).isEqualTo("ready");
+  }
+
+  @AfterAll
+  static void stopRegistry() throws Exception {
+    if (registry != null) {
+      registry.getOutputStream().close();
+      registry.waitFor();
+    }
+  }
+
+  @BeforeParameterizedClassInvocation
+  static void startWorker(User user, @TempDir Path directory) throws Exception {
+    Path authFile = Files.copy(registryDirectory.resolve("auth.json"), directory.resolve("auth"));
+    worker =
+        new TestWorker(
+            user, directory, true, Map.of("REGISTRY_AUTH_FILE", "" + authFile, "HOME", "" + directory));
+    gateway = worker.gateway;
+    assertThat(worker.listCapabilities()).contains("containers");
+  }
+
+  @AfterParameterizedClassInvocation
+  static void stopWorker() throws Exception {
+    if (worker != null) {
+      worker.close();
+      worker = null;
+    }
+  }
+
+  @Test
+  void imageRunsItsOwnCommand() throws Exception {
+    assertThat(runSuccessfully(createTask("tools"))).isEqualTo("tools\n");
+  }
+
+  @Test
+  void commandGetsTheTasksFilesAndVariablesAndItsOwnCopyOfTheImage() throws Exception {
+    String script =
+        "cat input /etc/image; echo $FROM_IMAGE $A $TILLER_TASK_DIR $1 >/dev/stdout; echo x >/etc/image";
+    for (int run = 0; run < 2; run++) {
+      TaskLaunch.Builder launch =
+          addVariable(createTask("tools", "sh", "-c", script, "sh", "${A}"), "A", "a");
+      launch
+          .getTemplateBuilder()
+          .addFiles(InlineFile.newBuilder().setPath("input").setContent("file\n"));
+
+      assertThat(runSuccessfully(launch)).isEqualTo("file\ntools\nyes a /task a\n");
+    }
+    waitUntil("the deletion", () -> !Files.exists(getTaskDirectory().resolve("sandboxes")));
+  }
+
+  @Test
+  void rootOfAContainerIsTheTaskUser() throws Exception {
+    TaskLaunch.Builder launch =
+        createTask("tools", "sh", "-c", "id -u; touch /shared/by-root; ! touch /logs/new");
+    launch
+        .getTemplateBuilder()
+        .addVolumes(VolumeMount.newBuilder().setHostVolume("shared").setPath("/shared"))
+        .addVolumes(VolumeMount.newBuilder().setHostVolume("logs").setPath("/logs"));
+
+    assertThat(runSuccessfully(launch)).isEqualTo("0\n");
+    assertThat(Files.getAttribute(worker.tokenFile.resolveSibling("exposed/by-root"), "unix:uid"))
+        .isNotEqualTo(0);
+  }
+
+  @Test
+  void userComesFromTheImageOrTheJob() throws Exception {
+    assumeTrue(user == User.ROOT);
+    String script = "echo $(id -u) $(id -g) $HOME $PWD >/dev/stdout; touch /task/new /task/data/new";
+    TaskLaunch.Builder fromImage = createTask("app", "sh", "-c", script);
+    TaskLaunch.Builder fromJob = createTask("tools", "sh", "-c", script);
+    fromJob.getTemplateBuilder().setUser("app");
+    for (TaskLaunch.Builder launch : List.of(fromImage, fromJob)) {
+      launch.getTemplateBuilder().addVolumes(VolumeMount.newBuilder().setName("d").setPath("data"));
+    }
+
+    assertThat(runSuccessfully(fromImage)).isEqualTo("101 102 /srv /srv\n");
+    assertThat(runSuccessfully(fromJob)).isEqualTo("101 102 /srv /task\n");
+  }
+
+  @Test
+  void failedStartNamesItsCause() throws Exception {
+    TaskLaunch.Builder unknown = createTask("tools");
+    String image = getImage("tools");
+    unknown.getTemplateBuilder().setImage(image.substring(0, image.length() - 8) + "00000000");
+
+    assertThat(List.of(gateway.runTask(unknown), gateway.runTask(createTask("tools", "absent"))))
+        .allMatch(report -> report.getStopReason() == StopReason.START_FAILED)
+        .map(TaskReport::getDetail)
+        .satisfiesExactly(
+            detail -> assertThat(detail).contains("pulling image", "manifest unknown"),
+            detail -> assertThat(detail).contains("absent", "not found"));
+  }
+
+  @Test
+  void memoryLimitApplies() throws Exception {
+    assumeFalse(worker.getAttribute("cgroups").equals("none"), "cgroups are not delegated");
+    TaskLaunch.Builder launch = createTask("tools", "dd", "if=/dev/zero", "bs=200M", "count=1", "of=/dev/null");
+    launch.getTemplateBuilder().getResourcesBuilder().setMemoryMib(48);
+
+    assertThat(gateway.runTask(launch).getStopReason()).isEqualTo(StopReason.OUT_OF_MEMORY);
+  }
+
+  @Test
+  void checkRunsInTheContainerAndTheStopSignalReachesIt() throws Exception {
+    String script = "trap 'echo signalled; exit' INT; touch /ready; while :; do usleep 50000; done";
+    TaskLaunch.Builder launch = createTask("tools", "sh", "-c", script);
+    // The first check hangs.
+    String check = "[ -e /hung ] || { touch /hung; exec sleep 1000; }; [ -e /ready ]";
+    launch
+        .getTemplateBuilder()
+        .setStopSignal("SIGINT")
+        .setHealthCheck(
+            createCheck(HealthCheck.Kind.COMMAND).addAllCommand(List.of("sh", "-c", check)));
+    gateway.launchTask(launch);
+
+    gateway.waitForReport(lastTaskId, TaskReport::getHealthy);
+    waitUntil("the end of the first check", () -> worker.listSleepProcesses().isEmpty());
+    gateway.stopTask(lastTaskId);
+
+    gateway.waitForEnd(lastTaskId);
+    assertThat(gateway.readStdout(lastTaskId)).isEqualTo("signalled\n");
+  }
+
+  @Test
+  void twoTasksListenOnTheSamePortAndShareItsNetworkWithTheirSidecars() throws Exception {
+    assumeTrue(worker.listCapabilities().contains("port_mapping"), "pasta is unusable");
+    for (int index = 0; index < 2; index++) {
+      int port = findFreePort();
+      String script = "until [ -s page ]; do usleep 20000; done; exec httpd -f -p $TILLER_PORT_HTTP";
+      TaskLaunch.Builder launch = createTask("tools", "sh", "-c", script).addPorts(port);
+      launch
+          .getTemplateBuilder()
+          .setStopSignal("SIGKILL")
+          .setStopTimeoutMs(0)
+          .setHealthCheck(createCheck(HealthCheck.Kind.TCP).setPortName("http"))
+          .addSidecars(
+              createAuxiliaryCommand(
+                      "source",
+                      "httpd -p 81 -h /etc; sleep 1; wget -q -O page 127.0.0.1:81/image; exec httpd -f -p 82")
+                  .setImage(getImage("app")))
+          .getResourcesBuilder()
+          .addPortNames("http")
+          .addPortMappings(PortMapping.newBuilder().setName("http").setTaskPort(80));
+      gateway.launchTask(launch);
+
+      gateway.waitForReport(lastTaskId, TaskReport::getHealthy);
+
+      try (InputStream page = URI.create("http://127.0.0.1:" + port + "/page").toURL().openStream()) {
+        assertThat(page).hasContent("app\n");
+      }
+    }
+    for (long taskId : List.of(lastTaskId - 1, lastTaskId)) {
+      gateway.stopTask(taskId);
+      gateway.waitForEnd(taskId);
+    }
+  }
+
+  /** Runs last, since it ends the worker. */
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void containerDiesByItsLeaseWhileTheWorkerIsPaused() throws Exception {
+    String script = "trap '' TERM; setsid sleep 1000 & exec sleep 1000";
+    gateway.launchTask(setLease(createTask("tools", "sh", "-c", script), Leases.MIN_LEASE_MILLIS));
+    waitUntil("both processes", () -> worker.listSleepProcesses().size() == 2);
+    List<ProcessHandle> processes = worker.listSleepProcesses();
+
+    for (ProcessHandle process :
+        List.of(worker.getAgent().toHandle(), worker.getSupervisor(), worker.getSupervisorInit())) {
+      TestWorker.sendSignal("STOP", process);
+    }
+    waitUntil("the exits", () -> processes.stream().noneMatch(TestWorker::isRunning));
+
+    assertThat(Duration.ofNanos(System.nanoTime() - gateway.getLastRenewalNanos()).toMillis())
+        .isLessThan(Leases.getExpiryMillis(Leases.MIN_LEASE_MILLIS));
+    assertThat(Files.readString(Path.of("/proc/self/mountinfo"))).doesNotContain("/sandboxes/");
+    assertThat(getTaskDirectory().resolve("sandboxes/main-command/bundle/state")).isEmptyDirectory();
+  }
+
+  private static HealthCheck.Builder createCheck(HealthCheck.Kind kind) {
+    return HealthCheck.newBuilder()
+        .setKind(kind)
+        .setIntervalMs(100)
+        .setTimeoutMs(1500)
+        .setStartPeriodMs(60_000)
+        .setFailureThreshold(100);
+  }
+
+  private static TaskLaunch.Builder createTask(String image, String... command) throws IOException {
+    TaskLaunch.Builder launch = createLaunch(++lastTaskId, command);
+    launch.getTemplateBuilder().setImage(getImage(image));
+    return launch;
+  }
+
+  private static String runSuccessfully(TaskLaunch.Builder launch) throws InterruptedException {
+    TaskReport report = gateway.runTask(launch);
+    assertThat(report.getStopReason())
+        .as("%s %s", report, gateway.readLog(launch.getTaskId(), true))
+        .isEqualTo(StopReason.COMPLETED);
+    return gateway.readStdout(launch.getTaskId());
+  }
+
+  private static Path getTaskDirectory() {
+    return worker.dataDirectory.resolve("tasks/" + lastTaskId);
+  }
+
+  private static String getImage(String name) throws IOException {
+    return "127.0.0.1:%d/test/%s:latest@%s"
+        .formatted(registryPort, name, Files.readString(registryDirectory.resolve(name + ".digest")));
+  }
+
+  private static int findFreePort() throws IOException {
+    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return socket.getLocalPort();
+    }
+  }
+}

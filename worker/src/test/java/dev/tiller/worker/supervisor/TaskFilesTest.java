@@ -1,0 +1,42 @@
+package dev.tiller.worker.supervisor;
+
+import static dev.tiller.worker.Launches.createLaunch;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import dev.tiller.core.model.InlineFile;
+import dev.tiller.protocol.wire.TaskLaunch;
+import dev.tiller.worker.wire.ExecSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class TaskFilesTest {
+  @Test
+  void replacementFollowsNoLinkOfTheTask(@TempDir Path root) throws IOException {
+    InlineFile file = InlineFile.newBuilder().setPath("conf/app").setContent("new").build();
+    TaskLaunch.Builder launch = createLaunch(1);
+    launch.getTemplateBuilder().addFiles(file.toBuilder().setContent("old"));
+    var task =
+        new TaskContext(
+            launch.build(),
+            ExecSettings.newBuilder().setRootless(true).build(),
+            new WorkerDirectory(root));
+    var files = new TaskFiles(task, new UserIds(0, 0));
+    files.createWorkDirectory();
+    Path path = task.getWorkDirectory().resolve("conf/app");
+    Path outside = Files.writeString(root.resolve("app"), "outside");
+
+    Files.delete(path);
+    Files.createSymbolicLink(path, outside);
+    files.replaceFile(file);
+    assertThat(path).hasContent("new");
+
+    Directories.deleteTree(path.getParent());
+    Files.createSymbolicLink(path.getParent(), root);
+    assertThatIOException().isThrownBy(() -> files.replaceFile(file));
+    assertThat(outside).hasContent("outside");
+  }
+}
