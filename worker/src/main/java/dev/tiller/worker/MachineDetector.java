@@ -11,6 +11,7 @@ import dev.tiller.worker.exec.ExecDriver;
 import dev.tiller.worker.supervisor.Linux;
 import dev.tiller.worker.supervisor.Programs;
 import dev.tiller.worker.supervisor.SupervisorProcess;
+import dev.tiller.worker.supervisor.UserIds;
 import dev.tiller.worker.wire.ExecSettings;
 import dev.tiller.worker.wire.HostPath;
 import java.io.IOException;
@@ -20,9 +21,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.regex.Pattern;
-import dev.tiller.worker.supervisor.UserIds;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 
 /** Completes a {@link WorkerConfig} with what this machine offers. */
 final class MachineDetector {

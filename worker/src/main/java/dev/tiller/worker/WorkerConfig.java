@@ -67,7 +67,11 @@ public record WorkerConfig(
    * @param allowedUsers the users that jobs may ask for, besides {@code taskUser}
    */
   public record Isolation(
-      @Nullable String taskUser, List<Path> hiddenPaths, List<HostPath> exposedPaths, Map<String, HostPath> hostVolumes, List<String> allowedUsers) {}
+      @Nullable String taskUser,
+      List<Path> hiddenPaths,
+      List<HostPath> exposedPaths,
+      Map<String, HostPath> hostVolumes,
+      List<String> allowedUsers) {}
 
   /** A file or directory of the worker's machine that tasks may use. */
   public record HostPath(Path path, boolean readOnly) {

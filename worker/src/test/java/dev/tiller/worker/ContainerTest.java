@@ -63,7 +63,11 @@ record ContainerTest(User user) {
     registryPort = findFreePort();
     registry =
         new ProcessBuilder(
-                "../bin/lib/test-registry.sh", "" + registryDirectory, "" + registryPort, "tools", "app")
+                "../bin/lib/test-registry.sh",
+                "" + registryDirectory,
+                "" + registryPort,
+                "tools",
+                "app")
             .redirectErrorStream(true)
             .start();
     assertThat(registry.inputReader(UTF_8).readLine()).isEqualTo("ready");
@@ -82,7 +86,10 @@ record ContainerTest(User user) {
     Path authFile = Files.copy(registryDirectory.resolve("auth.json"), directory.resolve("auth"));
     worker =
         new TestWorker(
-            user, directory, true, Map.of("REGISTRY_AUTH_FILE", "" + authFile, "HOME", "" + directory));
+            user,
+            directory,
+            true,
+            Map.of("REGISTRY_AUTH_FILE", "" + authFile, "HOME", "" + directory));
     gateway = worker.gateway;
     assertThat(worker.listCapabilities()).contains("containers");
   }
@@ -133,7 +140,8 @@ record ContainerTest(User user) {
   @Test
   void userComesFromTheImageOrTheJob() throws Exception {
     assumeTrue(user == User.ROOT);
-    String script = "echo $(id -u) $(id -g) $HOME $PWD >/dev/stdout; touch /task/new /task/data/new";
+    String script =
+        "echo $(id -u) $(id -g) $HOME $PWD >/dev/stdout; touch /task/new /task/data/new";
     TaskLaunch.Builder fromImage = createTask("app", "sh", "-c", script);
     TaskLaunch.Builder fromJob = createTask("tools", "sh", "-c", script);
     fromJob.getTemplateBuilder().setUser("app");
@@ -162,7 +170,8 @@ record ContainerTest(User user) {
   @Test
   void memoryLimitApplies() throws Exception {
     assumeFalse(worker.getAttribute("cgroups").equals("none"), "cgroups are not delegated");
-    TaskLaunch.Builder launch = createTask("tools", "dd", "if=/dev/zero", "bs=200M", "count=1", "of=/dev/null");
+    TaskLaunch.Builder launch =
+        createTask("tools", "dd", "if=/dev/zero", "bs=200M", "count=1", "of=/dev/null");
     launch.getTemplateBuilder().getResourcesBuilder().setMemoryMib(48);
 
     assertThat(gateway.runTask(launch).getStopReason()).isEqualTo(StopReason.OUT_OF_MEMORY);
@@ -194,7 +203,8 @@ record ContainerTest(User user) {
     assumeTrue(worker.listCapabilities().contains("port_mapping"), "pasta is unusable");
     for (int index = 0; index < 2; index++) {
       int port = findFreePort();
-      String script = "until [ -s page ]; do usleep 20000; done; exec httpd -f -p $TILLER_PORT_HTTP";
+      String script =
+          "until [ -s page ]; do usleep 20000; done; exec httpd -f -p $TILLER_PORT_HTTP";
       TaskLaunch.Builder launch = createTask("tools", "sh", "-c", script).addPorts(port);
       launch
           .getTemplateBuilder()
@@ -204,7 +214,7 @@ record ContainerTest(User user) {
           .addSidecars(
               createAuxiliaryCommand(
                       "source",
-                      "httpd -p 81 -h /etc; sleep 1; wget -q -O page 127.0.0.1:81/image; exec httpd -f -p 82")
+                      "httpd -p 81 -h /etc; sleep 1; wget -q -O /task/page 127.0.0.1:81/image; exec httpd -f -p 82")
                   .setImage(getImage("app")))
           .getResourcesBuilder()
           .addPortNames("http")
@@ -213,7 +223,8 @@ record ContainerTest(User user) {
 
       gateway.waitForReport(lastTaskId, TaskReport::getHealthy);
 
-      try (InputStream page = URI.create("http://127.0.0.1:" + port + "/page").toURL().openStream()) {
+      try (InputStream page =
+          URI.create("http://127.0.0.1:" + port + "/page").toURL().openStream()) {
         assertThat(page).hasContent("app\n");
       }
     }
@@ -241,7 +252,8 @@ record ContainerTest(User user) {
     assertThat(Duration.ofNanos(System.nanoTime() - gateway.getLastRenewalNanos()).toMillis())
         .isLessThan(Leases.getExpiryMillis(Leases.MIN_LEASE_MILLIS));
     assertThat(Files.readString(Path.of("/proc/self/mountinfo"))).doesNotContain("/sandboxes/");
-    assertThat(getTaskDirectory().resolve("sandboxes/main-command/bundle/state")).isEmptyDirectory();
+    assertThat(getTaskDirectory().resolve("sandboxes/main-command/bundle/state"))
+        .isEmptyDirectory();
   }
 
   private static HealthCheck.Builder createCheck(HealthCheck.Kind kind) {
@@ -273,7 +285,8 @@ record ContainerTest(User user) {
 
   private static String getImage(String name) throws IOException {
     return "127.0.0.1:%d/test/%s:latest@%s"
-        .formatted(registryPort, name, Files.readString(registryDirectory.resolve(name + ".digest")));
+        .formatted(
+            registryPort, name, Files.readString(registryDirectory.resolve(name + ".digest")));
   }
 
   private static int findFreePort() throws IOException {

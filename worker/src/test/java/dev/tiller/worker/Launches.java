@@ -1,10 +1,10 @@
 package dev.tiller.worker;
 
+import dev.tiller.core.model.AuxiliaryCommand;
 import dev.tiller.core.model.Resources;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.Variable;
 import dev.tiller.protocol.wire.TaskLaunch;
-import dev.tiller.core.model.AuxiliaryCommand;
 import java.util.List;
 
 /** Builds task launches for tests. */

@@ -86,7 +86,8 @@ record TaskFeaturesTest(User user) {
     assertThat(List.of(gateway.runTask(withInit), gateway.runTask(withSidecar)))
         .allMatch(report -> report.getStopReason() == StopReason.FAILED)
         .map(TaskReport::getDetail)
-        .containsExactly("init command migrate: exit code 3", "sidecar proxy: exited before the task");
+        .containsExactly(
+            "init command migrate: exit code 3", "sidecar proxy: exited before the task");
     assertThat(gateway.readStdout(withInit.getTaskId())).isEmpty();
     assertThat(worker.listSleepProcesses()).isEmpty();
   }
@@ -201,12 +202,14 @@ record TaskFeaturesTest(User user) {
   void hostVolumeShowsLogsAndHonorsReadOnly() throws Exception {
     gateway.runTask(createTask("echo logged"));
     TaskLaunch.Builder shipper =
-        createTask("cat /shipped/logs/job.*." + lastTaskId + "/stdout.0; touch /shipped/logs/x rw/a ro/b");
+        createTask(
+            "cat /shipped/logs/job.*." + lastTaskId + "/stdout.0; touch /shipped/logs/x rw/a ro/b");
     shipper
         .getTemplateBuilder()
         .addVolumes(VolumeMount.newBuilder().setHostVolume("logs").setPath("/shipped/logs"))
         .addVolumes(VolumeMount.newBuilder().setHostVolume("shared").setPath("rw"))
-        .addVolumes(VolumeMount.newBuilder().setHostVolume("shared").setPath("ro").setReadOnly(true));
+        .addVolumes(
+            VolumeMount.newBuilder().setHostVolume("shared").setPath("ro").setReadOnly(true));
 
     gateway.runTask(shipper);
 
@@ -228,7 +231,8 @@ record TaskFeaturesTest(User user) {
     gateway.runTask(allowed);
 
     assertThat(gateway.readStdout(allowed.getTaskId())).isEqualTo("daemon\n");
-    assertThat(gateway.runTask(refused).getDetail()).isEqualTo("the worker has no --allow-user=root");
+    assertThat(gateway.runTask(refused).getDetail())
+        .isEqualTo("the worker has no --allow-user=root");
     assertThat(worker.listCapabilities()).contains("user.daemon").doesNotContain("user.app");
   }
 

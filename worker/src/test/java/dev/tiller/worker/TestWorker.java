@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.base.Splitter;
+import dev.tiller.core.model.Capabilities;
 import dev.tiller.core.model.Variable;
 import dev.tiller.worker.exec.ExecDriver;
 import dev.tiller.worker.supervisor.Linux;
@@ -19,7 +20,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
-import dev.tiller.core.model.Capabilities;
 import java.util.Map;
 
 /** A worker in its own process, with its own {@link TestGateway}. */
@@ -192,7 +192,9 @@ final class TestWorker implements AutoCloseable {
   /** In a container, the executable is busybox. */
   private static String readCommandName(ProcessHandle process) {
     try {
-      return isRunning(process) ? Files.readString(Path.of("/proc/" + process.pid() + "/comm")).strip() : "";
+      return isRunning(process)
+          ? Files.readString(Path.of("/proc/" + process.pid() + "/comm")).strip()
+          : "";
     } catch (IOException _) {
       return "";
     }

@@ -2,11 +2,11 @@ package dev.tiller.worker;
 
 import dev.tiller.worker.WorkerConfig.HostPath;
 import dev.tiller.worker.agent.GatewayConnector.GatewayAddress;
+import dev.tiller.worker.supervisor.Linux;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
-import dev.tiller.worker.supervisor.Linux;
 import java.util.Map;
 
 /** Runs a worker. Arguments: the data directory, a hidden path, the port, and stopTasksOnExit. */
@@ -31,8 +31,12 @@ public final class WorkerMain {
                     List.of(
                         new HostPath(tokenFile.resolveSibling("exposed"), false),
                         new HostPath(tokenFile.resolveSibling("read only"), true)),
- Map.of("shared", new HostPath(tokenFile.resolveSibling("exposed"), false), "logs", new HostPath(Path.of(arguments[0], "tasks/logs"), true)),
- Linux.isRoot() ? List.of("daemon", "app") : List.of()),
+                    Map.of(
+                        "shared",
+                        new HostPath(tokenFile.resolveSibling("exposed"), false),
+                        "logs",
+                        new HostPath(Path.of(arguments[0], "tasks/logs"), true)),
+                    Linux.isRoot() ? List.of("daemon", "app") : List.of()),
                 true,
                 Boolean.parseBoolean(arguments[3])));
     Runtime.getRuntime()

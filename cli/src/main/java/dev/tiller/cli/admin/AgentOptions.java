@@ -2,10 +2,12 @@ package dev.tiller.cli.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import dev.tiller.cli.support.CommandException;
 import dev.tiller.cli.support.ServerPorts;
 import dev.tiller.protocol.tls.Credentials;
 import dev.tiller.protocol.tls.JoinToken;
+import dev.tiller.server.jobspec.Fields;
 import dev.tiller.server.jobspec.Units;
 import dev.tiller.worker.WorkerConfig;
 import dev.tiller.worker.agent.GatewayConnector.GatewayAddress;
@@ -20,8 +22,6 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import com.google.common.collect.Maps;
-import dev.tiller.server.jobspec.Fields;
 import picocli.CommandLine.Option;
 
 /** The options with which {@code tiller worker} runs a worker. */
@@ -155,7 +155,8 @@ final class AgentOptions {
             taskUser,
             allHiddenPaths,
             exposedPaths.stream().map(WorkerConfig.HostPath::parse).toList(),
- Maps.transformValues(hostVolumes, WorkerConfig.HostPath::parse), allowedUsers),
+            Maps.transformValues(hostVolumes, WorkerConfig.HostPath::parse),
+            allowedUsers),
         !noStandby,
         stopTasksOnExit);
   }

@@ -16,7 +16,12 @@ public final class TaskViews {
         .addColumn("Slot", TaskInfo::slot)
         .addColumn("Version", TaskInfo::jobVersion)
         .addColumn("Worker", TaskInfo::worker)
-        .addColumn("State", TaskInfo::state)
+        .addColumn(
+            "State",
+            task ->
+                task.state() == TaskState.STARTING && task.detail() != null
+                    ? "starting: " + task.detail()
+                    : task.state())
         .addColumn("Healthy", task -> task.state() == TaskState.RUNNING ? task.healthy() : null)
         .addColumn("Ports", TaskInfo::ports)
         .addColumn("Started", TaskInfo::startedAt)

@@ -1,5 +1,8 @@
 package dev.tiller.client.model;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +35,13 @@ public record JobDefinition(
     @Nullable Parameters parameters,
     @Nullable List<String> dependsOn,
     @Nullable String surgeAfter,
-    @Nullable String shutdownDelay) {
+    @Nullable String shutdownDelay,
+    @Nullable String image,
+    @Nullable String user,
+    @Nullable List<Artifact> artifacts,
+    @Nullable List<Volume> volumes,
+    @Nullable List<Command> init,
+    @Nullable List<Command> sidecars) {
 
   public static JobDefinitionBuilder builder(String name) {
     return new JobDefinitionBuilder(name);
@@ -42,12 +51,49 @@ public record JobDefinition(
   public record Resources(
       @Nullable String cpu,
       @Nullable String memory,
-      @Nullable List<String> ports,
-      @Nullable Integer processes) {
+      @Nullable List<Port> ports,
+      @Nullable Integer processes,
+      @Nullable String disk) {
     public Resources(@Nullable String cpu, @Nullable String memory, @Nullable List<String> ports) {
-      this(cpu, memory, ports, null);
+      this(cpu, memory, ports == null ? null : ports.stream().map(Port::of).toList(), null, null);
     }
   }
+
+  /**
+   * A port of the worker, which is forwarded to the port {@code to} of a container if that is set.
+   */
+  public record Port(@Nullable String name, @Nullable Integer to) {
+    /** A port that has only a name is written as that name. */
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    public static Port of(String name) {
+      return new Port(name, null);
+    }
+
+    @JsonValue
+    @Nullable Object toJson() {
+      if (to == null) {
+        return name;
+      }
+      Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+      fields.put("name", name);
+      fields.put("to", to);
+      return fields;
+    }
+  }
+
+  /** A file that workers download. An archive is unpacked into the directory {@code path}. */
+  public record Artifact(@Nullable String url, @Nullable String sha256, @Nullable String path) {}
+
+  /** A directory that appears at {@code path}, which may be relative to the task's directory. */
+  public record Volume(
+      @Nullable String hostVolume, @Nullable String path, @Nullable Boolean readOnly) {}
+
+  /** An init command or a sidecar. Without an {@code image}, it runs in the job's. */
+  public record Command(
+      @Nullable String name,
+      @Nullable String image,
+      @Nullable List<String> command,
+      @Nullable Map<String, String> env) {}
 
   /**
    * {@code operator} is "=", "!=", "regexp" (with value), "in" (with values) or "distinct_hosts".

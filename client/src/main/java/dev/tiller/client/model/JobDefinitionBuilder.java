@@ -1,5 +1,7 @@
 package dev.tiller.client.model;
 
+import dev.tiller.client.model.JobDefinition.Artifact;
+import dev.tiller.client.model.JobDefinition.Command;
 import dev.tiller.client.model.JobDefinition.Constraint;
 import dev.tiller.client.model.JobDefinition.HealthCheck;
 import dev.tiller.client.model.JobDefinition.InlineFile;
@@ -8,6 +10,7 @@ import dev.tiller.client.model.JobDefinition.Resources;
 import dev.tiller.client.model.JobDefinition.Restart;
 import dev.tiller.client.model.JobDefinition.Schedule;
 import dev.tiller.client.model.JobDefinition.Update;
+import dev.tiller.client.model.JobDefinition.Volume;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +43,12 @@ public final class JobDefinitionBuilder {
   private @Nullable List<String> dependsOn;
   private @Nullable String surgeAfter;
   private @Nullable String shutdownDelay;
+  private @Nullable String image;
+  private @Nullable String user;
+  private @Nullable List<Artifact> artifacts;
+  private @Nullable List<Volume> volumes;
+  private @Nullable List<Command> init;
+  private @Nullable List<Command> sidecars;
 
   JobDefinitionBuilder(String name) {
     this.name = name;
@@ -160,6 +169,36 @@ public final class JobDefinitionBuilder {
     return this;
   }
 
+  public JobDefinitionBuilder image(@Nullable String image) {
+    this.image = image;
+    return this;
+  }
+
+  public JobDefinitionBuilder user(@Nullable String user) {
+    this.user = user;
+    return this;
+  }
+
+  public JobDefinitionBuilder artifacts(@Nullable List<Artifact> artifacts) {
+    this.artifacts = artifacts;
+    return this;
+  }
+
+  public JobDefinitionBuilder volumes(@Nullable List<Volume> volumes) {
+    this.volumes = volumes;
+    return this;
+  }
+
+  public JobDefinitionBuilder init(@Nullable List<Command> init) {
+    this.init = init;
+    return this;
+  }
+
+  public JobDefinitionBuilder sidecars(@Nullable List<Command> sidecars) {
+    this.sidecars = sidecars;
+    return this;
+  }
+
   public JobDefinition build() {
     return new JobDefinition(
         name,
@@ -185,6 +224,12 @@ public final class JobDefinitionBuilder {
         parameters,
         dependsOn,
         surgeAfter,
-        shutdownDelay);
+        shutdownDelay,
+        image,
+        user,
+        artifacts,
+        volumes,
+        init,
+        sidecars);
   }
 }

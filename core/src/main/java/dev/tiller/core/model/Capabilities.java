@@ -1,7 +1,7 @@
 package dev.tiller.core.model;
 
-import java.util.ArrayList;
 import com.google.common.collect.Iterables;
+import java.util.ArrayList;
 import java.util.List;
 
 /**

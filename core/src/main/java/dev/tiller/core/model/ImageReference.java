@@ -23,7 +23,9 @@ public record ImageReference(String repository, String tag, String sha256) {
       Pattern.compile("(localhost|127(\\.\\d{1,3}){3})(:\\d+)?/");
 
   /**
-   * @throws IllegalArgumentException if {@code text} is not REPOSITORY[:TAG][@sha256:HASH]
+   * Parses REPOSITORY[:TAG][@sha256:HASH].
+   *
+   * @throws IllegalArgumentException if {@code text} has another syntax
    */
   public static ImageReference parse(String text) {
     Matcher matcher = SYNTAX.matcher(text);
@@ -44,7 +46,8 @@ public record ImageReference(String repository, String tag, String sha256) {
   /** Returns the arguments that name this image as the source of a skopeo command. */
   public List<String> listSkopeoArguments(String tlsOption) {
     // skopeo refuses a name with both a tag and a digest.
-    String name = "docker://" + (sha256.isEmpty() ? this : new ImageReference(repository, "", sha256));
+    String name =
+        "docker://" + (sha256.isEmpty() ? this : new ImageReference(repository, "", sha256));
     // As in Docker, a registry on loopback may use plain HTTP.
     return LOOPBACK_REGISTRY.matcher(repository).lookingAt()
         ? List.of(tlsOption + "=false", name)

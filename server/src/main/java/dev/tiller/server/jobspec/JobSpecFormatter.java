@@ -9,13 +9,13 @@ import com.google.common.collect.Sets;
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.model.FieldChange;
 import dev.tiller.client.model.JobDefinition;
+import dev.tiller.client.model.JobDefinitionBuilder;
 import dev.tiller.client.model.JobType;
 import dev.tiller.core.model.Capabilities;
 import dev.tiller.core.model.Constraint;
 import dev.tiller.core.model.HealthCheck;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.Parameters;
-import dev.tiller.core.model.Resources;
 import dev.tiller.core.model.RestartPolicy;
 import dev.tiller.core.model.Schedule;
 import dev.tiller.core.model.TaskTemplate;
@@ -36,12 +36,13 @@ public final class JobSpecFormatter {
   public static JobDefinition formatJob(JobSpec spec) {
     TaskTemplate task = spec.getTask();
     JobType type = formatType(spec);
-    return JobDefinition.builder(spec.getName())
-        .type(type)
+    JobDefinitionBuilder job = JobDefinition.builder(spec.getName());
+    RuntimeFields.formatFields(task, job);
+    return job.type(type)
         .count(type == JobType.SYSTEM ? null : spec.getCount())
-        .command(task.getCommandList())
+        .volumes(VolumeFields.formatVolumes(task))
         .env(task.getEnvCount() == 0 ? null : formatVariables(task.getEnvList()))
-        .resources(formatResources(task.getResources()))
+        .resources(ResourceFields.formatResources(task.getResources()))
         .priority(spec.getPriority())
         .datacenters(omitEmpty(spec.getPlacement().getDatacentersList()))
         .constraints(
@@ -122,14 +123,6 @@ public final class JobSpecFormatter {
     }
   }
 
-  private static JobDefinition.Resources formatResources(Resources resources) {
-    return new JobDefinition.Resources(
-        Units.formatCpu(resources.getCpuMillis()),
-        Units.formatMemory(resources.getMemoryMib()),
-        omitEmpty(resources.getPortNamesList()),
-        resources.getProcessCount() == 0 ? null : resources.getProcessCount());
-  }
-
   private static JobDefinition.Constraint formatConstraint(Constraint constraint) {
     List<String> values = constraint.getValuesList();
     boolean hasList = constraint.getOperator() == Constraint.Operator.IN;
@@ -183,7 +176,7 @@ public final class JobSpecFormatter {
         omitEmpty(parameters.getRequiredList()), omitEmpty(parameters.getOptionalList()));
   }
 
-  private static <T> @Nullable List<T> omitEmpty(List<T> list) {
+  static <T> @Nullable List<T> omitEmpty(List<T> list) {
     return list.isEmpty() ? null : list;
   }
 }

@@ -37,7 +37,6 @@ public final class TaskTemplateParser {
   private static final Pattern VARIABLE_NAME = Pattern.compile("[A-Za-z_][A-Za-z0-9_]{0,127}");
   private static final Set<String> RESERVED_VARIABLES =
       Set.of("TILLER_JOB", "TILLER_SLOT", "TILLER_WORKER", "TILLER_FENCING_TOKEN");
-  private static final Pattern PORT_NAME = Pattern.compile("[a-z][a-z0-9_]{0,31}");
   private static final Pattern FILE_PATH =
       Pattern.compile("(?!(.*/)?\\.\\.?(/|$))[^/\\p{Cntrl}]+(/[^/\\p{Cntrl}]+){0,15}");
   private static final Pattern HTTP_PATH =
@@ -48,12 +47,9 @@ public final class TaskTemplateParser {
   private TaskTemplateParser() {}
 
   static TaskTemplate parseTask(JobDefinition job) {
-    Resources resources =
-        parseResources(
-            requireNonNullElse(job.resources(), new JobDefinition.Resources(null, null, null)));
+    Resources resources = ResourceFields.parseResources(job);
     TaskTemplate.Builder task =
         TaskTemplate.newBuilder()
-            .addAllCommand(parseCommand("command", job.command()))
             .addAllEnv(parseVariables("env", job.env()))
             .setResources(resources)
             .setLeaseMs(
@@ -69,6 +65,8 @@ public final class TaskTemplateParser {
             .setStopTimeoutMs(
                 (int) parseDuration("stop_timeout", job.stopTimeout(), 10 * SECOND, 0, HOUR))
             .setTimeoutMs(parseDuration("timeout", job.timeout(), 0, 0, 365 * DAY));
+    RuntimeFields.parseFields(job, task);
+    VolumeFields.parseVolumes(job, task);
     if (job.healthCheck() != null) {
       task.setHealthCheck(parseHealthCheck(job.healthCheck(), resources.getPortNamesList()));
     }
@@ -95,7 +93,9 @@ public final class TaskTemplateParser {
   }
 
   static String parseVariableName(String field, String name) {
-    if (RESERVED_VARIABLES.contains(name) || name.startsWith("TILLER_PORT_")) {
+    if (RESERVED_VARIABLES.contains(name)
+        || name.startsWith("TILLER_PORT_")
+        || name.startsWith("TILLER_HOST_PORT_")) {
       throw new InvalidFieldException(field, "%s is set by Tiller".formatted(quoteValue(name)));
     }
     return Fields.requireMatch(
@@ -105,7 +105,7 @@ public final class TaskTemplateParser {
         "a variable name of letters, digits and '_' that starts with no digit");
   }
 
-  private static List<String> parseCommand(String field, @Nullable List<String> command) {
+  static List<String> parseCommand(String field, @Nullable List<String> command) {
     List<String> arguments =
         Fields.parseList(
             field,
@@ -116,30 +116,6 @@ public final class TaskTemplateParser {
       throw new InvalidFieldException(field, "must start with the program to run");
     }
     return arguments;
-  }
-
-  private static Resources parseResources(JobDefinition.Resources resources) {
-    return Resources.newBuilder()
-        .setCpuMillis(
-            resources.cpu() == null ? 100 : Units.parseCpu("resources.cpu", resources.cpu()))
-        .setMemoryMib(
-            resources.memory() == null
-                ? 256
-                : Units.parseMemory("resources.memory", resources.memory()))
-        .setProcessCount(
-            Fields.parseInteger("resources.processes", resources.processes(), 0, 1, 1 << 22))
-        .addAllPortNames(
-            Fields.parseSet(
-                "resources.ports",
-                resources.ports(),
-                16,
-                (path, name) ->
-                    Fields.requireMatch(
-                        path,
-                        name,
-                        PORT_NAME,
-                        "a port name of lower-case letters, digits and '_', such as http")))
-        .build();
   }
 
   private static String parseStopSignal(@Nullable String text) {
@@ -158,9 +134,8 @@ public final class TaskTemplateParser {
     List<InlineFile> files =
         Fields.parseList("files", definitions, 64, TaskTemplateParser::parseFile);
     for (int index = 1; index < files.size(); index++) {
-      String path = files.get(index).getPath() + "/";
       for (InlineFile earlier : files.subList(0, index)) {
-        if (path.startsWith(earlier.getPath() + "/") || earlier.getPath().startsWith(path)) {
+        if (arePathsNested(files.get(index).getPath(), earlier.getPath())) {
           throw new InvalidFieldException(
               appendIndex("files", index) + ".path",
               "conflicts with the file " + quoteValue(earlier.getPath()));
@@ -172,16 +147,23 @@ public final class TaskTemplateParser {
         : files.stream().sorted(Comparator.comparing(InlineFile::getPath)).toList();
   }
 
+  /** Returns whether the paths are equal, or one lies below the other. */
+  static boolean arePathsNested(String first, String second) {
+    return (first + "/").startsWith(second + "/") || second.startsWith(first + "/");
+  }
+
+  static String parseRelativePath(String field, @Nullable String text) {
+    String path = Fields.parseText(field, Fields.requirePresent(field, text), 255);
+    return Fields.requireMatch(
+        field,
+        path.startsWith("./") ? path.substring(2) : path,
+        FILE_PATH,
+        "a path inside the task's directory, such as config/app.yaml");
+  }
+
   private static InlineFile parseFile(String field, JobDefinition.InlineFile file) {
-    String path =
-        Fields.parseText(field + ".path", Fields.requirePresent(field + ".path", file.path()), 255);
     return InlineFile.newBuilder()
-        .setPath(
-            Fields.requireMatch(
-                field + ".path",
-                path.startsWith("./") ? path.substring(2) : path,
-                FILE_PATH,
-                "a path inside the task's directory, such as config/app.yaml"))
+        .setPath(parseRelativePath(field + ".path", file.path()))
         .setContent(
             Fields.parseText(field + ".content", file.content(), JobSpecParser.MAX_SPEC_BYTES))
         .setExecutable(requireNonNullElse(file.executable(), false))

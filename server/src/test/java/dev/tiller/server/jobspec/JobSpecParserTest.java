@@ -26,7 +26,13 @@ class JobSpecParserTest {
       count: 3
       command: [./run, "${TILLER_PORT_HTTP}"]
       env: {B: "2", A: "1"}
-      resources: {cpu: 1.5, memory: 1.5GiB, ports: [metrics, http], processes: 100}
+      resources: {cpu: 1.5, memory: 1.5GiB, ports: [metrics, {name: http, to: 80}], processes: 100, disk: 1GiB}
+      image: registry.example.com:5000/routing/planner:1.4
+      user: planner
+      artifacts: [{url: "https://example.com/a.tgz", path: bin/, sha256: aBaBaBaBaBaBaBaBaBaBaBaBaBaBaBaBaBaBaBaBaBaBaBaBaBaBaBaBaBaBaBaB}]
+      volumes: [{host_volume: maps, path: /usr/maps/, read_only: true}, {host_volume: maps, path: ./maps}]
+      init: [{name: migrate, command: [./migrate], env: {A: "3"}}]
+      sidecars: [{name: proxy, image: proxy}]
       priority: 70
       datacenters: [dc2, dc1]
       constraints:
@@ -104,6 +110,22 @@ class JobSpecParserTest {
       textBlock =
           """
           count: -1 | count
+          image: Upper/Case | image
+          image: --option | image
+          user: "a b" | user
+          resources: {ports: [{name: http, to: 80}]} | resources.ports[0].to
+          image: a, resources: {ports: [{name: a, to: 80}, {name: b, to: 80}]} | resources.ports[1].to
+          image: a, resources: {ports: [a, {name: a, to: 80}]} | resources.ports[1]
+          artifacts: [{url: "file:///etc/passwd"}] | artifacts[0].url
+          artifacts: [{url: "http://a/b"}] | artifacts[0].sha256
+          artifacts: [{url: "http://a/"}] | artifacts[0].path
+          artifacts: [{url: "http://a/b", path: ../b}] | artifacts[0].path
+          volumes: [{host_volume: a, path: /usr/bin}] | volumes[0].path
+          volumes: [{host_volume: a, path: /srv/../usr}] | volumes[0].path
+          volumes: [{host_volume: a, path: /}] | volumes[0].path
+          volumes: [{host_volume: a, path: a}, {host_volume: b, path: a/b}] | volumes[1].path
+          sidecars: [{name: a}] | sidecars[0].command
+          init: [{name: a, image: a}, {name: a, image: a}] | init[1].name
           resources: {processes: 0} | resources.processes
           count: 100001 | count
           type: system, count: 3 | count

@@ -1,10 +1,10 @@
 package dev.tiller.worker.driver;
 
+import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskReport;
 import dev.tiller.protocol.wire.TaskLaunch;
 import java.util.List;
-import dev.tiller.core.model.InlineFile;
 import java.util.function.Consumer;
 
 /**

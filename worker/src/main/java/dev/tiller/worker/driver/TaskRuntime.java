@@ -1,9 +1,9 @@
 package dev.tiller.worker.driver;
 
-import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.InlineFile;
-import java.util.List;
+import dev.tiller.core.model.StopReason;
 import dev.tiller.protocol.wire.TaskLaunch;
+import java.util.List;
 
 /** Creates processes for a {@link TaskSupervisor}. Callbacks run on the supervisor's event loop. */
 public interface TaskRuntime {

@@ -2,6 +2,8 @@ package dev.tiller.worker.driver;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.Maps;
+import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskReport;
 import dev.tiller.protocol.wire.TaskLaunch;
@@ -11,11 +13,9 @@ import dev.tiller.worker.driver.TaskRuntime.TaskProcess;
 import it.unimi.dsi.fastutil.ints.Int2IntAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import dev.tiller.core.model.InlineFile;
-import java.util.Map;
-import com.google.common.collect.Maps;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -3,6 +3,7 @@ package dev.tiller.worker.exec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskReport;
 import dev.tiller.protocol.wire.TaskLaunch;
@@ -16,6 +17,7 @@ import dev.tiller.worker.wire.EndTask;
 import dev.tiller.worker.wire.ExecSettings;
 import dev.tiller.worker.wire.SupervisorEvent;
 import dev.tiller.worker.wire.SupervisorRequest;
+import dev.tiller.worker.wire.UpdateFiles;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -23,8 +25,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
-import dev.tiller.worker.wire.UpdateFiles;
-import dev.tiller.core.model.InlineFile;
 import org.slf4j.LoggerFactory;
 
 /** The {@code exec} driver: one connection to the supervisor process, which runs the tasks. */
@@ -183,7 +183,10 @@ public final class ExecDriver implements Driver, AutoCloseable {
     sendRequest(
         SupervisorRequest.newBuilder()
             .setUpdateFiles(
-                UpdateFiles.newBuilder().setTaskId(taskId).addAllFiles(files).addAllSignals(signals)));
+                UpdateFiles.newBuilder()
+                    .setTaskId(taskId)
+                    .addAllFiles(files)
+                    .addAllSignals(signals)));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.tiller.worker.exec;
 
 import dev.tiller.worker.supervisor.Linux;
+import dev.tiller.worker.supervisor.Programs;
 import dev.tiller.worker.supervisor.SupervisorProcess;
 import dev.tiller.worker.supervisor.WorkerDirectory;
 import java.io.File;
@@ -17,7 +18,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
-import dev.tiller.worker.supervisor.Programs;
 import org.jspecify.annotations.Nullable;
 
 /** Connects to the supervisor of a data directory, and starts one if none runs. */

@@ -2,13 +2,13 @@ package dev.tiller.worker.simulated;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Variable;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.driver.EventLoop;
 import dev.tiller.worker.driver.EventLoop.Timer;
 import dev.tiller.worker.driver.TaskRuntime;
-import dev.tiller.core.model.InlineFile;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -12,15 +12,15 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.slf4j.Logger;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One command in its own namespaces, whose PID 1 is task-init.sh. Thread-safe. */
@@ -45,7 +45,8 @@ final class CommandProcess {
   private final CompletableFuture<Boolean> started = new CompletableFuture<>();
   private final CompletableFuture<Integer> exited = new CompletableFuture<>();
 
-  private CommandProcess(Process process, ProcessHandle init, long mainPid, @Nullable Path startFile) {
+  private CommandProcess(
+      Process process, ProcessHandle init, long mainPid, @Nullable Path startFile) {
     this.startFile = startFile;
     this.process = process;
     this.init = init;
@@ -58,7 +59,8 @@ final class CommandProcess {
    *
    * @param network the process whose network namespace to join, or null for the worker's
    */
-  static CommandProcess createProcess(Sandbox.Launch launch, TaskLogs logs, @Nullable CommandProcess network) throws IOException {
+  static CommandProcess createProcess(
+      Sandbox.Launch launch, TaskLogs logs, @Nullable CommandProcess network) throws IOException {
     List<String> command = new ArrayList<>();
     if (network != null) {
       Collections.addAll(command, "nsenter", "--net", "--target=" + network.mainPid);
@@ -82,7 +84,8 @@ final class CommandProcess {
                 + new String(errors.readNBytes(MAX_ERROR_BYTES), UTF_8).strip());
       }
     }
-    var created = new CommandProcess(process, init, Long.parseLong(pids.group(2)), launch.startFile());
+    var created =
+        new CommandProcess(process, init, Long.parseLong(pids.group(2)), launch.startFile());
     startThread(() -> created.copyOutputUntilExit(logs));
     return created;
   }

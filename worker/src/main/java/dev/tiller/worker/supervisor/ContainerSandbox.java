@@ -28,6 +28,7 @@ final class ContainerSandbox implements Sandbox {
   /** Where runc sees the bundle. The container's root could not search the data directory. */
   private static final String BUNDLE = "/tmp";
 
+  private static final String STATE_OPTION = "--root=" + BUNDLE + "/state";
   private static final String CONTAINER_ID = "task";
   private static final String DEFAULT_SEARCH_PATH =
       "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
@@ -49,8 +50,11 @@ final class ContainerSandbox implements Sandbox {
   /** runc starts the check in a session of its own, which the signal of timeout does not reach. */
   private static final String CHECK_SCRIPT =
       """
-      rm -f "$0"; timeout --signal=KILL "$@"; status=$?
-      [ $status != 137 ] || kill -s KILL -- "-$(cat "$0")" 2>/dev/null
+      trap : PIPE; pid_file=/tmp/check-$$ seconds=$1 runtime=$2 state=$3; shift 3
+      timeout --signal=KILL "$seconds" "$runtime" --rootless=true "$state" exec --pid-file="$pid_file" "$@"
+      status=$?
+      [ $status != 137 ] || kill -s KILL -- "-$(cat "$pid_file")" 2>/dev/null
+      rm -f "$pid_file"
       exit $status
       """;
 
@@ -83,8 +87,7 @@ final class ContainerSandbox implements Sandbox {
         task.settings().getRootless()
             ? UserIds.forHostCommand(task.settings(), command)
             : users.mapToHost(containerIds);
-    this.environment =
-        new TaskEnvironment(task, command, readImageVariables(), TASK_DIRECTORY);
+    this.environment = new TaskEnvironment(task, command, readImageVariables(), TASK_DIRECTORY);
   }
 
   @Override
@@ -110,25 +113,17 @@ final class ContainerSandbox implements Sandbox {
     Files.createFile(directory.resolve("check"));
 
     List<String> run = new ArrayList<>(List.of("env", "--default-signal"));
-    addRuntimeCommand(run, "run", BUNDLE + "/pid");
-    Collections.addAll(run, "--no-new-keyring", "--bundle=" + BUNDLE, CONTAINER_ID);
+    Collections.addAll(run, runtime, "--rootless=true", STATE_OPTION, "run", "--no-new-keyring");
+    Collections.addAll(run, "--pid-file=" + BUNDLE + "/pid", "--bundle=" + BUNDLE, CONTAINER_ID);
     return new Launch(directory, run, bundle.resolve("pid"));
   }
 
   @Override
   public List<String> createCheckCommand(String timeoutSeconds) {
-    String pidFile = BUNDLE + "/check-pid";
-    List<String> check =
-        new ArrayList<>(List.of("/bin/sh", "-c", CHECK_SCRIPT, pidFile, timeoutSeconds));
-    addRuntimeCommand(check, "exec", pidFile);
-    check.add(CONTAINER_ID);
+    List<String> check = new ArrayList<>(List.of("/bin/sh", "-c", CHECK_SCRIPT, "tiller-check"));
+    Collections.addAll(check, timeoutSeconds, runtime, STATE_OPTION, CONTAINER_ID);
     check.addAll(environment.expandCommand(task.getTemplate().getHealthCheck().getCommandList()));
     return check;
-  }
-
-  private void addRuntimeCommand(List<String> arguments, String subcommand, String pidFile) {
-    Collections.addAll(arguments, runtime, "--rootless=true", "--root=" + BUNDLE + "/state");
-    Collections.addAll(arguments, subcommand, "--pid-file=" + pidFile);
   }
 
   private UserIds findContainerIds() throws IOException {

@@ -74,7 +74,8 @@ final class DiskLimit implements AutoCloseable {
           Longs.tryParse(
               Programs.runProgram(List.of("/bin/sh", "-c", SCRIPT, "" + task.getTaskDirectory())));
       if (usedMib != null && usedMib > limitMib) {
-        violation.complete("exceeded its disk limit of %s MiB, with %s MiB".formatted(limitMib, usedMib));
+        violation.complete(
+            "exceeded its disk limit of %s MiB, with %s MiB".formatted(limitMib, usedMib));
       }
     } catch (IOException e) {
       logger.warn("cannot measure the directory of task {}: {}", task.getId(), e.toString());

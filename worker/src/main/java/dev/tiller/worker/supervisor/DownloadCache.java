@@ -105,7 +105,8 @@ final class DownloadCache {
     }
     unused.sort(Comparator.comparing(UnusedEntry::usedAt).reversed());
     boolean isDiskFull =
-        directory.toFile().getUsableSpace() < MIN_FREE_FRACTION * directory.toFile().getTotalSpace();
+        directory.toFile().getUsableSpace()
+            < MIN_FREE_FRACTION * directory.toFile().getTotalSpace();
     Instant oldest = now.minus(isDiskFull ? MAX_UNUSED_AGE_ON_FULL_DISK : MAX_UNUSED_AGE);
     for (int index = 0; index < unused.size(); index++) {
       if (index >= MAX_UNUSED_COUNT || unused.get(index).usedAt().isBefore(oldest)) {

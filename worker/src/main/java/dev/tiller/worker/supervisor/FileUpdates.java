@@ -13,7 +13,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** Applies changes of a running task's files, off the event loop. Only the latest content is kept. */
+/**
+ * Applies changes of a running task's files, off the event loop. Only the latest content is kept.
+ */
 final class FileUpdates {
   private record Batch(List<InlineFile> files, List<String> signals) {}
 
@@ -35,7 +37,9 @@ final class FileUpdates {
     this.executor = executor;
   }
 
-  /** Completes if a file cannot be replaced. The task must then end, or it would run on old data. */
+  /**
+   * Completes if a file cannot be replaced. The task must then end, or it would run on old data.
+   */
   CompletableFuture<IOException> whenFailed() {
     return failure;
   }
@@ -50,7 +54,9 @@ final class FileUpdates {
     }
   }
 
-  /** Writes the updates so far, which need no signal. Called just before the main command starts. */
+  /**
+   * Writes the updates so far, which need no signal. Called just before the main command starts.
+   */
   void applyEarlyUpdates(TaskFiles files) throws IOException {
     Batch batch;
     synchronized (this) {
@@ -88,7 +94,9 @@ final class FileUpdates {
         files = taskFiles;
         process = main;
         signalDelay = MIN_AGE_FOR_SIGNALS.minusNanos(System.nanoTime() - mainStartNanos);
-        if (files == null || process == null || (batch.files().isEmpty() && batch.signals().isEmpty())) {
+        if (files == null
+            || process == null
+            || (batch.files().isEmpty() && batch.signals().isEmpty())) {
           applying = false;
           return;
         }

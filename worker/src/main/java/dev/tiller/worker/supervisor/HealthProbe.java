@@ -75,7 +75,8 @@ record HealthProbe(TaskContext task, TaskProcesses.Step main, Sandbox sandbox, T
     URI uri =
         URI.create(
             "http://"
-                + HostAndPort.fromParts(task.settings().getWorkerAddress(), task.launch().getPorts(getPortIndex(check)))
+                + HostAndPort.fromParts(
+                    task.settings().getWorkerAddress(), task.launch().getPorts(getPortIndex(check)))
                 + path);
     var connection =
         (HttpURLConnection) URI.create(uri.toASCIIString()).toURL().openConnection(Proxy.NO_PROXY);

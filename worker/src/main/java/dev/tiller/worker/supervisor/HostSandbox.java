@@ -1,5 +1,8 @@
 package dev.tiller.worker.supervisor;
 
+import com.google.common.collect.ImmutableMap;
+import dev.tiller.core.model.VolumeMounts;
+import dev.tiller.worker.supervisor.TaskVolumes.Volume;
 import dev.tiller.worker.wire.ExecSettings;
 import dev.tiller.worker.wire.HostPath;
 import java.io.IOException;
@@ -11,9 +14,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import com.google.common.collect.ImmutableMap;
-import dev.tiller.core.model.VolumeMounts;
-import dev.tiller.worker.supervisor.TaskVolumes.Volume;
 import java.util.Objects;
 
 /** Runs a command from the worker's own file system, without privileges. */
@@ -48,7 +48,12 @@ final class HostSandbox implements Sandbox {
     Path directory = Files.createDirectories(task.getSandboxDirectory(command));
     Map<String, String> defaults =
         ImmutableMap.of(
-            "PATH", settings.getSearchPath(), "HOME", "" + task.getWorkDirectory(), "LANG", "C.UTF-8");
+            "PATH",
+            settings.getSearchPath(),
+            "HOME",
+            "" + task.getWorkDirectory(),
+            "LANG",
+            "C.UTF-8");
     var environment = new TaskEnvironment(task, command, defaults, task.getWorkDirectory());
     Files.writeString(directory.resolve("input"), environment.createScript(command.arguments()));
     List<String> check = task.getTemplate().getHealthCheck().getCommandList();

@@ -2,17 +2,16 @@ package dev.tiller.worker.supervisor;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
+import dev.tiller.worker.wire.ExecSettings;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
-import com.google.common.base.Splitter;
-import dev.tiller.worker.wire.ExecSettings;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.List;
 
 /** Runs helper programs. Blocks its thread, which should be a platform thread. */
 public final class Programs {
@@ -46,7 +45,8 @@ public final class Programs {
    *
    * @throws IOException with that output, if the exit code is not 0
    */
-  static String runProgram(ProcessBuilder builder, CompletableFuture<?> cancellation) throws IOException {
+  static String runProgram(ProcessBuilder builder, CompletableFuture<?> cancellation)
+      throws IOException {
     Process process =
         builder.redirectInput(new File("/dev/null")).redirectErrorStream(true).start();
     var _ = cancellation.thenRun(process.toHandle()::destroyForcibly);

@@ -96,11 +96,13 @@ final class RootFileSystem {
           && (parent.getValue() instanceof Volume
               || (mount instanceof Volume && !(parent.getValue() instanceof PrivateDirectory)))) {
         throw new IOException(
-            "a volume conflicts with another mount: %s is inside %s".formatted(path, parent.getKey()));
+            "a volume conflicts with another mount: %s is inside %s"
+                .formatted(path, parent.getKey()));
       }
       if (parent != null && parent.getValue() instanceof PrivateDirectory(Path source, _)) {
         boolean isFile =
- (mount instanceof HostPath host && !Files.isDirectory(host.source())) || (mount instanceof Volume volume && !Files.isDirectory(volume.source()));
+            (mount instanceof HostPath host && !Files.isDirectory(host.source()))
+                || (mount instanceof Volume volume && !Files.isDirectory(volume.source()));
         createMountPoint(source, parent.getKey().relativize(path), isFile);
       } else if (parent != null && parent.getValue() instanceof FileSystem) {
         table.addFileSystem("tmpfs", resolveTarget(path), "X-mount.mkdir");

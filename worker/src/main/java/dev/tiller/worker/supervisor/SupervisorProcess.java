@@ -14,6 +14,7 @@ import dev.tiller.worker.wire.AttachedTask;
 import dev.tiller.worker.wire.ExecSettings;
 import dev.tiller.worker.wire.SupervisorEvent;
 import dev.tiller.worker.wire.SupervisorRequest;
+import dev.tiller.worker.wire.UpdateFiles;
 import io.netty.util.concurrent.DefaultEventExecutor;
 import java.io.IOException;
 import java.net.StandardProtocolFamily;
@@ -28,7 +29,6 @@ import java.time.Instant;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import dev.tiller.worker.wire.UpdateFiles;
 import org.slf4j.LoggerFactory;
 
 /**

@@ -18,7 +18,8 @@ final class TaskArtifacts {
       "mkdir -p -- \"$1\" && exec tar --extract --skip-old-files --no-same-owner --file \"$0\" --directory \"$1\"";
   private static final String ZIP_SCRIPT =
       "mkdir -p -- \"$1\" && exec unzip -q -n \"$0\" -d \"$1\"";
-  private static final String FILE_SCRIPT = "[ -e \"$1\" ] || exec install -D -T -m 755 \"$0\" \"$1\"";
+  private static final String FILE_SCRIPT =
+      "[ -e \"$1\" ] || exec install -D -T -m 755 \"$0\" \"$1\"";
 
   private TaskArtifacts() {}
 

@@ -82,7 +82,9 @@ public final class TaskCgroup {
       writeSwapLimit("memory.swap.max", "0");
     }
     if (pidsDirectory != null) {
-      Files.writeString(pidsDirectory.resolve("pids.max"), "" + Math.min(MAX_PROCESS_LIMIT, getProcessLimit(resources) + runtimeThreadCount));
+      Files.writeString(
+          pidsDirectory.resolve("pids.max"),
+          "" + Math.min(MAX_PROCESS_LIMIT, getProcessLimit(resources) + runtimeThreadCount));
     }
   }
 

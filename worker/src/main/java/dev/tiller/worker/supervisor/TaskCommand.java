@@ -24,14 +24,21 @@ record TaskCommand(
     MAIN
   }
 
-  /** Returns the commands of the job file, in the order of their starts. The last is the main one. */
+  /**
+   * Returns the commands of the job file, in the order of their starts. The last is the main one.
+   */
   static List<TaskCommand> listCommands(TaskTemplate task) {
     List<TaskCommand> commands = new ArrayList<>();
     task.getInitCommandsList().forEach(init -> commands.add(convert(Role.INIT, init, task)));
     task.getSidecarsList().forEach(sidecar -> commands.add(convert(Role.SIDECAR, sidecar, task)));
     commands.add(
         new TaskCommand(
-            Role.MAIN, "command", task.getImage(), task.getUser(), task.getCommandList(), List.of()));
+            Role.MAIN,
+            "command",
+            task.getImage(),
+            task.getUser(),
+            task.getCommandList(),
+            List.of()));
     return commands;
   }
 

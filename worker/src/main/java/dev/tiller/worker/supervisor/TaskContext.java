@@ -1,12 +1,12 @@
 package dev.tiller.worker.supervisor;
 
+import com.google.common.base.Ascii;
+import dev.tiller.core.model.PortMapping;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.wire.ExecSettings;
 import java.io.IOException;
 import java.nio.file.Path;
-import com.google.common.base.Ascii;
-import dev.tiller.core.model.PortMapping;
 import java.util.List;
 
 /** A task, the worker's settings at its start, and the layout of its directory. */
@@ -36,7 +36,8 @@ record TaskContext(TaskLaunch launch, ExecSettings settings, WorkerDirectory dir
   }
 
   Path getSandboxDirectory(TaskCommand command) {
-    return getSandboxesDirectory().resolve(Ascii.toLowerCase(command.role().name()) + "-" + command.name());
+    return getSandboxesDirectory()
+        .resolve(Ascii.toLowerCase(command.role().name()) + "-" + command.name());
   }
 
   boolean hasOwnNetwork() {

@@ -37,7 +37,10 @@ final class TaskDirectoryCollector {
     runningTaskIds.add(taskId);
   }
 
-  /** Deletes the sandboxes, and records the end of the task as the modification time of its directory. */
+  /**
+   * Deletes the sandboxes, and records the end of the task as the modification time of its
+   * directory.
+   */
   void releaseDirectory(long taskId) {
     try {
       Directories.deleteTree(directory.getSandboxesDirectory(taskId));

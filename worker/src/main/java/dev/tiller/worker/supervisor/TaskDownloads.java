@@ -146,7 +146,8 @@ final class TaskDownloads implements AutoCloseable {
       Artifact artifact, Path directory, CompletableFuture<?> cancellation) throws IOException {
     // As an argument, a URL with credentials would appear in process lists.
     Path options =
-        Files.writeString(directory.resolve("options"), "url = \"%s\"".formatted(artifact.getUrl()));
+        Files.writeString(
+            directory.resolve("options"), "url = \"%s\"".formatted(artifact.getUrl()));
     List<String> curl = new ArrayList<>(List.of("curl", "--disable", "--config", "options"));
     Collections.addAll(curl, "--silent", "--show-error", "--fail", "--globoff", "--location");
     Collections.addAll(curl, "--proto", "=http,https", "--max-filesize", "" + MAX_ARTIFACT_BYTES);
@@ -157,7 +158,8 @@ final class TaskDownloads implements AutoCloseable {
     Path file = directory.resolve(ARTIFACT_FILE);
     String sha256 = MoreFiles.asByteSource(file).hash(Hashing.sha256()).toString();
     if (!sha256.equals(artifact.getSha256())) {
-      throw new IOException("its sha256 is %s, expected %s".formatted(sha256, artifact.getSha256()));
+      throw new IOException(
+          "its sha256 is %s, expected %s".formatted(sha256, artifact.getSha256()));
     }
     Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("r--r--r--"));
   }

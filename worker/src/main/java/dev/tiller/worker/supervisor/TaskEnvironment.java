@@ -1,18 +1,18 @@
 package dev.tiller.worker.supervisor;
 
+import com.google.common.collect.Iterables;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.wire.ExecSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
-import java.util.Collections;
-import com.google.common.collect.Iterables;
 import java.util.regex.Pattern;
 
 /** A task's environment variables, and the scripts that run a command with them. */

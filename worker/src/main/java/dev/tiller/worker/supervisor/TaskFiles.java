@@ -4,6 +4,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import dev.tiller.core.model.InlineFile;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.SecureDirectoryStream;
@@ -38,7 +39,8 @@ record TaskFiles(TaskContext task, UserIds owner) {
     Path staged = task.getTaskDirectory().resolve("staged-file");
     writeFile(staged, file);
     owner.changeOwner(task.settings(), staged);
-    try (var source = (SecureDirectoryStream<Path>) Files.newDirectoryStream(task.getTaskDirectory())) {
+    try (DirectoryStream<Path> stream = Files.newDirectoryStream(task.getTaskDirectory())) {
+      var source = (SecureDirectoryStream<Path>) stream;
       moveFile(source, Objects.requireNonNull(staged.getFileName()), source, path);
     }
   }

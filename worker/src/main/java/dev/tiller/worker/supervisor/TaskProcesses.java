@@ -71,7 +71,8 @@ final class TaskProcesses {
 
   private Sandbox createSandbox(TaskCommand command, TaskDownloads downloads) throws IOException {
     return command.image().isEmpty()
-        ? new HostSandbox(task, command, UserIds.forHostCommand(task.settings(), command), List.of())
+        ? new HostSandbox(
+            task, command, UserIds.forHostCommand(task.settings(), command), List.of())
         : new ContainerSandbox(task, command, downloads.getImageDirectory(command.image()));
   }
 

@@ -1,12 +1,12 @@
 package dev.tiller.worker.supervisor;
 
 import dev.tiller.protocol.tls.PrivateFiles;
+import dev.tiller.protocol.wire.TaskLaunch;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.Files;
-import dev.tiller.protocol.wire.TaskLaunch;
 import org.jspecify.annotations.Nullable;
 
 /** The layout of a worker's data directory, whose {@code root} is a real, absolute path. */

@@ -10,9 +10,9 @@ import dev.tiller.worker.wire.ExecSettings;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Map;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class TaskEnvironmentTest {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class BatchSubmission {
   private static final int WINDOW_SIZE = 128;
 
-  /** {@code command} has completed; exceptionally if the item is invalid. */
+  /** {@code command} fails if the item is invalid. */
   private record PreparedItem(String name, CompletableFuture<Command.Builder> command) {}
 
   private final Exchange exchange;
@@ -40,7 +40,7 @@ final class BatchSubmission {
       String field,
       @Nullable List<T> items,
       Function<T, String> getName,
-      Function<T, Command.Builder> createCommand) {
+      Function<T, CompletableFuture<Command.Builder>> createCommand) {
     List<PreparedItem> prepared =
         Fields.parseList(
             field,
@@ -49,7 +49,7 @@ final class BatchSubmission {
             (_, item) ->
                 new PreparedItem(
                     getName.apply(item),
-                    CompletableFuture.completedFuture(item).thenApply(createCommand)));
+                    CompletableFuture.completedFuture(item).thenCompose(createCommand)));
     return exchange
         .beginBatch()
         .thenCompose(_ -> new BatchSubmission(exchange, prepared).submitNextWindow());

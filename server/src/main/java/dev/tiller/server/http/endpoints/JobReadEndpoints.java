@@ -15,6 +15,7 @@ import dev.tiller.core.controller.JobPreview;
 import dev.tiller.core.controller.Submissions;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.PutJob;
+import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.server.http.routing.Exchange;
@@ -113,13 +114,27 @@ public final class JobReadEndpoints {
   }
 
   private static CompletableFuture<JobPlan> planJob(Exchange exchange) {
-    PutJob command =
+    PutJob.Builder command =
         JobSubmissions.parseSubmission(
-                exchange, exchange.getPathName(), exchange.parseBody(JobDefinition.class))
-            .build();
+            exchange, exchange.getPathName(), exchange.parseBody(JobDefinition.class));
+    // A read token must not make the server contact a host of its choice.
+    if (exchange.getVisibility() == Visibility.REDACTED) {
+      return previewJob(exchange, command.build());
+    }
+    exchange.releasePermit();
+    return JobSubmissions.resolveImages(command)
+        .thenCompose(resolved -> previewJob(exchange, resolved.build()));
+  }
+
+  private static CompletableFuture<JobPlan> previewJob(Exchange exchange, PutJob command) {
     return exchange.scanState(state -> {
       Visibility visibility = exchange.getVisibility();
       JobSpec spec = visibility.filterPlannedSpec(Submissions.getEffectiveSpec(state, command));
+      JobState stored = state.findJob(spec.getName());
+      if (stored != null) {
+        TaskTemplate task = ImageResolver.copyDigests(spec.getTask(), stored.getSpec().getTask());
+        spec = spec.toBuilder().setTask(task).build();
+      }
       JobPreview preview = JobPreview.previewJob(state, spec, System.currentTimeMillis());
       ProblemException.requireSuccess(preview.result());
       return JobViews.renderPlan(state, spec, preview, visibility);

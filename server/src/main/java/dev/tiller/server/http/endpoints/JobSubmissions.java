@@ -1,19 +1,33 @@
 package dev.tiller.server.http.endpoints;
 
+import com.google.common.collect.Iterables;
 import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.client.model.JobDefinition;
+import dev.tiller.core.model.AuxiliaryCommand;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.PutJob;
+import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.Variable;
 import dev.tiller.server.http.routing.Exchange;
 import dev.tiller.server.http.views.Visibility;
 import dev.tiller.server.jobspec.JobSpecParser;
 import dev.tiller.server.jobspec.Units;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a submitted job definition into its command. */
 final class JobSubmissions {
   private JobSubmissions() {}
+
+  /** Returns {@code command} with a digest for each of its images. */
+  static CompletableFuture<PutJob.Builder> resolveImages(PutJob.Builder command) {
+    TaskTemplate task = command.getSpec().getTask();
+    if (task.getImage().isEmpty() && task.getInitCommandsCount() + task.getSidecarsCount() == 0) {
+      return CompletableFuture.completedFuture(command);
+    }
+    return ImageResolver.resolveImages(task)
+        .thenApply(resolved -> command.setSpec(command.getSpec().toBuilder().setTask(resolved)));
+  }
 
   static PutJob.Builder parseSubmission(
       Exchange exchange, @Nullable String name, JobDefinition job) {
@@ -26,6 +40,12 @@ final class JobSubmissions {
     }
     for (Variable variable : spec.getTask().getEnvList()) {
       checkNotRedacted("env." + variable.getName(), variable.getValue());
+    }
+    for (AuxiliaryCommand command :
+        Iterables.concat(spec.getTask().getInitCommandsList(), spec.getTask().getSidecarsList())) {
+      for (Variable variable : command.getEnvList()) {
+        checkNotRedacted(command.getName() + ".env." + variable.getName(), variable.getValue());
+      }
     }
     for (int index = 0; index < spec.getTask().getFilesCount(); index++) {
       checkNotRedacted("files[" + index + "].content", spec.getTask().getFiles(index).getContent());

@@ -109,7 +109,8 @@ public final class JobWriteEndpoints {
         JobSubmissions.parseSubmission(
             exchange, exchange.getPathName(), exchange.parseBody(JobDefinition.class));
     copyExpectedVersion(exchange, command::setExpectedVersion);
-    return submitChange(exchange, Command.newBuilder().setPutJob(command));
+    return JobSubmissions.resolveImages(command)
+        .thenCompose(resolved -> submitChange(exchange, Command.newBuilder().setPutJob(resolved)));
   }
 
   private static CompletableFuture<JobChange> stopJob(Exchange exchange) {
@@ -178,8 +179,8 @@ public final class JobWriteEndpoints {
         exchange.parseBody(BatchSubmitRequest.class).jobs(),
         job -> Objects.requireNonNullElse(job.name(), ""),
         job ->
-            Command.newBuilder()
-                .setPutJob(JobSubmissions.parseSubmission(exchange, job.name(), job)));
+            JobSubmissions.resolveImages(JobSubmissions.parseSubmission(exchange, job.name(), job))
+                .thenApply(command -> Command.newBuilder().setPutJob(command)));
   }
 
   private static CompletableFuture<BatchResponse> stopJobs(Exchange exchange) {
@@ -191,11 +192,12 @@ public final class JobWriteEndpoints {
         request.names(),
         name -> name,
         name ->
-            Command.newBuilder()
-                .setStopJob(
-                    StopJob.newBuilder()
-                        .setName(Fields.parseText("name", name, 256))
-                        .setPurge(purge)));
+            CompletableFuture.completedFuture(
+                Command.newBuilder()
+                    .setStopJob(
+                        StopJob.newBuilder()
+                            .setName(Fields.parseText("name", name, 256))
+                            .setPurge(purge))));
   }
 
   private static CompletableFuture<JobChange> submitChange(

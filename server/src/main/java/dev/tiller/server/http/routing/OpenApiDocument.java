@@ -3,6 +3,7 @@ package dev.tiller.server.http.routing;
 import com.google.common.base.CaseFormat;
 import dev.tiller.client.ApiHeaders;
 import dev.tiller.client.json.ApiJson;
+import dev.tiller.client.model.JobDefinition;
 import dev.tiller.client.model.Problem;
 import java.lang.reflect.RecordComponent;
 import java.time.Instant;
@@ -136,6 +137,11 @@ public final class OpenApiDocument {
           .set("additionalProperties", describeType(type.getContentType()));
     } else if (type.isContainerType()) {
       return createSchema("array").set("items", describeType(type.getContentType()));
+    }
+    if (raw == JobDefinition.Port.class) {
+      ObjectNode schema = ApiJson.MAPPER.createObjectNode();
+      schema.putArray("oneOf").add(createSchema("string")).add(describeRecord(type));
+      return schema;
     }
     String name = getSchemaName(type);
     if (!schemas.has(name)) {

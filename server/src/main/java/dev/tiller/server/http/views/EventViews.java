@@ -147,7 +147,9 @@ public final class EventViews {
             ? "task.stopping"
             : task.getHealthy()
                 ? "task.healthy"
-                : Slots.isStarted(task) ? "task.running" : "task.placed";
+                : Slots.isStarted(task)
+                    ? "task.running"
+                    : task.getActivity().isEmpty() ? "task.placed" : "task.preparing";
     addTaskEvent(
         type,
         write,
@@ -156,7 +158,11 @@ public final class EventViews {
         "slot "
             + slotIndex
             + ": "
-            + (stopping ? formatEnum(task.getStopReason()) : "version " + task.getJobVersion()));
+            + (stopping
+                ? formatEnum(task.getStopReason())
+                : task.getActivity().isEmpty()
+                    ? "version " + task.getJobVersion()
+                    : task.getActivity()));
   }
 
   private void addJob(JobWrite write) {

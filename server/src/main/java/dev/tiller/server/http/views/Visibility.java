@@ -2,6 +2,7 @@ package dev.tiller.server.http.views;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import dev.tiller.core.model.Artifact;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.StopReason;
@@ -11,7 +12,7 @@ import dev.tiller.core.model.Variable;
 import java.util.List;
 import java.util.Set;
 
-/** Whether a token sees the values of jobs' variables and the contents of their files. */
+/** Whether a token sees the values of jobs' variables, their files and their artifacts' URLs. */
 public enum Visibility {
   FULL,
   REDACTED;
@@ -21,6 +22,7 @@ public enum Visibility {
   private static final Set<FieldDescriptor> VALUE_FIELDS =
       Set.of(
           Variable.getDescriptor().findFieldByNumber(Variable.VALUE_FIELD_NUMBER),
+          Artifact.getDescriptor().findFieldByNumber(Artifact.URL_FIELD_NUMBER),
           InlineFile.getDescriptor().findFieldByNumber(InlineFile.CONTENT_FIELD_NUMBER));
 
   /** No submitted value has a NUL character. */

@@ -1,0 +1,102 @@
+package dev.tiller.server.jobspec;
+
+import static dev.tiller.client.json.InvalidFieldException.appendIndex;
+import static dev.tiller.client.json.InvalidFieldException.quoteValue;
+
+import dev.tiller.client.json.InvalidFieldException;
+import dev.tiller.client.model.JobDefinition;
+import dev.tiller.client.model.JobDefinition.Port;
+import dev.tiller.core.model.PortMapping;
+import dev.tiller.core.model.Resources;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+
+/** Parses and formats a job's {@code resources}. */
+final class ResourceFields {
+  private static final Pattern PORT_NAME = Pattern.compile("[a-z][a-z0-9_]{0,31}");
+  private static final int MAX_PORT_COUNT = 16;
+  private static final int MAX_PORT = 65_535;
+  private static final int MAX_PROCESS_COUNT = 1 << 22;
+
+  private ResourceFields() {}
+
+  static Resources parseResources(JobDefinition job) {
+    JobDefinition.Resources resources =
+        job.resources() == null ? new JobDefinition.Resources(null, null, null) : job.resources();
+    Resources.Builder builder =
+        Resources.newBuilder()
+            .setCpuMillis(
+                resources.cpu() == null ? 100 : Units.parseCpu("resources.cpu", resources.cpu()))
+            .setMemoryMib(
+                resources.memory() == null
+                    ? 256
+                    : Units.parseMemory("resources.memory", resources.memory()))
+            .setDiskMib(
+                resources.disk() == null
+                    ? 0
+                    : Units.parseMemory("resources.disk", resources.disk()))
+            .setProcessCount(
+                Fields.parseInteger(
+                    "resources.processes", resources.processes(), 0, 1, MAX_PROCESS_COUNT));
+    List<Port> ports =
+        Fields.parseList("resources.ports", resources.ports(), MAX_PORT_COUNT, (_, port) -> port);
+    if (!ports.isEmpty()) {
+      addPorts(ports, job.image() != null, builder);
+    }
+    return builder.build();
+  }
+
+  static JobDefinition.Resources formatResources(Resources resources) {
+    Map<String, Integer> taskPorts = new HashMap<>();
+    resources
+        .getPortMappingsList()
+        .forEach(port -> taskPorts.put(port.getName(), port.getTaskPort()));
+    return new JobDefinition.Resources(
+        Units.formatCpu(resources.getCpuMillis()),
+        Units.formatMemory(resources.getMemoryMib()),
+        JobSpecFormatter.omitEmpty(
+            resources.getPortNamesList().stream()
+                .map(name -> new Port(name, taskPorts.get(name)))
+                .toList()),
+        resources.getProcessCount() == 0 ? null : resources.getProcessCount(),
+        resources.getDiskMib() == 0 ? null : Units.formatMemory(resources.getDiskMib()));
+  }
+
+  private static void addPorts(List<Port> ports, boolean hasImage, Resources.Builder builder) {
+    Map<String, Port> portsByName = new TreeMap<>();
+    Set<Integer> taskPorts = new HashSet<>();
+    for (int index = 0; index < ports.size(); index++) {
+      String field = appendIndex("resources.ports", index);
+      Port port = ports.get(index);
+      String name =
+          Fields.requireMatch(
+              field,
+              Fields.requirePresent(field + ".name", port.name()),
+              PORT_NAME,
+              "a port name of lower-case letters, digits and '_', such as http");
+      Port earlier = portsByName.put(name, port);
+      if (earlier != null && !earlier.equals(port)) {
+        throw new InvalidFieldException(field, "repeats the name " + quoteValue(name));
+      }
+      if (earlier == null && port.to() != null) {
+        if (!hasImage) {
+          throw new InvalidFieldException(field + ".to", "requires an image");
+        }
+        if (!taskPorts.add(Fields.requireRange(field + ".to", port.to(), 1, MAX_PORT))) {
+          throw new InvalidFieldException(field + ".to", "repeats the port " + port.to());
+        }
+      }
+    }
+    portsByName.forEach((name, port) -> {
+      builder.addPortNames(name);
+      if (port.to() != null) {
+        builder.addPortMappings(PortMapping.newBuilder().setName(name).setTaskPort(port.to()));
+      }
+    });
+  }
+}

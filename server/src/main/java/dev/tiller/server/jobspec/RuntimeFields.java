@@ -1,0 +1,148 @@
+package dev.tiller.server.jobspec;
+
+import static com.google.common.base.Strings.emptyToNull;
+import static dev.tiller.client.json.InvalidFieldException.appendIndex;
+import static dev.tiller.client.json.InvalidFieldException.quoteValue;
+import static dev.tiller.server.jobspec.JobSpecFormatter.omitEmpty;
+
+import com.google.common.base.Ascii;
+import dev.tiller.client.json.InvalidFieldException;
+import dev.tiller.client.model.JobDefinition;
+import dev.tiller.client.model.JobDefinitionBuilder;
+import dev.tiller.core.model.Artifact;
+import dev.tiller.core.model.AuxiliaryCommand;
+import dev.tiller.core.model.ImageReference;
+import dev.tiller.core.model.TaskTemplate;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Parses and formats what a task runs: its image, commands, user and artifacts. */
+final class RuntimeFields {
+  private static final int MAX_COMMAND_COUNT = 8;
+  private static final int MAX_ARTIFACT_COUNT = 16;
+  private static final Pattern USER = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9._-]{0,31}");
+  private static final Pattern URL = Pattern.compile("https?://[!-~]{1,4096}");
+  private static final Pattern SHA256 = Pattern.compile("\\p{XDigit}{64}");
+
+  private RuntimeFields() {}
+
+  static void parseFields(JobDefinition job, TaskTemplate.Builder task) {
+    task.setImage(parseImage("image", job.image()))
+        .addAllCommand(parseOptionalCommand("command", job.command(), job.image()))
+        .addAllInitCommands(parseCommands("init", job.init()))
+        .addAllSidecars(parseCommands("sidecars", job.sidecars()))
+        .addAllArtifacts(
+            Fields.parseList(
+                "artifacts", job.artifacts(), MAX_ARTIFACT_COUNT, RuntimeFields::parseArtifact));
+    if (job.user() != null) {
+      task.setUser(Fields.requireMatch("user", job.user(), USER, "a user's name or number"));
+    }
+  }
+
+  static void formatFields(TaskTemplate task, JobDefinitionBuilder job) {
+    job.image(emptyToNull(task.getImage()))
+        .command(omitEmpty(task.getCommandList()))
+        .user(emptyToNull(task.getUser()))
+        .init(formatCommands(task.getInitCommandsList()))
+        .sidecars(formatCommands(task.getSidecarsList()))
+        .artifacts(
+            omitEmpty(
+                task.getArtifactsList().stream()
+                    .map(artifact ->
+                        new JobDefinition.Artifact(
+                            artifact.getUrl(),
+                            artifact.getSha256(),
+                            emptyToNull(artifact.getPath())))
+                    .toList()));
+  }
+
+  private static String parseImage(String field, @Nullable String image) {
+    try {
+      return image == null ? "" : ImageReference.parse(image).toString();
+    } catch (IllegalArgumentException invalid) {
+      throw new InvalidFieldException(field, invalid.getMessage() + ", found " + quoteValue(image));
+    }
+  }
+
+  private static List<String> parseOptionalCommand(
+      String field, @Nullable List<String> command, @Nullable String image) {
+    return command == null && image != null
+        ? List.of()
+        : TaskTemplateParser.parseCommand(field, command);
+  }
+
+  private static List<AuxiliaryCommand> parseCommands(
+      String field, @Nullable List<JobDefinition.Command> definitions) {
+    List<AuxiliaryCommand> commands =
+        Fields.parseList(
+            field,
+            definitions,
+            MAX_COMMAND_COUNT,
+            (path, command) ->
+                AuxiliaryCommand.newBuilder()
+                    .setName(Fields.parseName(path + ".name", command.name()))
+                    .setImage(parseImage(path + ".image", command.image()))
+                    .addAllCommand(
+                        parseOptionalCommand(path + ".command", command.command(), command.image()))
+                    .addAllEnv(TaskTemplateParser.parseVariables(path + ".env", command.env()))
+                    .build());
+    Set<String> names = new HashSet<>();
+    for (AuxiliaryCommand command : commands) {
+      if (!names.add(command.getName())) {
+        throw new InvalidFieldException(
+            appendIndex(field, names.size()) + ".name",
+            "repeats the name " + quoteValue(command.getName()));
+      }
+    }
+    return commands;
+  }
+
+  private static @Nullable List<JobDefinition.Command> formatCommands(
+      List<AuxiliaryCommand> commands) {
+    return omitEmpty(
+        commands.stream()
+            .map(command ->
+                new JobDefinition.Command(
+                    command.getName(),
+                    emptyToNull(command.getImage()),
+                    omitEmpty(command.getCommandList()),
+                    command.getEnvCount() == 0
+                        ? null
+                        : JobSpecFormatter.formatVariables(command.getEnvList())))
+            .toList());
+  }
+
+  private static Artifact parseArtifact(String field, JobDefinition.Artifact artifact) {
+    String url = Fields.requireMatch(field + ".url", artifact.url(), URL, "an http or https URL");
+    String urlPath;
+    try {
+      urlPath = new URI(url).getPath();
+    } catch (URISyntaxException invalid) {
+      throw new InvalidFieldException(field + ".url", "is no URL: " + invalid.getReason());
+    }
+    String path =
+        artifact.path() == null || artifact.path().matches("\\./?") ? "" : artifact.path();
+    boolean isDirectory = path.isEmpty() || path.endsWith("/");
+    if (!path.isEmpty()) {
+      String name = isDirectory ? path.substring(0, path.length() - 1) : path;
+      path = TaskTemplateParser.parseRelativePath(field + ".path", name) + (isDirectory ? "/" : "");
+    }
+    if (isDirectory && urlPath.matches("(.*/\\.{0,2})?")) {
+      throw new InvalidFieldException(
+          field + ".path", "must name the file, since the URL does not");
+    }
+    return Artifact.newBuilder()
+        .setUrl(url)
+        .setSha256(
+            Ascii.toLowerCase(
+                Fields.requireMatch(
+                    field + ".sha256", artifact.sha256(), SHA256, "64 hexadecimal digits")))
+        .setPath(path)
+        .build();
+  }
+}
