@@ -44,7 +44,10 @@ public final class SearchCommand implements Callable<Integer> {
   @Option(names = "--workloads", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   private int workloadCount = 1_000;
 
-  @Option(
+  @Option(names = "--only", paramLabel = "SEED", split = ",", description = "Run these workloads instead.")
+ private List<Long> selectedSeeds = new ArrayList<>();
+
+@Option(
       names = "--warm-up",
       paramLabel = "N",
       description = "Workloads that run first, unmeasured. Default: ${DEFAULT-VALUE}.")
@@ -76,13 +79,10 @@ public final class SearchCommand implements Callable<Integer> {
     long limitNanos = Math.round(limitMs * 1e6);
     var stopwatch = Stopwatch.createStarted();
     var search = new WorkloadSearch(scale);
-    runWorkloads(search, -warmUpCount, warmUpCount, Long.MAX_VALUE, _ -> {});
+    runWorkloads(search, listSeeds(-warmUpCount, warmUpCount), Long.MAX_VALUE, _ -> {});
     List<WorkloadSearch.Outcome> outcomes = new ArrayList<>();
     runWorkloads(
-        search,
-        firstSeed,
-        workloadCount,
-        limitNanos,
+        search, selectedSeeds.isEmpty() ? listSeeds(firstSeed, workloadCount) : selectedSeeds, limitNanos,
         outcome -> {
           outcomes.add(outcome);
           printOutcome(output, search, outcome, limitNanos);
@@ -92,8 +92,7 @@ public final class SearchCommand implements Callable<Integer> {
         outcomes.stream().filter(outcome -> !outcome.listSlowSteps(limitNanos).isEmpty()).count();
     long failedCount = outcomes.stream().filter(outcome -> outcome.failure() != null).count();
     output.printf(
-        "workloads=%d steps=%d over_limit=%d failed=%d seconds=%d%n",
-        workloadCount,
+        "workloads=%d steps=%d over_limit=%d failed=%d seconds=%d%n", outcomes.size(),
         outcomes.stream().mapToLong(WorkloadSearch.Outcome::stepCount).sum(),
         slowCount,
         failedCount,
@@ -101,21 +100,22 @@ public final class SearchCommand implements Callable<Integer> {
     return slowCount + failedCount == 0 ? 0 : 1;
   }
 
-  /** Passes the outcomes to {@code consumer} one at a time, as they complete. */
+  private static List<Long> listSeeds(long first, int count) {
+return LongStream.range(first, first + count).boxed().toList();
+}
+
+/** Passes the outcomes to {@code consumer} one at a time, as they complete. */
   private void runWorkloads(
       WorkloadSearch search,
-      long seed,
-      int count,
-      long limitNanos,
+      List<Long> seeds, long limitNanos,
       Consumer<WorkloadSearch.Outcome> consumer)
       throws InterruptedException, ExecutionException {
     try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
       var completed = new ExecutorCompletionService<WorkloadSearch.Outcome>(executor);
-      LongStream.range(seed, seed + count)
-          .forEach(next -> {
+      seeds.forEach(next -> {
             var _ = completed.submit(() -> search.runWorkload(next, limitNanos));
           });
-      for (int index = 0; index < count; index++) {
+      for (int index = 0; index < seeds.size(); index++) {
         consumer.accept(completed.take().get());
       }
     }
