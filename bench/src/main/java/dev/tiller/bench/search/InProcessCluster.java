@@ -81,7 +81,11 @@ final class InProcessCluster implements PlannerPool {
   private final ArrayDeque<Runnable> localTasks = new ArrayDeque<>();
   private Tip tip;
   private Controller controller;
+
+  // The leader's applied state shares its structure with the tip; a follower's does not.
   private ClusterState applied;
+  private ClusterState followerState;
+
   private long nowMs;
   private int droppedEntryCount;
   private long remainingEffortUs;
@@ -93,6 +97,7 @@ final class InProcessCluster implements PlannerPool {
       Function<String, TaskBehavior> findBehavior) {
     this.recorder = recorder;
     applied = checkpoint.state();
+    followerState = applied;
     nowMs = checkpoint.nowMs();
     random = new SplittableRandom(seed);
     planner = new Planner(random.split(), Effort.UNLIMITED);
@@ -251,7 +256,7 @@ final class InProcessCluster implements PlannerPool {
         recorder.measureOtherCall(
             "planner",
             evaluation.getJobName(),
-            () -> requireNonNull(planner.createPlan(applied, evaluation, nowMs * 1_000_000)));
+            () -> requireNonNull(planner.createPlan(followerState, evaluation, nowMs * 1_000_000)));
     remainingEffortUs -= PLAN_US;
     if (plan.getWorkerIdsCount() < evaluation.getTaskCount()) {
       boolean matchesRegexp =
@@ -269,9 +274,10 @@ final class InProcessCluster implements PlannerPool {
         recorder.measureOtherCall(
             "follower_apply",
             bytes.length + " bytes",
-            () -> EntryApplier.applyEntry(applied, bytes));
+            () -> EntryApplier.applyEntry(followerState, bytes));
     checkState(outcome instanceof EntryApplier.Applied, "an entry did not apply: %s", outcome);
-    applied = outcome.state();
+    followerState = outcome.state();
+    applied = tip.getState();
     for (Incident incident : applied.getIncidents()) {
       checkState(
           incident.getKind() == Incident.Kind.DUPLICATE_WORKER,

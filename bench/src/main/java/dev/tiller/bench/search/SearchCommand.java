@@ -44,10 +44,14 @@ public final class SearchCommand implements Callable<Integer> {
   @Option(names = "--workloads", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   private int workloadCount = 1_000;
 
-  @Option(names = "--only", paramLabel = "SEED", split = ",", description = "Run these workloads instead.")
- private List<Long> selectedSeeds = new ArrayList<>();
+  @Option(
+      names = "--only",
+      paramLabel = "SEED",
+      split = ",",
+      description = "Run these workloads instead.")
+  private List<Long> selectedSeeds = new ArrayList<>();
 
-@Option(
+  @Option(
       names = "--warm-up",
       paramLabel = "N",
       description = "Workloads that run first, unmeasured. Default: ${DEFAULT-VALUE}.")
@@ -82,7 +86,9 @@ public final class SearchCommand implements Callable<Integer> {
     runWorkloads(search, listSeeds(-warmUpCount, warmUpCount), Long.MAX_VALUE, _ -> {});
     List<WorkloadSearch.Outcome> outcomes = new ArrayList<>();
     runWorkloads(
-        search, selectedSeeds.isEmpty() ? listSeeds(firstSeed, workloadCount) : selectedSeeds, limitNanos,
+        search,
+        selectedSeeds.isEmpty() ? listSeeds(firstSeed, workloadCount) : selectedSeeds,
+        limitNanos,
         outcome -> {
           outcomes.add(outcome);
           printOutcome(output, search, outcome, limitNanos);
@@ -92,7 +98,8 @@ public final class SearchCommand implements Callable<Integer> {
         outcomes.stream().filter(outcome -> !outcome.listSlowSteps(limitNanos).isEmpty()).count();
     long failedCount = outcomes.stream().filter(outcome -> outcome.failure() != null).count();
     output.printf(
-        "workloads=%d steps=%d over_limit=%d failed=%d seconds=%d%n", outcomes.size(),
+        "workloads=%d steps=%d over_limit=%d failed=%d seconds=%d%n",
+        outcomes.size(),
         outcomes.stream().mapToLong(WorkloadSearch.Outcome::stepCount).sum(),
         slowCount,
         failedCount,
@@ -101,20 +108,21 @@ public final class SearchCommand implements Callable<Integer> {
   }
 
   private static List<Long> listSeeds(long first, int count) {
-return LongStream.range(first, first + count).boxed().toList();
-}
+    return LongStream.range(first, first + count).boxed().toList();
+  }
 
-/** Passes the outcomes to {@code consumer} one at a time, as they complete. */
+  /** Passes the outcomes to {@code consumer} one at a time, as they complete. */
   private void runWorkloads(
       WorkloadSearch search,
-      List<Long> seeds, long limitNanos,
+      List<Long> seeds,
+      long limitNanos,
       Consumer<WorkloadSearch.Outcome> consumer)
       throws InterruptedException, ExecutionException {
     try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
       var completed = new ExecutorCompletionService<WorkloadSearch.Outcome>(executor);
       seeds.forEach(next -> {
-            var _ = completed.submit(() -> search.runWorkload(next, limitNanos));
-          });
+        var _ = completed.submit(() -> search.runWorkload(next, limitNanos));
+      });
       for (int index = 0; index < seeds.size(); index++) {
         consumer.accept(completed.take().get());
       }

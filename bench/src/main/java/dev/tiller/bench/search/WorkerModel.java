@@ -1,5 +1,9 @@
 package dev.tiller.bench.search;
 
+import static dev.tiller.server.gateway.BatchWeights.MAX_BATCH_WEIGHT;
+import static dev.tiller.server.gateway.BatchWeights.REGISTRATION_WEIGHT;
+import static dev.tiller.server.gateway.BatchWeights.REPORT_WEIGHT;
+
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.Registration;
 import dev.tiller.core.model.Slot;
@@ -46,11 +50,6 @@ final class WorkerModel {
   private record DueReport(long atMs, long order, Node node, Task task, TaskReport report) {}
 
   private static final int RENEWAL_INTERVAL_MS = 2_000;
-
-  /** As in the gateway, where a renewal and a report weigh 1. */
-  private static final int MAX_BATCH_WEIGHT = 1_000;
-
-  private static final int REGISTRATION_WEIGHT = 8;
 
   private final List<Node> nodes = new ArrayList<>();
   private final Map<String, Node> nodesByName = new HashMap<>();
@@ -148,7 +147,7 @@ final class WorkerModel {
             WorkerReports.newBuilder()
                 .setSession(createSession(task.getWorkerId(), task.getIncarnation()))
                 .addReports(due.report()));
-        weight++;
+        weight += REPORT_WEIGHT;
       }
     }
     return weight == 0 ? null : Command.newBuilder().setWorkerBatch(batch).build();

@@ -5,7 +5,6 @@ import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.scheduler.Fit;
-import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
@@ -109,13 +108,12 @@ sealed interface JobStrategy {
 
     @Override
     public Departure getDrainDeparture(ClusterState state, WorkerState worker) {
-      for (AssignedSlot assigned : worker.slots()) {
-        JobState job = state.findVisibleJob(assigned.jobName());
-        if (job == null || job.getSpec().getType() != JobType.SYSTEM) {
-          return Departure.AT_DEADLINE;
-        }
-      }
-      return Departure.NOW;
+      boolean hasOtherTask =
+          worker.hasTask((jobName, _) -> {
+            JobState job = state.findVisibleJob(jobName);
+            return job == null || job.getSpec().getType() != JobType.SYSTEM;
+          });
+      return hasOtherTask ? Departure.AT_DEADLINE : Departure.NOW;
     }
 
     @Override

@@ -38,7 +38,9 @@ final class LeaseMonitor {
   private static final int EXPIRY_COST = 64;
 
   /** Bounds a step. The next step continues with the worker's other slots. */
-  private static final int MAX_LOST_SLOTS_PER_TRANSACTION = 128;
+  private static final int MAX_LOST_SLOTS_PER_TRANSACTION = 64;
+
+  private static final int WRITE_WORK_PER_STEP = Work.MILLISECOND / 2;
 
   private final Tip tip;
   private final JobQueue queue;
@@ -91,7 +93,10 @@ final class LeaseMonitor {
   @SuppressWarnings("ReferenceEquality")
   boolean expireLeases() {
     int budget = SCANNED_WORKERS_PER_STEP;
-    for (; budget > 0 && unscannedCount > 0 && !tip.isEntryFull(); budget--) {
+    long workLimit = tip.getWork() + WRITE_WORK_PER_STEP;
+    for (;
+        budget > 0 && tip.getWork() < workLimit && unscannedCount > 0 && !tip.isEntryFull();
+        budget--) {
       WorkerState worker = tip.getState().findWorker(nextWorkerId);
       if (worker != null && isOverdue(worker)) {
         budget -= EXPIRY_COST + worker.getSlotCount();
@@ -151,9 +156,7 @@ final class LeaseMonitor {
 
   private static boolean hasRetiredTask(WorkerState worker) {
     return worker.worker().getRetiredIncarnationsCount() > 0
-        && worker.slots().stream()
-            .flatMap(assigned -> Slots.getLiveTasks(assigned.slot()).stream())
-            .anyMatch(task -> task.getIncarnation() != worker.incarnation());
+        && worker.hasTask((_, slot) -> slot.getTask().getIncarnation() != worker.incarnation());
   }
 
   /** Returns whether the worker may have further tasks to end. */

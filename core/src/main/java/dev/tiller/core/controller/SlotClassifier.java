@@ -268,6 +268,9 @@ final class SlotClassifier {
     if (worker == null || !reachable) {
       return flags;
     }
+    if (!isTarget) {
+      work += Work.estimateMatch(version.getSpec().getPlacement());
+    }
     Departure departure = worker.isDraining() ? strategy.getDrainDeparture(state, worker) : null;
     long move = 0;
     if (departure == Departure.NOW || departure == Departure.WITHIN_BUDGET) {

@@ -19,7 +19,7 @@ public final class Work {
 
   private static final int RECORD_WRITE = 30;
   private static final int RENEWAL = 3;
-  private static final int REGEXP_MATCH = 30;
+  private static final int REGEXP_MATCH = 100;
   private static final int BYTES_PER_UNIT = 64;
   private static final int COMPARISONS_PER_UNIT = 16;
 

@@ -33,6 +33,9 @@ final class WorkerCommands {
   private final Int2LongMap requestIdsByWorker = new Int2LongOpenHashMap();
   private final Int2LongMap reportedDuplicatesByWorker = new Int2LongOpenHashMap();
 
+  // Each search for a free id continues the previous one.
+  private int freeIdCursor;
+
   WorkerCommands(Tip tip, TaskReports taskReports) {
     this.tip = tip;
     this.taskReports = taskReports;
@@ -179,10 +182,10 @@ final class WorkerCommands {
 
   private Worker.Builder createWorker() {
     ClusterState state = tip.getState();
-    // Ids are dense unless a worker was removed, so the search usually ends at once.
+    // Ids are dense unless a worker was removed. Then one below the count is free.
     int workerId = state.getWorkers().size();
     while (state.findWorker(workerId) != null) {
-      workerId--;
+      workerId = Math.floorMod(freeIdCursor++, state.getWorkers().size());
     }
     return Worker.newBuilder().setId(workerId).setPrecedingTaskId(state.getLastTaskId());
   }

@@ -7,7 +7,6 @@ import dev.tiller.core.model.Resources;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.model.WorkerInfo;
-import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.WorkerUsage;
 import org.jspecify.annotations.Nullable;
@@ -66,12 +65,7 @@ public final class Fit {
 
   /** Returns whether a slot of the job other than {@code slotIndex} is live on the worker. */
   public static boolean hasOtherSlot(WorkerState worker, String jobName, int slotIndex) {
-    for (AssignedSlot assigned : worker.slots()) {
-      if (assigned.jobName().equals(jobName) && assigned.slot().getIndex() != slotIndex) {
-        return true;
-      }
-    }
-    return false;
+    return worker.hasTask((name, slot) -> name.equals(jobName) && slot.getIndex() != slotIndex);
   }
 
   public static WorkerUsage getDemand(Resources resources) {

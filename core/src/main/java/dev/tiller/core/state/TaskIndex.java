@@ -3,6 +3,7 @@ package dev.tiller.core.state;
 import dev.tiller.core.model.Slot;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,8 @@ sealed interface TaskIndex {
       int shift);
 
   Branch toBranch(int shift);
+
+  boolean hasEntry(BiPredicate<String, Slot> test);
 
   default WorkerUsage sumUsage() {
     int[] usages = getUsages();
@@ -97,6 +100,16 @@ sealed interface TaskIndex {
     @Override
     public Leaf findLeaf(long taskId, int shift) {
       return this;
+    }
+
+    @Override
+    public boolean hasEntry(BiPredicate<String, Slot> test) {
+      for (int index = 0; index < slots.length; index++) {
+        if (test.test(jobNames[index], slots[index])) {
+          return true;
+        }
+      }
+      return false;
     }
 
     /** Returns the first position of {@code slot}, or -1. */
@@ -262,6 +275,11 @@ sealed interface TaskIndex {
     @Override
     public Branch toBranch(int shift) {
       return this;
+    }
+
+    @Override
+    public boolean hasEntry(BiPredicate<String, Slot> test) {
+      return Arrays.stream(children).anyMatch(child -> child.hasEntry(test));
     }
   }
 }

@@ -8,6 +8,7 @@ import dev.tiller.core.model.WorkerInfo;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's record, the slots that have a live task on it, and their derived usage. Immutable. */
@@ -130,6 +131,11 @@ public final class WorkerState {
           }
         });
     return slots;
+  }
+
+  /** Tests the job's name and the slot of each live task, until one passes. */
+  public boolean hasTask(BiPredicate<String, Slot> test) {
+    return tasks.hasEntry(test);
   }
 
   public int getSlotCount() {

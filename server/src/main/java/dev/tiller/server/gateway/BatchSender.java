@@ -1,5 +1,9 @@
 package dev.tiller.server.gateway;
 
+import static dev.tiller.server.gateway.BatchWeights.MAX_BATCH_WEIGHT;
+import static dev.tiller.server.gateway.BatchWeights.REGISTRATION_WEIGHT;
+import static dev.tiller.server.gateway.BatchWeights.REPORT_WEIGHT;
+
 import com.google.common.collect.Iterables;
 import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.model.WorkerReports;
@@ -20,12 +24,12 @@ import java.util.function.Supplier;
  */
 final class BatchSender {
   private static final int MAX_BATCHES_IN_FLIGHT = 4;
-  private static final int MAX_BATCH_WEIGHT = 1000;
+
+  /** Applies instead behind a full batch, when waiting would not make the next one larger. */
+  private static final int MAX_FULL_BATCHES_IN_FLIGHT = 16;
 
   /** The rest of a batch is left to reports, so that renewals cannot starve them. */
   private static final int MAX_RENEWAL_WEIGHT = 800;
-
-  private static final int REGISTRATION_WEIGHT = 8;
 
   /** A change of status rewrites the worker's attributes, and a batch must fit in one entry. */
   private static final int ATTRIBUTE_BYTES_PER_WEIGHT = 1024;
@@ -46,6 +50,7 @@ final class BatchSender {
   private final SequencedSet<Session> renewalQueue = new LinkedHashSet<>();
   private final SequencedSet<Session> reportQueue = new LinkedHashSet<>();
   private int inFlightCount;
+  private boolean lastBatchFull;
   private boolean urgent;
   private long flushedNanos;
 
@@ -88,7 +93,8 @@ final class BatchSender {
   }
 
   private void flush() {
-    while (urgent && inFlightCount < MAX_BATCHES_IN_FLIGHT) {
+    while (urgent
+        && inFlightCount < (lastBatchFull ? MAX_FULL_BATCHES_IN_FLIGHT : MAX_BATCHES_IN_FLIGHT)) {
       flushedNanos = host.readNanos();
       sendBatch(stateSupplier.get());
       urgent = !renewalQueue.isEmpty() || !reportQueue.isEmpty();
@@ -103,8 +109,14 @@ final class BatchSender {
       weight += addRenewal(renewalQueue.removeFirst(), state, batch, renewals);
     }
     while (weight < MAX_BATCH_WEIGHT && !reportQueue.isEmpty()) {
-      weight += addReports(reportQueue.removeFirst(), state, batch);
+      weight +=
+          addReports(
+              reportQueue.removeFirst(),
+              state,
+              batch,
+              Math.ceilDiv(MAX_BATCH_WEIGHT - weight, REPORT_WEIGHT));
     }
+    lastBatchFull = weight >= MAX_RENEWAL_WEIGHT;
     if (weight == 0) {
       return;
     }
@@ -159,7 +171,8 @@ final class BatchSender {
   }
 
   /** Returns the weight that was added. */
-  private int addReports(Session session, ClusterState state, WorkerBatch.Builder batch) {
+  private int addReports(
+      Session session, ClusterState state, WorkerBatch.Builder batch, int maxCount) {
     // Reports of an incarnation that was superseded still free its slots early.
     WorkerState current = session.findWorker(state);
     WorkerState named =
@@ -169,12 +182,12 @@ final class BatchSender {
       return 0;
     }
     WorkerReports.Builder reports = WorkerReports.newBuilder().setSession(session.toMessage(named));
-    Iterables.limit(Iterables.consumingIterable(session.reports.values()), MAX_BATCH_WEIGHT)
+    Iterables.limit(Iterables.consumingIterable(session.reports.values()), maxCount)
         .forEach(reports::addReports);
     batch.addReports(reports);
     if (!session.reports.isEmpty()) {
       reportQueue.add(session);
     }
-    return reports.getReportsCount();
+    return reports.getReportsCount() * REPORT_WEIGHT;
   }
 }

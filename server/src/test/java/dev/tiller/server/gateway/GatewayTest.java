@@ -9,6 +9,7 @@ import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.model.WorkerInfo;
+import dev.tiller.core.model.WorkerReports;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.TransactionApplier;
 import dev.tiller.protocol.wire.GatewayMessage;
@@ -17,6 +18,7 @@ import dev.tiller.protocol.wire.TaskReports;
 import dev.tiller.protocol.wire.WorkerMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
@@ -75,10 +77,17 @@ class GatewayTest implements GatewayHost {
     assertThat(batches.get(sentCount).getRenewalsList())
         .singleElement()
         .satisfies(session -> assertThat(session.getWorkerId()).isEqualTo(1000));
-    for (int count = 0; count < 100 && !batchesInFlight.isEmpty(); count++) {
+    for (int count = 0; count < 200 && !batchesInFlight.isEmpty(); count++) {
       applyOldestBatch();
     }
-    assertThat(batches.stream().mapToInt(WorkerBatch::getReportsCount).sum()).isEqualTo(1000);
+    IntSummaryStatistics reportCounts =
+        batches.stream()
+            .mapToInt(batch ->
+                batch.getReportsList().stream().mapToInt(WorkerReports::getReportsCount).sum())
+            .summaryStatistics();
+    assertThat(reportCounts.getSum()).isEqualTo(30_000);
+    assertThat(reportCounts.getMax())
+        .isEqualTo(BatchWeights.MAX_BATCH_WEIGHT / BatchWeights.REPORT_WEIGHT);
   }
 
   private Connection connectWorker(int workerId) {
