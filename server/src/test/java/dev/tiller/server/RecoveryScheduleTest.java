@@ -128,7 +128,10 @@ class RecoveryScheduleTest {
           .hasMessageContaining("rolled back");
       script.submitJob(3, "later");
       script.assertJobs(List.of(2, 3), "acknowledged", "later");
-      script.wipeAndRestart(1);
+      script.killServers(1);
+      assertThatThrownBy(() -> script.startServers(1)).hasMessageContaining("rolled back");
+      MoreFiles.deleteRecursively(dataDirectory);
+      script.startServers(1);
       script.assertJobs(List.of(1), "acknowledged", "later");
     }
   }

@@ -48,6 +48,9 @@ public final class RaftAdmin {
       if (storage.getStatus() == DiskStatus.DAMAGED) {
         throw new IOException("the disk cannot be trusted, because " + storage.getDamage());
       }
+      if (!storage.getFork().isEmpty()) {
+        throw new IOException("the disk cannot be trusted, because " + storage.getFork());
+      }
       if (storage.getStatus() == DiskStatus.FOUNDING) {
         throw new IOException("the disk cannot be trusted, because the server has never run");
       }

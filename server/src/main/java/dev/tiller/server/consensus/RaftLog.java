@@ -229,6 +229,10 @@ public final class RaftLog implements ReplicatedLog {
                 options.segmentBytes(),
                 options.random(),
                 environment.getExecutor(LogThread.SEGMENTS)));
+    if (!opened.getFork().isEmpty()) {
+      opened.close();
+      throw new IncompatibleDataException(RecoveryText.describeFork(opened.getFork()));
+    }
     for (Peer stored : Peers.listPeers(RaftAdmin.findNewestMembership(opened.readStoredState()))) {
       if (stored.getId() == self.getId()
           && !stored.getAddress().equals(self.getAddress())

@@ -187,8 +187,21 @@ final class RaftSession {
           context.feed.queueCall(() -> result.complete(finished));
         }
       }
-      case Action.Halt(var reason) -> context.environment.failServer(reason);
+      case Action.Halt(var reason) -> haltServer(reason);
     }
+  }
+
+  /** A restart must not let the fork serve again until it next meets a peer. */
+  private void haltServer(String reason) {
+    context.runOnDisk(
+        LogThread.WRITER,
+        () -> {
+          try {
+            context.storage.recordFork(reason);
+          } finally {
+            context.environment.failServer(RecoveryText.describeFork(reason));
+          }
+        });
   }
 
   private void readEntries(Action.ReadEntries read) {

@@ -40,6 +40,10 @@ final class RecoveryText {
     };
   }
 
+  static String describeFork(String reason) {
+    return reason + "; move its data directory aside, and start it again to rejoin the cluster";
+  }
+
   private static String formatAdvice(RecoveryStatus status) {
     return status.diskStatus() == DiskStatus.UNVERIFIED
         ? "; start the missing servers or, if this disk was not restored from a copy, stop this"

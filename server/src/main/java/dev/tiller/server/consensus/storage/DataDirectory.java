@@ -119,6 +119,15 @@ public final class DataDirectory implements Closeable {
     return metadata.get().getDamage();
   }
 
+  /** Returns why the files are a fork of the cluster's history, or an empty string. */
+  public String getFork() {
+    return metadata.get().getFork();
+  }
+
+  public void recordFork(String reason) throws IOException {
+    metadata.updateMetadata(builder -> builder.setFork(reason));
+  }
+
   public DiskStatus getStatus() {
     if (!getDamage().isEmpty()) {
       return DiskStatus.DAMAGED;
@@ -159,7 +168,7 @@ public final class DataDirectory implements Closeable {
     mark.delete();
     deleteToken();
     metadata.updateMetadata(
-        builder -> builder.clearDamage().clearLegacyIsMembershipForced().setHardState(forced));
+        builder -> builder.clearDamage().clearFork().clearLegacyIsMembershipForced().setHardState(forced));
   }
 
   @Override
