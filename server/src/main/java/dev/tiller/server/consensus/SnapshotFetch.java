@@ -33,6 +33,7 @@ final class SnapshotFetch {
   private int unwrittenChunkCount;
   private boolean isAwaitingChunk;
   private boolean hasLastChunk;
+  private boolean isStored;
   private long requestedNanos;
   private long heardNanos;
   private long progressNanos;
@@ -58,6 +59,11 @@ final class SnapshotFetch {
   /** Completes with true, whatever the outcome. */
   CompletableFuture<Boolean> getEnd() {
     return end;
+  }
+
+  /** Returns whether chunks wait to be written. */
+  boolean isReceiving() {
+    return unwrittenChunkCount > 0 && !isStored && !end.isDone();
   }
 
   long getIndex() {
@@ -141,6 +147,7 @@ final class SnapshotFetch {
         SnapshotInfo snapshot = file.publishSnapshot();
         context.runOnConsensus(() -> {
           logger.info("fetched the snapshot at index={} of serverId={}", index, source.getId());
+          isStored = true;
           onStored.accept(this, snapshot);
         });
       } else {

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,6 +35,9 @@ final class SnapshotInstaller {
   private int pendingLoadCount;
   private String loadFailure = "";
 
+  /** Set once a later snapshot is arriving, which makes the running load useless. */
+  private AtomicBoolean loadCancellation = new AtomicBoolean();
+
   SnapshotInstaller(
       SessionContext context, RaftCore core, Random random, Consumer<SnapshotInfo> onStored) {
     this.context = context;
@@ -49,7 +53,7 @@ final class SnapshotInstaller {
 
   /** Returns whether the listener lacks the snapshot from which the core continues. */
   boolean isLoading() {
-    return pendingLoadCount > 0 || !loadFailure.isEmpty();
+    return pendingLoadCount > 0 || loadCancellation.get() || !loadFailure.isEmpty();
   }
 
   /** Returns why the listener could not load the stored snapshot, or an empty string. */
@@ -86,6 +90,9 @@ final class SnapshotInstaller {
   void handleChunk(SnapshotChunk chunk) {
     if (fetch != null) {
       fetch.handleChunk(chunk);
+      if (pendingLoadCount > 0 && fetch.isReceiving()) {
+        loadCancellation.set(true);
+      }
     }
   }
 
@@ -93,6 +100,9 @@ final class SnapshotInstaller {
   void handleTimers(@Nullable Peer leader, long nowNanos) {
     if (fetch != null) {
       fetch.handleTimers(nowNanos);
+    }
+    if (loadCancellation.get() && pendingLoadCount == 0 && !isFetching()) {
+      startLoad(new CompletableFuture<>());
     }
     if (!loadFailure.isEmpty() && pendingLoadCount == 0 && leader != null) {
       // If every server refuses its snapshot, as after a downgrade, none gets a later one.
@@ -116,10 +126,12 @@ final class SnapshotInstaller {
 
   private void startLoad(CompletableFuture<Boolean> end) {
     pendingLoadCount++;
+    var cancellation = new AtomicBoolean();
+    loadCancellation = cancellation;
     context.runOnDisk(
         LogThread.SNAPSHOTS,
         () -> {
-          Runnable outcome = readSnapshot();
+          Runnable outcome = readSnapshot(cancellation);
           context.runOnConsensus(() -> {
             pendingLoadCount--;
             outcome.run();
@@ -129,16 +141,20 @@ final class SnapshotInstaller {
   }
 
   /** Returns what the consensus thread does next. */
-  private Runnable readSnapshot() throws IOException {
+  private Runnable readSnapshot(AtomicBoolean cancellation) throws IOException {
     SnapshotStore store = context.storage.getSnapshots();
     Snapshot snapshot = store.getLatest();
-    try (InputStream body = store.openBody(snapshot)) {
+    try (InputStream body = store.openBody(snapshot, cancellation::get)) {
       Runnable installation = context.feed.getListener().readSnapshot(body);
       return () -> {
         loadFailure = "";
+        cancellation.set(false);
         context.feed.deliverSnapshot(snapshot.getIndex(), installation);
       };
     } catch (IOException e) {
+      if (cancellation.get()) {
+        return () -> {};
+      }
       logger.error("cannot load the snapshot at index={}", snapshot.getIndex(), e);
       store.preserveLatest();
       return () -> loadFailure = String.valueOf(e.getMessage());

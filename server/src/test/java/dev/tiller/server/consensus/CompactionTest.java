@@ -4,15 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.server.consensus.TestCluster.Server;
 import dev.tiller.server.consensus.storage.DiskHook;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CompactionTest {
   @TempDir Path directory;
@@ -37,7 +41,8 @@ class CompactionTest {
       }
 
       cluster.waitUntil("the deletion of segments", () -> server.listFiles(".log").size() <= 4);
-      assertThat(server.listFiles(".snapshot")).hasSize(1);
+      cluster.waitUntil(
+          "the deletion of snapshots", () -> server.listFiles(".snapshot").size() == 1);
       server.stop();
       server.start();
       cluster.assertConverged();
@@ -126,6 +131,43 @@ class CompactionTest {
       cluster.assertConverged();
       assertThat(follower.listener.loadCount).hasValue(1);
       assertThat(entriesDuringInstallation * 1_000).isGreaterThan(2 << 20);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fetchCancelsTheLoadOfAnOlderSnapshotWhichResumesIfTheFetchFails(boolean failsFetch)
+      throws Exception {
+    try (var cluster = TestCluster.start(directory, 3)) {
+      cluster.assertConverged();
+      Server leader = cluster.awaitLeader();
+      Server follower = cluster.getServersExcept(leader).getFirst();
+      follower.takeSnapshot();
+      follower.stop();
+      cluster.commitValues(10);
+      leader.takeSnapshot();
+      var loadAllowed = new CompletableFuture<Void>();
+      var listener = new RecordingListener();
+      listener.beforeLoad = loadAllowed::join;
+      follower.diskHook =
+          target -> {
+            if (failsFetch && target == DiskHook.Target.SNAPSHOT) {
+              throw new IOException("No space left on device");
+            }
+          };
+      follower.start(listener);
+      long index = leader.log.getStatus().snapshotIndex();
+      cluster.waitUntil("the log", () -> follower.log.getStatus().commitIndex() >= index);
+
+      CompletableFuture<Boolean> fetch = follower.log.fetchSnapshot(leader.getId(), index);
+      // The first chunk arrives meanwhile.
+      Thread.sleep(1_000);
+      loadAllowed.complete(null);
+
+      assertThat(fetch.get()).isTrue();
+      cluster.assertConverged();
+      assertThat(follower.log.getStatus().snapshotIndex() == index).isEqualTo(!failsFetch);
+      assertThat(listener.loadCount).hasValue(1);
     }
   }
 

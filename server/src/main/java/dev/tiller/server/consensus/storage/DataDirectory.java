@@ -167,8 +167,8 @@ public final class DataDirectory implements Closeable {
     HardState forced = RaftCore.forceMembership(readStoredState(), survivors);
     mark.delete();
     deleteToken();
-    metadata.updateMetadata(
-        builder -> builder.clearDamage().clearFork().clearLegacyIsMembershipForced().setHardState(forced));
+    metadata.updateMetadata(builder ->
+        builder.clearDamage().clearFork().clearLegacyIsMembershipForced().setHardState(forced));
   }
 
   @Override

@@ -12,8 +12,10 @@ import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 
@@ -109,9 +111,10 @@ public final class SnapshotStore {
     return new Download(directory.createTemporaryFile(Target.SNAPSHOT));
   }
 
-  public InputStream openBody(Snapshot snapshot) throws IOException {
+  /** A read of the result throws once {@code isCancelled} holds. */
+  public InputStream openBody(Snapshot snapshot, BooleanSupplier isCancelled) throws IOException {
     return new BufferedInputStream(
-        new BodyStream(disk.openFile(snapshot.getName()), snapshot), BUFFER_BYTES);
+        new BodyStream(disk.openFile(snapshot.getName()), snapshot, isCancelled), BUFFER_BYTES);
   }
 
   /**
@@ -202,11 +205,13 @@ public final class SnapshotStore {
 
   private static final class BodyStream extends InputStream {
     private final Disk.File file;
+    private final BooleanSupplier isCancelled;
     private final long endOffset;
     private long offset;
 
-    BodyStream(Disk.File file, Snapshot snapshot) {
+    BodyStream(Disk.File file, Snapshot snapshot, BooleanSupplier isCancelled) {
       this.file = file;
+      this.isCancelled = isCancelled;
       offset = snapshot.bodyOffset();
       endOffset = offset + snapshot.bodyBytes();
     }
@@ -218,6 +223,9 @@ public final class SnapshotStore {
 
     @Override
     public int read(byte[] bytes, int start, int maxLength) throws IOException {
+      if (isCancelled.getAsBoolean()) {
+        throw new InterruptedIOException("the read was cancelled");
+      }
       if (offset == endOffset) {
         return -1;
       }

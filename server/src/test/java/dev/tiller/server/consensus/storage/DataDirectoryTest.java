@@ -240,7 +240,7 @@ class DataDirectoryTest {
 
       SnapshotStore.Snapshot snapshot = storage.getSnapshots().getLatest();
       if (snapshot.getIndex() != 0) {
-        try (InputStream body = storage.getSnapshots().openBody(snapshot)) {
+        try (InputStream body = storage.getSnapshots().openBody(snapshot, () -> false)) {
           assertThat(body).hasBinaryContent(SNAPSHOT_BODY);
         }
       }
