@@ -20,5 +20,10 @@
       <groupId>dev.tiller</groupId>
       <artifactId>tiller-worker</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-launcher</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -317,7 +317,7 @@ class RecoveryTest {
     cluster.healNetwork();
     cluster.network = (_, _, message) -> isRecoveryMessage(message) ? 1 : -1;
     cluster.getServer(1).wipe().start();
-    cluster.runFor(1_000);
+    cluster.runFor(5_000);
     // The last copy is lost, so the cluster must wait for an operator.
     cluster.getServer(2).wipe().start();
     cluster.network = (_, _, _) -> 1;

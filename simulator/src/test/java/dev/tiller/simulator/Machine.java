@@ -67,11 +67,7 @@ final class Machine {
               events.random.split(),
               (address, listener) ->
                   new WorkerSocket(
-                      cluster.network,
-                      this,
-                      cluster.getServerOnHost(address.port()),
-                      thread,
-                      listener),
+                      cluster, this, cluster.getServerOnHost(address.port()), thread, listener),
               supervisor,
               LogReader.EMPTY);
       agent.start();

@@ -10,6 +10,9 @@ import java.util.List;
 
 /** A TCP connection from an agent to a gateway. */
 final class WorkerSocket implements GatewayConnector.Connection {
+  private static final long MAX_RETRANSMIT_NANOS = 120 * EventQueue.SECOND;
+
+  private final Cluster cluster;
   private final Machine machine;
   private final Server server;
   private final SimulatedThread agentThread;
@@ -18,19 +21,22 @@ final class WorkerSocket implements GatewayConnector.Connection {
   private final Network.ByteStream toWorker;
   private final WorkerConnection serverEnd = new ServerEnd();
   private ServerProcess process;
+  private boolean isRetransmitting;
+  private long retransmitNanos = 200 * EventQueue.MILLISECOND;
 
   WorkerSocket(
-      Network network,
+      Cluster cluster,
       Machine machine,
       Server server,
       SimulatedThread agentThread,
       GatewayConnector.Listener listener) {
+    this.cluster = cluster;
     this.machine = machine;
     this.server = server;
     this.agentThread = agentThread;
     this.listener = listener;
-    this.toServer = network.new ByteStream(machine.hostId, server.hostId);
-    this.toWorker = network.new ByteStream(server.hostId, machine.hostId);
+    this.toServer = cluster.network.new ByteStream(machine.hostId, server.hostId);
+    this.toWorker = cluster.network.new ByteStream(server.hostId, machine.hostId);
     toServer.sendPacket(this::acceptConnection);
   }
 
@@ -76,10 +82,22 @@ final class WorkerSocket implements GatewayConnector.Connection {
     toServer.sendPacket(() -> {
       if (process != null && process.equals(server.getProcess())) {
         process.ioThread.deliverTask(delivery);
-      } else if (server.isUp()) {
-        resetConnection();
+      } else if (!isRetransmitting) {
+        isRetransmitting = true;
+        retransmitUntilReset();
       }
     });
+  }
+
+  /** The next process on the machine resets the connection when a retransmission reaches it. */
+  private void retransmitUntilReset() {
+    if (cluster.getServerOnHost(server.hostId).isUp()) {
+      resetConnection();
+    } else if (retransmitNanos < MAX_RETRANSMIT_NANOS) {
+      cluster.events.scheduleAction(
+          retransmitNanos, () -> toServer.sendPacket(this::retransmitUntilReset));
+      retransmitNanos *= 2;
+    }
   }
 
   private void sendToAgent(Runnable delivery) {

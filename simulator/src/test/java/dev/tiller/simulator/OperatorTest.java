@@ -1,0 +1,88 @@
+package dev.tiller.simulator;
+
+import static dev.tiller.simulator.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.core.model.Constraint;
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.Leases;
+import dev.tiller.simulator.TaskChecker.Run;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Forced recovery, restores and changes of the membership, with workers that keep running. */
+class OperatorTest extends DirectedTest {
+  @Test
+  void jobOfALostHistoryStopsBeforeItsSuccessorStartsWithALargerToken() {
+    startCluster(5, 2);
+    List<Server> survivors = cluster.getFollowers().subList(0, 2);
+    Runnable heal =
+        faults.partitionServers(
+            survivors.stream().map(server -> server.hostId).toList(), faults.getHostIds());
+    executeOn(cluster.findLeader(), Jobs.putJob(createJobOn("w0")));
+    awaitRunning("job", 1, 5 * SECOND);
+
+    cluster.maxLeaseMillis = Leases.DEFAULT_LEASE_MILLIS;
+    cluster.operator.forceRecovery(survivors);
+    heal.run();
+    Runnable reconnect = faults.isolateHost(cluster.machines.getFirst().hostId);
+    assertThat(getJob("job")).isNull();
+    execute(Jobs.putJob(createJobOn("w1")));
+    cluster.runUntil("the second start", 60 * SECOND, () -> getRuns("job").size() == 2);
+    reconnect.run();
+
+    Run lost = getRuns("job").getFirst();
+    Run successor = getRuns("job").getLast();
+    assertThat(lost.stopNanos).isPositive().isLessThan(successor.startNanos);
+    assertThat(successor.launch.getTaskId()).isGreaterThan(lost.launch.getTaskId());
+  }
+
+  @Test
+  void restoredClusterRunsTheJobsOfItsBackupOnly() {
+    startCluster(3, 2);
+    runJob(Jobs.createService("kept", 2));
+    long backupIndex = cluster.committedLog.getLastIndex();
+    runJob(Jobs.createService("lost", 2));
+
+    cluster.maxLeaseMillis = Leases.DEFAULT_LEASE_MILLIS;
+    cluster.operator.restoreBackup(backupIndex);
+    cluster.runUntilSettled();
+    assertThat(getRunning("kept")).hasSize(2);
+    assertThat(getRunning("lost")).isEmpty();
+  }
+
+  @Test
+  void everyServerIsReplacedWithoutStoppingATask() {
+    startCluster(3, 3);
+    runJob(Jobs.createService("service", 6));
+    requireAllLeases();
+    for (Server founder : List.copyOf(cluster.servers)) {
+      cluster.operator.addServer(0, true);
+      cluster.runUntilSettled();
+      cluster.operator.removeServer(founder);
+      cluster.runUntilSettled();
+      founder.destroyMachine();
+    }
+    cluster.runFor(30 * SECOND);
+
+    assertThat(getRuns("service")).hasSize(6).allMatch(Run::isRunning);
+  }
+
+  @Test
+  void newDirectoryBecomesAVoterWithoutAddServer() {
+    startCluster(3, 2);
+    cluster.operator.replaceDirectory(getFollower());
+    cluster.runUntilSettled();
+    cluster.runFor(SECOND);
+
+    Server leader = cluster.findLeader();
+    leader.crashProcess(true);
+    awaitOtherLeader(leader, SECOND);
+    leader.start();
+  }
+
+  private static JobSpec.Builder createJobOn(String workerName) {
+    return Jobs.addConstraint(
+        Jobs.createService("job", 1), "name", Constraint.Operator.EQUAL, workerName);
+  }
+}
