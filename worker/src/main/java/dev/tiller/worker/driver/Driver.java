@@ -39,6 +39,9 @@ public interface Driver {
    */
   void updateFiles(long taskId, List<InlineFile> files, List<String> signals);
 
+  /** Deletes the slot volumes with these ids, if they exist. */
+  void deleteVolumes(List<Long> volumeIds);
+
   /** Forgets a task that has ended. */
   void releaseTask(long taskId);
 }

@@ -124,6 +124,11 @@ public final class TaskSupervisor implements Driver {
   }
 
   @Override
+  public void deleteVolumes(List<Long> volumeIds) {
+    runtime.deleteVolumes(volumeIds);
+  }
+
+  @Override
   public void releaseTask(long taskId) {
     SupervisedTask task = tasks.get(taskId);
     if (task != null && task.process == null) {

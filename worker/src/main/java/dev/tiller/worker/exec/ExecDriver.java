@@ -13,6 +13,7 @@ import dev.tiller.worker.supervisor.SupervisorProcess;
 import dev.tiller.worker.supervisor.WorkerDirectory;
 import dev.tiller.worker.wire.Attached;
 import dev.tiller.worker.wire.CgroupSettings;
+import dev.tiller.worker.wire.DeleteVolumes;
 import dev.tiller.worker.wire.EndTask;
 import dev.tiller.worker.wire.ExecSettings;
 import dev.tiller.worker.wire.SupervisorEvent;
@@ -187,6 +188,13 @@ public final class ExecDriver implements Driver, AutoCloseable {
                     .setTaskId(taskId)
                     .addAllFiles(files)
                     .addAllSignals(signals)));
+  }
+
+  @Override
+  public void deleteVolumes(List<Long> volumeIds) {
+    sendRequest(
+        SupervisorRequest.newBuilder()
+            .setDeleteVolumes(DeleteVolumes.newBuilder().addAllVolumeIds(volumeIds)));
   }
 
   @Override

@@ -45,6 +45,9 @@ public final class SimulatedRuntime implements TaskRuntime {
     return new SimulatedProcess(launch, listener);
   }
 
+  @Override
+  public void deleteVolumes(List<Long> volumeIds) {}
+
   /** Simulated tasks run on the supervisor's own loop, so none can outlive it. */
   @Override
   public void armWatchdog(long deadlineNanos) {}

@@ -26,7 +26,11 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +58,8 @@ public final class SupervisorProcess implements TaskRuntime {
   private final ExecutorEventLoop loop =
       new ExecutorEventLoop(new DefaultEventExecutor(), Linux::readBootNanos);
   private final TaskSupervisor tasks = new TaskSupervisor(loop, this);
+  private final Set<Long> volumeIdsToDelete = ConcurrentHashMap.newKeySet();
+  private final Semaphore collectionRequests = new Semaphore(0);
 
   // Confined to the loop.
   private ExecSettings settings = ExecSettings.getDefaultInstance();
@@ -89,6 +95,12 @@ public final class SupervisorProcess implements TaskRuntime {
   @Override
   public TaskProcess createProcess(TaskLaunch launch, ProcessListener listener) {
     return new TaskExecution(new TaskContext(launch, settings, directory), services, listener);
+  }
+
+  @Override
+  public void deleteVolumes(List<Long> volumeIds) {
+    volumeIdsToDelete.addAll(volumeIds);
+    collectionRequests.release();
   }
 
   @Override
@@ -146,6 +158,7 @@ public final class SupervisorProcess implements TaskRuntime {
         UpdateFiles update = request.getUpdateFiles();
         tasks.updateFiles(update.getTaskId(), update.getFilesList(), update.getSignalsList());
       }
+      case DELETE_VOLUMES -> tasks.deleteVolumes(request.getDeleteVolumes().getVolumeIdsList());
       case RELEASE_TASK_ID -> tasks.releaseTask(request.getReleaseTaskId());
       case EXIT -> Runtime.getRuntime().halt(0);
       case KIND_NOT_SET -> logger.warn("ignoring a request of an unknown kind");
@@ -207,12 +220,17 @@ public final class SupervisorProcess implements TaskRuntime {
   private void collectDirectories() {
     while (true) {
       try {
+        for (long volumeId : List.copyOf(volumeIdsToDelete)) {
+          volumeIdsToDelete.remove(volumeId);
+          directory.deleteSlotVolumes(volumeId);
+        }
         services.collector().deleteOldDirectories(Instant.now());
         services.downloadCache().deleteOldEntries(Instant.now());
       } catch (IOException | RuntimeException e) {
-        logger.warn("cannot collect task directories: {}", e.toString());
+        logger.warn("cannot delete old directories: {}", e.toString());
       }
-      Uninterruptibles.sleepUninterruptibly(COLLECTION_INTERVAL);
+      var _ = Uninterruptibles.tryAcquireUninterruptibly(collectionRequests, COLLECTION_INTERVAL);
+      collectionRequests.drainPermits();
     }
   }
 }

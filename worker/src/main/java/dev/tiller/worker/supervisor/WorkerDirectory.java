@@ -4,6 +4,7 @@ import dev.tiller.protocol.tls.PrivateFiles;
 import dev.tiller.protocol.wire.TaskLaunch;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -63,12 +64,24 @@ public record WorkerDirectory(Path root) {
     return root.resolve("cache");
   }
 
+  /** The job's name keeps apart the volumes of two clusters, whose ids may be equal. */
   Path getSlotVolumesDirectory(TaskLaunch launch) {
-    return getVolumesDirectory().resolve(formatSlot(launch));
+    return getVolumesDirectory().resolve(formatJobName(launch) + "." + launch.getVolumeId());
+  }
+
+  void deleteSlotVolumes(long volumeId) throws IOException {
+    try (DirectoryStream<Path> paths =
+        Files.newDirectoryStream(getVolumesDirectory(), "*." + volumeId)) {
+      for (Path path : paths) {
+        Directories.deleteTree(path);
+      }
+    }
   }
 
   Path getLogDirectory(TaskLaunch launch) {
-    return getLogsDirectory().resolve(formatSlot(launch) + "." + launch.getTaskId());
+    return getLogsDirectory()
+        .resolve(
+            "%s.%s.%s".formatted(formatJobName(launch), launch.getSlotIndex(), launch.getTaskId()));
   }
 
   void createLogDirectory(TaskLaunch launch) throws IOException {
@@ -100,8 +113,8 @@ public record WorkerDirectory(Path root) {
     return root.resolve("volumes");
   }
 
-  private static String formatSlot(TaskLaunch launch) {
-    return launch.getJobName().replace('/', '+') + "." + launch.getSlotIndex();
+  private static String formatJobName(TaskLaunch launch) {
+    return launch.getJobName().replace('/', '+');
   }
 
   /** Returns the supervisor's JVM. It must be called from another process. */
