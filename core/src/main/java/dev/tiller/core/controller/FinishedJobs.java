@@ -2,6 +2,7 @@ package dev.tiller.core.controller;
 
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobWrite;
+import dev.tiller.core.model.Slot;
 import dev.tiller.core.state.JobLinks.Relation;
 import dev.tiller.core.state.JobState;
 import java.util.Comparator;
@@ -74,7 +75,8 @@ final class FinishedJobs {
     if (isAwaited(name) || isLastChild(name)) {
       // Its next pass adds it again.
       queue.markDirtyAfter(name, RECHECK_MILLIS);
-    } else if (job.slots().size() <= JobEdit.MAX_SLOT_COUNT) {
+    } else if (job.slots().size() <= JobEdit.MAX_SLOT_COUNT
+        && job.slots().toList().stream().noneMatch(Slot::hasVolume)) {
       tip.commitTransaction(write.setDeleteJob(true));
     } else {
       tip.commitTransaction(write.setJob(job.job().toBuilder().setPurged(true)));

@@ -286,7 +286,7 @@ final class Holds {
       WorkerState worker = tip.getState().findWorker(workerId);
       if (allowedCount == 0
           || worker == null
-          || !job.acceptsWorker(tip.getState(), worker)
+          || !job.acceptsWorker(tip, worker)
           || !job.request.mayUseWorker().test(workerId)
           || worker.worker().getHold().getAwaitedTaskCount() > 0
           || worker.worker().getHold().getJobName().equals(job.name)) {

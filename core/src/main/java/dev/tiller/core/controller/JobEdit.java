@@ -5,12 +5,12 @@ import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Resources;
 import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.SlotVolume;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
-import dev.tiller.core.model.WorkerInfo;
+import dev.tiller.core.model.Volumes;
 import dev.tiller.core.scheduler.Fit;
-import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.WorkerUsage;
@@ -101,7 +101,8 @@ final class JobEdit {
     Task current = slot.getTask();
     WorkerState worker = findWorker(current.getWorkerId(), false);
     if (worker == null
-        || mustLeave(worker.id())
+        || mustLeave(slot, worker.id())
+        || !keepsStaticPorts(current, version.getSpec())
         || liveTasks.size() >= MAX_LIVE_TASKS_PER_SLOT
         || !isOnCurrentIncarnation(liveTasks, worker)) {
       return false;
@@ -115,9 +116,24 @@ final class JobEdit {
   }
 
   /** Returns whether a slot on the worker must ask for another. The placer may still choose it. */
-  boolean mustLeave(int workerId) {
+  boolean mustLeave(@Nullable Slot slot, int workerId) {
     WorkerState worker = tip.getState().findWorker(workerId);
-    return worker != null && Fit.isFaulty(worker) && !goal.strategy().hasSlotPerWorker();
+    return worker != null
+        && Fit.isFaulty(worker)
+        && !goal.strategy().hasSlotPerWorker()
+        && !goal.isPinned(slot);
+  }
+
+  /**
+   * Otherwise the slot would hold two sets of ports, and free one without a change of its usage.
+   */
+  private boolean keepsStaticPorts(Task task, JobSpec spec) {
+    JobVersion old = job.findRevision(task.getRevision());
+    return (old == null ? JobSpec.getDefaultInstance() : old.getSpec())
+        .getTask()
+        .getResources()
+        .getStaticPortsList()
+        .equals(spec.getTask().getResources().getStaticPortsList());
   }
 
   /** Adds a task to a slot that has no live task. Returns false if it does not fit the worker. */
@@ -154,6 +170,7 @@ final class JobEdit {
             + (worker != null && readsSlots ? worker.getSlotCount() : 0));
     if (worker == null
         || !Fit.isPlaceable(worker)
+        || (goal.isPinned(slot, spec) && !Volumes.isOnWorker(slot, worker.info()))
         || !Fit.matchesPlacement(worker.info(), spec.getPlacement())
         || (needsCapacity && !Fit.hasCapacity(worker, resources, replaced))
         || (needsCapacity && placer.isReserved(worker, job))
@@ -173,10 +190,14 @@ final class JobEdit {
             .setLeaseMs(spec.getTask().getLeaseMs())
             .setExtra(isExtra(slot.getIndex()))
             .setRequestedAtMs(getRequestTimeMillis(slot, version));
-    if (!assignPorts(task, worker, replaced, resources.getPortNamesCount())) {
+    if (!Ports.assignPorts(task, worker, replaced, resources)) {
       return false;
     }
     lastTaskId++;
+    if (Volumes.hasSlotVolume(spec) && !Volumes.isOnWorker(slot, worker.info())) {
+      slot.setVolume(
+          SlotVolume.newBuilder().setId(lastTaskId).setWorkerName(worker.info().getName()));
+    }
     if (slot.getFailureCount() == 0 || slot.getLastEnd().getRevision() != version.getRevision()) {
       slot.clearLastEnd().clearFailureCount().clearWorkerFailureCount();
     }
@@ -226,29 +247,5 @@ final class JobEdit {
       }
     }
     return true;
-  }
-
-  /** A successor keeps its predecessor's ports. Others vary, so that a port is reused late. */
-  private static boolean assignPorts(
-      Task.Builder task, WorkerState worker, @Nullable Slot replaced, int portCount) {
-    if (replaced != null) {
-      List<Integer> ports = replaced.getTask().getPortsList();
-      task.addAllPorts(ports.subList(0, Math.min(portCount, ports.size())));
-    }
-    if (task.getPortsCount() == portCount) {
-      return true;
-    }
-    IntSet usedPorts = new IntOpenHashSet();
-    for (AssignedSlot assigned : worker.slots()) {
-      Slots.getLiveTasks(assigned.slot()).forEach(live -> usedPorts.addAll(live.getPortsList()));
-    }
-    WorkerInfo info = worker.info();
-    for (int step = 0; step < info.getPortCount() && task.getPortsCount() < portCount; step++) {
-      int port = info.getFirstPort() + (int) ((task.getId() + step) % info.getPortCount());
-      if (usedPorts.add(port)) {
-        task.addPorts(port);
-      }
-    }
-    return task.getPortsCount() == portCount;
   }
 }

@@ -7,9 +7,13 @@ import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.RestartPolicy;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.SlotOrBuilder;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskEnd;
+import dev.tiller.core.model.Volumes;
+import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.WorkerState;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,9 +72,13 @@ record JobGoal(
   }
 
   /** Returns the worker on which an empty slot stays if it fits there, or -1. */
-  int findOwnWorkerId(int index, @Nullable Slot slot) {
+  int findOwnWorkerId(ClusterState state, int index, @Nullable Slot slot) {
     if (strategy.hasSlotPerWorker()) {
       return index;
+    }
+    if (slot != null && isPinned(slot)) {
+      WorkerState worker = state.findWorker(slot.getVolume().getWorkerName());
+      return worker == null ? -1 : worker.id();
     }
     if (slot == null || !slot.hasLastEnd() || isAvoidingWorker(slot)) {
       return -1;
@@ -81,6 +89,21 @@ record JobGoal(
             || end.getReason() == StopReason.LOST
             || TaskEnds.isFailure(end.getReason(), getSpec().getType());
     return stays ? end.getWorkerId() : -1;
+  }
+
+  /** Returns how many vacancies one pass examines. Pinned ones cannot stand in for each other. */
+  int getVacancyWindow() {
+    return Volumes.hasSlotVolume(getSpec()) ? 16 * JobEdit.MAX_SLOT_COUNT : JobEdit.MAX_SLOT_COUNT;
+  }
+
+  /** Returns whether the slot's volume keeps it on one worker. */
+  boolean isPinned(@Nullable Slot slot) {
+    return slot != null && isPinned(slot, getSpec());
+  }
+
+  /** A system job's slot has one worker anyway. If that id is reused, it gets a new volume. */
+  boolean isPinned(SlotOrBuilder slot, JobSpec spec) {
+    return slot.hasVolume() && Volumes.hasSlotVolume(spec) && !strategy.hasSlotPerWorker();
   }
 
   /** Returns whether an empty slot prefers any worker to that of its last task. */
@@ -96,6 +119,8 @@ record JobGoal(
     RestartPolicy restart = getSpec().getRestart();
     return !strategy.hasSlotPerWorker()
         && slot.getWorkerFailureCount() > 0
+        && (slot.getLastEnd().getRevision() == target.getRevision()
+            || slot.getLastEnd().getRevision() == fallback.getRevision())
         && slot.getFailureCount() == restart.getMaxAttempts() - 1
         && restart.getAttemptsPerWorker() <= restart.getMaxAttempts();
   }

@@ -3,6 +3,7 @@ package dev.tiller.core.controller;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.EndedTask;
+import dev.tiller.core.model.Evaluation;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.PutJob;
@@ -48,7 +49,18 @@ public record JobPreview(
     Tip tip = new Tip(state, 0, 0);
     tip.setTime(0, wallMillis);
     JobQueue queue = new JobQueue(tip);
-    InlinePlanners planners = new InlinePlanners(tip, new Random(0));
+    InlinePlanners planners =
+        new InlinePlanners(tip, new Random(0)) {
+          // Victims and other waiting jobs get no plan, or it would schedule the whole queue.
+          @Override
+          public void sendEvaluations(int serverId, List<Evaluation> evaluations) {
+            super.sendEvaluations(
+                serverId,
+                evaluations.stream()
+                    .filter(evaluation -> evaluation.getJobName().equals(spec.getName()))
+                    .toList());
+          }
+        };
     JobScheduler scheduler =
         new JobScheduler(
             tip,

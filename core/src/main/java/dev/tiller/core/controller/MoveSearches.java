@@ -3,6 +3,7 @@ package dev.tiller.core.controller;
 import dev.tiller.core.model.Evaluation;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.Volumes;
 import dev.tiller.core.scheduler.Fit;
 import dev.tiller.core.scheduler.Ranks;
 import dev.tiller.core.state.JobState;
@@ -50,7 +51,7 @@ final class MoveSearches {
 
   private Search startSearch(JobState job, long key) {
     JobSpec spec = job.getSpec();
-    if (spec.getType() == JobType.SYSTEM) {
+    if (spec.getType() == JobType.SYSTEM || Volumes.hasSlotVolume(spec)) {
       return new Search(key, 0, Moves.NONE);
     }
     String jobName = job.name();

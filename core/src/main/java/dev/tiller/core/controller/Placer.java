@@ -297,7 +297,7 @@ final class Placer {
       if (placedCount == 0
           || worker == null
           || job.countFits(worker) == 0
-          || !job.acceptsWorker(tip.getState(), worker)
+          || !job.acceptsWorker(tip, worker)
           || wakeUps.isOwed(worker, job.rank)) {
         job.conflictingWorkerIds.add(workerId);
       }

@@ -74,7 +74,7 @@ final class Preemptions {
   private @Nullable Target findTarget(WaitingJob job, int workerId) {
     WorkerState worker = tip.getState().findWorker(workerId);
     if (worker == null
-        || !job.acceptsWorker(tip.getState(), worker)
+        || !job.acceptsWorker(tip, worker)
         || !job.request.mayUseWorker().test(workerId)
         || !Fit.matchesPlacement(worker.info(), job.request.spec().getPlacement())
         || (worker.worker().getHold().getAwaitedTaskCount() > 0

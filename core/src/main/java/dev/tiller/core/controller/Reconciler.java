@@ -7,9 +7,7 @@ import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Rollout;
-import dev.tiller.core.model.Slot;
 import dev.tiller.core.state.JobState;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -138,7 +136,7 @@ final class Reconciler {
       queue.setLarge(name, isLarge(table));
       untrackIfAtRest(edited, tracked);
     }
-    return createRequest(edited, table);
+    return WorkerRequests.createRequest(tip, edited, table);
   }
 
   private void reconcileSlots(JobGoal goal, TrackedJob tracked) {
@@ -231,7 +229,7 @@ final class Reconciler {
   }
 
   private void requestWorkers(JobGoal goal, SlotTable table) {
-    WorkerRequest request = isStartHeld() ? null : createRequest(goal, table);
+    WorkerRequest request = isStartHeld() ? null : WorkerRequests.createRequest(tip, goal, table);
     if (request == null) {
       placer.cancelRequest(goal.job().name());
     } else if (table.getCount(SlotFlag.LOCAL_VACANCY) == 0) {
@@ -244,7 +242,10 @@ final class Reconciler {
     boolean idle = !table.hasAny(SlotFlag.LIVE.mask | SlotFlag.SURPLUS.mask);
     if (record.getPurged()) {
       if (idle) {
-        tip.commitTransaction(JobWrite.newBuilder().setName(job.name()).setDeleteJob(true));
+        // The remaining slots have volumes, which a new job of this name will use.
+        if (job.slots().size() == 0) {
+          tip.commitTransaction(JobWrite.newBuilder().setName(job.name()).setDeleteJob(true));
+        }
         forgetJob(job.name());
         finishedJobs.removeJob(job.name());
         queue.notifyWatchers(job.name());
@@ -340,31 +341,6 @@ final class Reconciler {
           goal.job().name(),
           goal.job().job().toBuilder().clearBlockedReason().clearWaitingSinceUs());
     }
-  }
-
-  private static @Nullable WorkerRequest createRequest(JobGoal goal, SlotTable table) {
-    if (table.countVacancies() == 0) {
-      return null;
-    }
-    SlotFlag flag = table.getFirstVacancyFlag();
-    List<Integer> avoidedWorkerIds = new ArrayList<>();
-    List<Integer> failedWorkerIds = new ArrayList<>();
-    int index = table.findNext(flag, 0);
-    for (int count = 0; index >= 0 && count < JobEdit.MAX_SLOT_COUNT; count++) {
-      Slot slot = goal.job().slots().get(index);
-      if (slot != null && goal.isAvoidingWorker(slot)) {
-        (goal.isOnLastAttempt(slot) ? failedWorkerIds : avoidedWorkerIds)
-            .add(slot.getLastEnd().getWorkerId());
-      }
-      index = table.findNext(flag, index + 1);
-    }
-    return new WorkerRequest(
-        goal.job().name(),
-        (flag == STABLE_VACANCY ? goal.fallback() : goal.target()).getSpec(),
-        table.getCount(flag),
-        avoidedWorkerIds,
-        failedWorkerIds,
-        goal.strategy().hasSlotPerWorker() ? workerId -> table.hasFlag(workerId, flag) : _ -> true);
   }
 
   private static boolean isLarge(SlotTable table) {

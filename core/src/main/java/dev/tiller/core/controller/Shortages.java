@@ -63,24 +63,28 @@ final class Shortages {
     if (!wasBlocked) {
       holds.requestChecks(job.name);
     }
-    boolean mayHaveMissedWorkers = missedFitCount == WakeUps.UNKNOWN && !wasBlocked;
+    if (missedFitCount != WakeUps.UNKNOWN
+        || (wasBlocked && plan.getSequence() >= job.unconfirmedSequence)) {
+      job.unconfirmedSequence = 0;
+    } else if (!wasBlocked) {
+      job.unconfirmedSequence = tip.getSequence();
+    }
     // A system job's plan does not list the workers whose slots were refused before it was blocked.
     if (job.isSystemJob && !wasBlocked) {
       job.needsAnotherSearch |= job.getTaskCount() > 0;
     }
     int shortCount = job.getTaskCount() - Math.max(0, missedFitCount);
-    if (shortCount <= 0) {
-      if (mayHaveMissedWorkers || job.getTaskCount() > 0) {
+    if (shortCount <= 0 || job.unconfirmedSequence != 0) {
+      if (job.unconfirmedSequence != 0 || job.getTaskCount() > 0) {
         retrySoon(job);
       }
       return;
     }
     // No task is stopped while the job may still fit without that.
     boolean isCertain =
-        !mayHaveMissedWorkers
-            && (wasBlocked
-                || shortage.getPreemptionsCount() == 0
-                || !wakeUps.hasNewWorkerAfter(plan.getSequence()));
+        wasBlocked
+            || shortage.getPreemptionsCount() == 0
+            || !wakeUps.hasNewWorkerAfter(plan.getSequence());
     int uncoveredCount = shortCount - holds.getAwaitedTaskCount(job.name);
     int preemptedCount =
         isCertain
@@ -122,7 +126,8 @@ final class Shortages {
     return job.isSystemJob
         ? "%d eligible workers lack the CPU, memory or ports for the task"
             .formatted(job.getTaskCount())
-        : shortage.getReason();
+        : (job.request.isPinned() ? "the slots' volumes pin them to their workers; " : "")
+            + shortage.getReason();
   }
 
   void recordReason(WaitingJob job, String reason, boolean isRefresh) {

@@ -42,6 +42,7 @@ import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.TaskEnd;
+import dev.tiller.core.model.Volumes;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.scheduler.Fit;
 import dev.tiller.core.state.ClusterState;
@@ -180,7 +181,7 @@ final class SlotClassifier {
   }
 
   private static boolean isRemovable(Slot slot, boolean deletesRecord) {
-    return slot.hasTask() ? !Slots.isStopping(slot.getTask()) : deletesRecord;
+    return slot.hasTask() ? !Slots.isStopping(slot.getTask()) : deletesRecord && !slot.hasVolume();
   }
 
   private long classifySurplusSlot(Slot slot) {
@@ -272,6 +273,9 @@ final class SlotClassifier {
       work += Work.estimateMatch(version.getSpec().getPlacement());
     }
     Departure departure = worker.isDraining() ? strategy.getDrainDeparture(state, worker) : null;
+    if (departure == Departure.WITHIN_BUDGET && Volumes.hasSlotVolume(version.getSpec())) {
+      departure = Departure.AT_DEADLINE;
+    }
     long move = 0;
     if (departure == Departure.NOW || departure == Departure.WITHIN_BUDGET) {
       move = DRAINING.mask;
@@ -320,7 +324,7 @@ final class SlotClassifier {
 
   private long classifyVacancy(int index, @Nullable Slot slot, JobVersion version) {
     return (version.getRevision() == inputs.targetRevision() ? TARGET_VACANCY : STABLE_VACANCY).mask
-        | LOCAL_VACANCY.maskIf(goal.findOwnWorkerId(index, slot) >= 0);
+        | LOCAL_VACANCY.maskIf(goal.findOwnWorkerId(state, index, slot) >= 0);
   }
 
   private boolean isInRollout(TaskEnd end) {

@@ -6,7 +6,8 @@ import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.scheduler.Fit;
 import dev.tiller.core.state.WorkerState;
-import java.util.Iterator;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -143,14 +144,14 @@ final class SlotDecisions {
    * workerIds}.
    */
   void fillVacancies(SlotClassifier classifier, List<Integer> workerIds, int indexLimit) {
-    Iterator<Integer> offered = workerIds.iterator();
+    Deque<Integer> offered = new ArrayDeque<>(workerIds);
     SlotFlag flag = table.getFirstVacancyFlag();
     int index = table.findNext(flag, 0);
     for (int count = 0;
         index >= 0
             && index < indexLimit
-            && offered.hasNext()
-            && count < workerIds.size() + JobEdit.MAX_SLOT_COUNT;
+            && !offered.isEmpty()
+            && count < workerIds.size() + goal.getVacancyWindow();
         count++) {
       if (table.isStale(index)) {
         table.refreshSlot(classifier, index);
@@ -158,16 +159,25 @@ final class SlotDecisions {
       boolean needsWorker =
           table.hasFlag(index, flag)
               && !(table.hasFlag(index, SlotFlag.LOCAL_VACANCY) && startOnOwnWorker(index));
-      while (needsWorker && offered.hasNext()) {
-        needsWorker = !edit.startTask(index, getVacancyVersion(index), offered.next());
+      Slot slot = goal.job().slots().get(index);
+      if (needsWorker && goal.isPinned(slot)) {
+        needsWorker = false;
+        if (offered.remove(goal.findOwnWorkerId(tip.getState(), index, slot))) {
+          startOnOwnWorker(index);
+        }
+      }
+      while (needsWorker && !offered.isEmpty()) {
+        needsWorker = !edit.startTask(index, getVacancyVersion(index), offered.remove());
       }
       index = table.findNext(flag, index + 1);
     }
   }
 
   private boolean startOnOwnWorker(int index) {
-    int workerId = goal.findOwnWorkerId(index, goal.job().slots().get(index));
-    if (!edit.mustLeave(workerId) && edit.startTask(index, getVacancyVersion(index), workerId)) {
+    Slot slot = goal.job().slots().get(index);
+    int workerId = goal.findOwnWorkerId(tip.getState(), index, slot);
+    if (!edit.mustLeave(slot, workerId)
+        && edit.startTask(index, getVacancyVersion(index), workerId)) {
       return true;
     }
     table.clearFlag(index, SlotFlag.LOCAL_VACANCY);

@@ -150,7 +150,7 @@ final class TaskReports {
       lane = Comparators.min(lane, getLane(slot));
       boolean needless =
           job.job().getPurged() || slot.getLastEnd().getReason() == StopReason.SCALED_DOWN;
-      if (!slot.hasTask() && needless) {
+      if (!slot.hasTask() && needless && !slot.hasVolume()) {
         changes.write.addDeletedSlotIndexes(slot.getIndex());
       } else {
         changes.write.addPutSlots(slot);

@@ -1,5 +1,6 @@
 package dev.tiller.core.controller;
 
+import dev.tiller.core.model.Volumes;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import java.util.Objects;
@@ -20,6 +21,9 @@ public final class WaitReasons {
   /** Returns null if a task of the job may leave its worker now, for a drain or a rebalance. */
   public static @Nullable String explainMove(ClusterState state, JobState job) {
     JobGoal goal = JobGoal.of(job);
+    if (goal.strategy().movesTasks() && Volumes.hasSlotVolume(goal.getSpec())) {
+      return "its volume pins it to its worker, where it runs until the deadline";
+    }
     String rule = goal.strategy().describeDrainRule();
     return rule != null ? rule : computeBudget(state, goal).describeMoveWait();
   }

@@ -54,6 +54,9 @@ final class WaitingJob {
   /** Set while the job is in {@link BlockedJobs}. */
   BlockedJobs.@Nullable Position position;
 
+  /** The entry in which it entered that index; 0 once no earlier change can have been missed. */
+  long unconfirmedSequence;
+
   /** The evaluation whose plan has not been fully applied, or 0. */
   long evaluationId;
 
@@ -85,7 +88,8 @@ final class WaitingJob {
     this.isSystemJob = spec.getType() == JobType.SYSTEM;
     this.rank = Ranks.createRank(spec.getPriority(), isSystemJob, waitingSinceMicros);
     this.demand = Fit.getDemand(spec.getTask().getResources());
-    this.isOnePerWorker = isSystemJob || Fit.requiresDistinctHosts(spec.getPlacement());
+    this.isOnePerWorker =
+        isSystemJob || Fit.isOnePerWorker(spec.getPlacement(), spec.getTask().getResources());
     this.createdAtNanos = nowNanos;
     this.reservationAllowedAtNanos = nowNanos;
   }
@@ -118,7 +122,17 @@ final class WaitingJob {
   }
 
   /** Tests everything but the worker's free capacity and its attributes. */
-  boolean acceptsWorker(ClusterState state, WorkerState worker) {
+  boolean acceptsWorker(Tip tip, WorkerState worker) {
+    return acceptsWorker(tip.getState(), new WorkerTenants(tip, worker));
+  }
+
+  boolean acceptsWorker(ClusterState state, WorkerTenants tenants) {
+    WorkerState worker = tenants.worker;
+    for (int port : request.spec().getTask().getResources().getStaticPortsList()) {
+      if (port != 0 && tenants.containsPort(port)) {
+        return false;
+      }
+    }
     if (!Fit.isPlaceable(worker)
         || Fit.isHeldAgainst(worker, name, rank)
         || failedWorkerIds.contains(worker.id())
@@ -133,7 +147,7 @@ final class WaitingJob {
           || (!slot.hasTask()
               && (slot.getFailureCount() == 0 || request.mayUseWorker().test(worker.id())));
     }
-    return !isOnePerWorker || !Fit.hasOtherSlot(worker, name, -1);
+    return !isOnePerWorker || !tenants.containsJob(name);
   }
 
   /** Returns how many tasks fit in the worker's free capacity. */

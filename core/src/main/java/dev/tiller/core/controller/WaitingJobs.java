@@ -102,7 +102,7 @@ final class WaitingJobs {
     JobSpec spec = systemSpecsByName.get(jobName);
     return spec == null
         ? null
-        : new WorkerRequest(jobName, spec, 0, List.of(), List.of(), _ -> false);
+        : new WorkerRequest(jobName, spec, 0, List.of(), List.of(), false, _ -> false);
   }
 
   private WaitingJob createJob(WorkerRequest request, boolean isNew) {

@@ -20,7 +20,7 @@ final class WakeUps {
   private static final long NO_RANK = -1;
   private static final int MAX_MISSED_WORKER_COUNT = 1024;
   private static final int MAX_TASKS_PER_OFFER = 64;
-  private static final int MAX_WORKERS_PER_UNIT = 32;
+  private static final int MAX_WORK_PER_UNIT = Work.MILLISECOND / 10;
 
   record Offer(WaitingJob job, WorkerState worker, int taskCount) {}
 
@@ -126,12 +126,13 @@ final class WakeUps {
   }
 
   private @Nullable WaitingJob findFirstFit(WorkerState worker, long afterRank, long beforeRank) {
+    var tenants = new WorkerTenants(tip, worker);
     return blockedJobs.findFirstFit(
         worker,
         beforeRank,
         job ->
             job.rank > afterRank
-                && job.acceptsWorker(tip.getState(), worker)
+                && job.acceptsWorker(tip.getState(), tenants)
                 && !holds.hasOwnVictims(job, worker));
   }
 
@@ -153,16 +154,20 @@ final class WakeUps {
       }
     });
     tip.addWork(improvedIds.size());
+    long workLimit = tip.getWork() + 5 * MAX_WORK_PER_UNIT;
     long fitCount = 0;
     for (int index = 0; index < improvedIds.size(); index++) {
       int workerId = improvedIds.getInt(index);
       WorkerState worker =
           workerClass.containsWorker(workerId) ? tip.getState().findWorker(workerId) : null;
-      if (worker != null
-          && job.countFits(worker) > 0
-          && job.acceptsWorker(tip.getState(), worker)) {
-        enqueueWorker(workerId);
-        fitCount += isOwed(worker, job.rank) ? 0 : job.countFits(worker);
+      if (worker == null || job.countFits(worker) == 0) {
+        continue;
+      }
+      // The offer decides. Only the count, which spares victims, needs the other tests.
+      enqueueWorker(workerId);
+      if (tip.getWork() >= workLimit
+          || (job.acceptsWorker(tip, worker) && !isOwed(worker, job.rank))) {
+        fitCount += job.countFits(worker);
       }
     }
     for (int index = 0; index < unclassifiedIds.size(); index++) {
@@ -224,7 +229,9 @@ final class WakeUps {
    */
   @Nullable Offer findOffer(boolean bulk) {
     Int2LongLinkedOpenHashMap queue = bulk ? bulkQueue : smallQueue;
-    for (int count = 0; count < MAX_WORKERS_PER_UNIT && !queue.isEmpty(); count++) {
+    long workLimit = tip.getWork() + MAX_WORK_PER_UNIT;
+    while (!queue.isEmpty() && tip.getWork() < workLimit) {
+      tip.addWork(2);
       int workerId = queue.firstIntKey();
       long declinedRank = queue.removeFirstLong();
       WorkerState worker = tip.getState().findWorker(workerId);

@@ -11,6 +11,7 @@ import java.util.function.IntPredicate;
  * @param taskCount all such slots, however many
  * @param avoidedWorkerIds used only if a task fits nowhere else
  * @param failedWorkerIds where slots have failed that have one attempt left
+ * @param isPinned the slots have volumes, and {@code spec} is constrained to their workers
  * @param mayUseWorker for a system job, accepts only the workers of those slots
  */
 record WorkerRequest(
@@ -19,4 +20,5 @@ record WorkerRequest(
     int taskCount,
     List<Integer> avoidedWorkerIds,
     List<Integer> failedWorkerIds,
+    boolean isPinned,
     IntPredicate mayUseWorker) {}

@@ -6,6 +6,7 @@ import static dev.tiller.core.scheduler.WorkerCapacities.FAILED;
 import static dev.tiller.core.scheduler.WorkerCapacities.FAULTY;
 import static dev.tiller.core.scheduler.WorkerCapacities.HELD;
 import static dev.tiller.core.scheduler.WorkerCapacities.OCCUPIED;
+import static dev.tiller.core.scheduler.WorkerCapacities.PORT_IN_USE;
 
 import dev.tiller.core.model.Evaluation;
 import dev.tiller.core.model.Occupancy;
@@ -16,6 +17,7 @@ import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.WorkerUsage;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
@@ -62,7 +64,7 @@ final class Candidates implements AutoCloseable {
     filters = attributes.getFilters(evaluation.getPlacement());
     isOnePerWorker =
         evaluation.getKind() == Evaluation.Kind.SYSTEM_TASKS
-            || Fit.requiresDistinctHosts(evaluation.getPlacement());
+            || Fit.isOnePerWorker(evaluation.getPlacement(), evaluation.getResources());
     ignoredFlags = isOnePerWorker ? 0 : OCCUPIED;
   }
 
@@ -141,11 +143,21 @@ final class Candidates implements AutoCloseable {
   /** Returns the flags that keep the job off the worker. */
   int getObstacles(int workerId) {
     int flags = capacities.getFlags(workerId) & ~ignoredFlags;
+    if (evaluation.getResources().getStaticPortsCount() > 0
+        && ((flags & OCCUPIED) != 0 || usesStaticPort(getWorker(workerId)))) {
+      flags |= PORT_IN_USE;
+    }
     return (flags & HELD) != 0
             && !Fit.isHeldAgainst(
                 getWorker(workerId), evaluation.getJobName(), evaluation.getRank())
         ? flags & ~HELD
         : flags;
+  }
+
+  private boolean usesStaticPort(WorkerState worker) {
+    meter.addUnits((long) UNITS_PER_SLOT * worker.getSlotCount());
+    return !Collections.disjoint(
+        Fit.listUsedPorts(worker), evaluation.getResources().getStaticPortsList());
   }
 
   WorkerState getWorker(int workerId) {
@@ -155,8 +167,8 @@ final class Candidates implements AutoCloseable {
   boolean isEligible(int workerId) {
     meter.addUnits(1);
     return Fit.coversDemand(capacities.getFreeResources(workerId), demand)
-        && getObstacles(workerId) == 0
-        && findFailedFilter(workerId) < 0;
+        && findFailedFilter(workerId) < 0
+        && getObstacles(workerId) == 0;
   }
 
   /** Returns the index of the first filter that rejects the worker, or -1. */

@@ -5,10 +5,14 @@ import dev.tiller.core.model.Hold;
 import dev.tiller.core.model.Placement;
 import dev.tiller.core.model.Resources;
 import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.Slots;
+import dev.tiller.core.model.Task;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.WorkerUsage;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a task fits on a worker, for planners and the controller alike. Thread-safe. */
@@ -52,6 +56,24 @@ public final class Fit {
     return (replaced != null || worker.getSlotCount() < MAX_SLOT_COUNT)
         && coversDemand(
             getFreeResources(worker).plus(WorkerUsage.ofSlot(replaced)), getDemand(resources));
+  }
+
+  /** Two tasks with a static port cannot share a worker either. */
+  public static boolean isOnePerWorker(Placement placement, Resources resources) {
+    return resources.getStaticPortsCount() > 0 || requiresDistinctHosts(placement);
+  }
+
+  public static IntSet listUsedPorts(WorkerState worker) {
+    IntSet ports = new IntOpenHashSet();
+    worker.forEachChangedTask(
+        null,
+        (taskId, _, _, slot) -> {
+          Task task = Slots.findTask(slot, taskId);
+          if (task != null) {
+            ports.addAll(task.getPortsList());
+          }
+        });
+    return ports;
   }
 
   public static boolean requiresDistinctHosts(Placement placement) {

@@ -22,6 +22,10 @@ final class WorkerCapacities {
   static final int AVOIDED = 1 << 6;
   static final int FAILED = 1 << 7;
   static final int CONFLICTING = 1 << 8;
+
+  /** Never stored: a search adds it where another task has one of the job's static ports. */
+  static final int PORT_IN_USE = 1 << 9;
+
   private static final int SEARCH_FLAGS = OCCUPIED | AVOIDED | FAILED | CONFLICTING;
 
   private static final int CPU = 0;

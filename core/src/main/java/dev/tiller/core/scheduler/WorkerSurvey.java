@@ -7,6 +7,7 @@ import static dev.tiller.core.scheduler.WorkerCapacities.FAILED;
 import static dev.tiller.core.scheduler.WorkerCapacities.FAULTY;
 import static dev.tiller.core.scheduler.WorkerCapacities.HELD;
 import static dev.tiller.core.scheduler.WorkerCapacities.OCCUPIED;
+import static dev.tiller.core.scheduler.WorkerCapacities.PORT_IN_USE;
 import static dev.tiller.core.scheduler.WorkerCapacities.UNPLACEABLE;
 
 import com.google.common.collect.EnumMultiset;
@@ -23,6 +24,7 @@ final class WorkerSurvey {
     STATUS,
     FAULT,
     EARLIER_FAILURES,
+    STATIC_PORT,
     DISTINCT_HOSTS,
     CPU,
     MEMORY,
@@ -90,6 +92,8 @@ final class WorkerSurvey {
       return Failure.FAULT;
     } else if ((obstacles & FAILED) != 0) {
       return Failure.EARLIER_FAILURES;
+    } else if ((obstacles & PORT_IN_USE) != 0) {
+      return Failure.STATIC_PORT;
     } else if ((obstacles & OCCUPIED) != 0) {
       return Failure.DISTINCT_HOSTS;
     } else if (free.cpuMillis() < demand.cpuMillis()) {
@@ -161,6 +165,7 @@ final class WorkerSurvey {
       case STATUS -> "down, disconnected or draining";
       case FAULT -> "avoided as faulty";
       case EARLIER_FAILURES -> "where the task has already failed";
+      case STATIC_PORT -> "where a static port is in use";
       case DISTINCT_HOSTS -> "excluded by distinct_hosts";
       case CPU -> "without " + candidates.demand.cpuMillis() + "m of free cpu";
       case MEMORY -> "without " + candidates.demand.memoryMib() + "MiB of free memory";

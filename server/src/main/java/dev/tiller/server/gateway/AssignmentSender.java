@@ -156,6 +156,10 @@ final class AssignmentSender {
     } else {
       assignment.setBaseVersion(sentVersion);
     }
+    List<Long> deletedVolumeIds = worker.worker().getDeletedVolumeIdsList();
+    if (base == null || !base.worker().getDeletedVolumeIdsList().equals(deletedVolumeIds)) {
+      assignment.addAllDeletedVolumeIds(deletedVolumeIds);
+    }
     List<TaskLaunch> launches = new ArrayList<>();
     worker.forEachChangedTask(
         base,

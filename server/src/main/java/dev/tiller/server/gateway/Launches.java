@@ -6,6 +6,7 @@ import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.TaskTemplate;
+import dev.tiller.core.model.Volumes;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.protocol.wire.TaskLaunch;
@@ -42,6 +43,7 @@ final class Launches {
         .setJobVersion(task.getJobVersion())
         .setJobType(spec.getType())
         .setTemplate(spec.getTask())
+        .setVolumeId(Volumes.hasSlotVolume(spec) ? slot.getVolume().getId() : 0)
         .addAllPorts(task.getPortsList())
         .setMinHealthyMs(spec.getUpdate().getMinHealthyMs())
         .build();
