@@ -13,6 +13,14 @@
 
   <dependencies>
     <dependency>
+      <groupId>com.google.crypto.tink</groupId>
+      <artifactId>tink</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.samskivert</groupId>
+      <artifactId>jmustache</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.tiller</groupId>
       <artifactId>tiller-protocol</artifactId>
     </dependency>

@@ -3,6 +3,7 @@ package dev.tiller.cli;
 import static java.util.Objects.requireNonNull;
 
 import dev.tiller.cli.admin.ClusterCommands;
+import dev.tiller.cli.admin.SecretCommands;
 import dev.tiller.cli.admin.ServerCommand;
 import dev.tiller.cli.admin.TokenCommands;
 import dev.tiller.cli.admin.WorkerCommands;
@@ -44,6 +45,7 @@ public final class TillerCommand {
           EventsCommand.class,
           WorkerCommands.class,
           ClusterCommands.class,
+          SecretCommands.class,
           TokenCommands.class,
           ServerCommand.class,
           DevCommand.class,

@@ -28,6 +28,8 @@ import dev.tiller.client.model.PrometheusTargetGroup;
 import dev.tiller.client.model.Repair;
 import dev.tiller.client.model.RevertRequest;
 import dev.tiller.client.model.ScaleRequest;
+import dev.tiller.client.model.SecretInfo;
+import dev.tiller.client.model.SecretRequest;
 import dev.tiller.client.model.TaskAddress;
 import dev.tiller.client.model.TaskInfo;
 import dev.tiller.client.model.TaskState;
@@ -287,6 +289,23 @@ public final class Api {
         "/v1/tokens",
         new TokenRequest(name, role, expiresAt, TokenSecrets.generateSecret()),
         CreatedToken.class);
+  }
+
+  public static ApiRequest<Acknowledgement> putSecret(String name, String value) {
+    return createWrite(
+        "PUT",
+        "/v1/secrets/" + encodeComponent(name),
+        new SecretRequest(value),
+        Acknowledgement.class);
+  }
+
+  public static ApiRequest<Page<SecretInfo>> listSecrets() {
+    return createList("/v1/secrets", SecretInfo.class);
+  }
+
+  public static ApiRequest<Acknowledgement> deleteSecret(String name) {
+    return createWrite(
+        "DELETE", "/v1/secrets/" + encodeComponent(name), null, Acknowledgement.class);
   }
 
   public static ApiRequest<Page<TokenInfo>> listTokens() {

@@ -21,6 +21,7 @@ import dev.tiller.server.consensus.storage.LocalDisk;
 import dev.tiller.server.consensus.storage.TimelineFile;
 import dev.tiller.server.http.HttpApiServer;
 import dev.tiller.server.http.routing.RequestLimits;
+import dev.tiller.server.inputs.InputService;
 import dev.tiller.server.jvm.ComponentThread;
 import dev.tiller.server.jvm.HeapGrowthLimit;
 import dev.tiller.server.jvm.LibraryPreloader;
@@ -33,6 +34,7 @@ import dev.tiller.server.replica.NodeStatus;
 import dev.tiller.server.replica.ServerEnvironment;
 import dev.tiller.server.replica.ServerEnvironment.Component;
 import dev.tiller.server.replica.ServerNode;
+import dev.tiller.server.secrets.SecretsKeyFile;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -72,6 +74,8 @@ public final class TillerServer implements AutoCloseable {
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("timer").daemon().factory());
+  private final ComponentThread inputThread =
+      new ComponentThread("inputs", (_, error) -> handleFailure("inputs thread", error));
   private final ServerNode node;
   private final ServerNetwork network;
   private final DirectoryLock lock;
@@ -205,7 +209,11 @@ public final class TillerServer implements AutoCloseable {
     threads.values().forEach(ComponentThread::start);
     node.start(log);
     logRunner.start(new InetSocketAddress(bindAddress, config.getSelf().getPeerPort()), network);
-    network.openWorkerListener(bindAddress, credentials.getAuthority());
+    var keyFile = new SecretsKeyFile(config.serverId(), config.getSecretsKeyFile());
+    var inputs = new InputService(inputThread, node, keyFile);
+    inputThread.start();
+    network.openWorkerListener(bindAddress, credentials.getAuthority(), inputs);
+    schedulePeriodically(inputs::handleTimer, Duration.ofMillis(InputService.INTERVAL_MILLIS));
     schedulePeriodically(node::handleTimers, TICK_INTERVAL);
     schedulePeriodically(new WarmUp(node), Duration.ofSeconds(1));
     schedulePeriodically(metrics::sampleState, ServerMetrics.SAMPLE_INTERVAL);
@@ -221,7 +229,8 @@ public final class TillerServer implements AutoCloseable {
             node,
             RequestLimits.DEFAULT,
             metrics::scrapeMetrics,
-            network.getTaskLogSource());
+            network.getTaskLogSource(),
+            keyFile);
     httpServer = startedHttpServer;
     schedulePeriodically(
         () -> getExecutor(Component.BACKGROUND).execute(() -> renewCertificate(startedHttpServer)),
@@ -241,6 +250,7 @@ public final class TillerServer implements AutoCloseable {
     logRunner.close();
     timer.shutdownNow();
     threads.values().forEach(ComponentThread::stop);
+    inputThread.stop();
     network.close();
     metrics.close();
     lock.close();

@@ -169,7 +169,8 @@ public final class TestGateway implements AutoCloseable {
       case REPORTS ->
           message.getReports().getReportsList().forEach(r -> reports.put(r.getTaskId(), r));
       case LOG_CHUNK -> logChunks.add(message.getLogChunk());
-      case STANDBY, KIND_NOT_SET -> throw new AssertionError("unexpected message " + message);
+      case STANDBY, INPUT_REQUEST, KIND_NOT_SET ->
+          throw new AssertionError("unexpected message " + message);
     }
   }
 }

@@ -108,11 +108,23 @@ public final class ClusterCommands {
               paramLabel = "FILE",
               description = "A file that `cluster backup` wrote.")
           Path backupFile,
+      @Option(
+              names = "--secrets-key",
+              paramLabel = "FILE",
+              description = "The old cluster's secrets.key. Required if the backup holds secrets.")
+          @Nullable Path keyFile,
+      @Option(
+              names = "--drop-secrets",
+              description = "Restore without the secrets, if their key is lost.")
+          boolean dropSecrets,
       @Mixin Output output)
       throws IOException {
     List<Member> members = options.parseMembers();
     finishNewCluster(
-        ClusterInitializer.restoreCluster(options.directory, members, backupFile), members, output);
+        ClusterInitializer.restoreCluster(
+            options.directory, members, backupFile, keyFile, dropSecrets),
+        members,
+        output);
   }
 
   @Command(name = "status", description = "Show the servers. Exits with 1 if there is no quorum.")

@@ -1,5 +1,6 @@
 package dev.tiller.client.model;
 
+import java.util.List;
 import java.util.Map;
 
 /** Where a healthy task listens. */
@@ -9,4 +10,5 @@ public record TaskAddress(
     String worker,
     String datacenter,
     String address,
-    Map<String, Integer> ports) {}
+    Map<String, Integer> ports,
+    List<String> tags) {}

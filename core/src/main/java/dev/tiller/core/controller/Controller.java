@@ -165,6 +165,8 @@ public final class Controller {
       case DISPATCH_JOB -> jobCommands.dispatchJob(command.getDispatchJob());
       case DRAIN_WORKER -> workerCommands.drainWorker(command.getDrainWorker());
       case REMOVE_WORKER -> leaseMonitor.removeWorker(command.getRemoveWorker());
+      case PUT_SECRET -> SecretCommands.putSecret(tip, command.getPutSecret());
+      case DELETE_SECRET -> SecretCommands.deleteSecret(tip, command.getDeleteSecret());
       case RELEASE_HOLD -> Epochs.releaseHold(tip);
       case ENROL_WORKER -> workerCommands.enrolWorker(command.getEnrolWorker());
       case WORKER_BATCH -> workerCommands.recordBatch(command.getWorkerBatch());

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the writes that give a job a new version, and bounds its history. */
 final class JobVersions {
-  /** So many of the latest versions are kept, and the newest version of so many revisions. */
+  /** So many of the latest versions are kept, and the newest version of so many releases. */
   private static final int HISTORY_LENGTH = 6;
 
   private JobVersions() {}
@@ -128,15 +128,19 @@ final class JobVersions {
     List<JobVersion> versions = old.versions();
     boolean newRevision = versions.isEmpty() || versions.getLast().getRevision() != revision;
     LongSet newerRevisions = new LongArraySet(new long[] {revision});
+    JobSpec newerSpec = spec;
+    int releaseCount = 1;
     for (int index = versions.size() - 1; index >= 0; index--) {
       JobVersion version = versions.get(index);
+      boolean newestOfRevision = newerRevisions.add(version.getRevision());
+      boolean release = newestOfRevision && !isRestartOf(newerSpec, version.getSpec());
+      releaseCount += release ? 1 : 0;
+      newerSpec = version.getSpec();
       // A gateway reads the template of a task from the newest version of its revision. Only a new
       // revision pays for the search of the slots.
       boolean keptForRevision =
-          newerRevisions.add(version.getRevision())
-              && (newerRevisions.size() <= HISTORY_LENGTH
-                  || !newRevision
-                  || isNeededByTask(old, version));
+          (release && releaseCount <= HISTORY_LENGTH)
+              || (newestOfRevision && (!newRevision || isNeededByTask(old, version)));
       if (!keptForRevision
           && index <= versions.size() - HISTORY_LENGTH
           && version.getVersion() != job.getStableVersion()) {
@@ -144,6 +148,12 @@ final class JobVersions {
       }
     }
     return write;
+  }
+
+  private static boolean isRestartOf(JobSpec newer, JobSpec older) {
+    return newer.getRestartId() != older.getRestartId()
+        && newer.getTask().equals(older.getTask())
+        && newer.getPlacement().equals(older.getPlacement());
   }
 
   private static boolean isNeededByTask(JobState job, JobVersion version) {

@@ -71,4 +71,16 @@ public final class Restore {
     }
     return leaseMillis;
   }
+
+  public static Snapshot dropSecrets(Snapshot backup) {
+    Transaction.Builder transaction = Transaction.newBuilder();
+    backup
+        .state()
+        .getSecrets()
+        .forEach(secret -> transaction.addDeletedSecretNames(secret.getName()));
+    return new Snapshot(
+        TransactionApplier.applyTransaction(
+            backup.state(), transaction.build(), backup.state().getSequence()),
+        backup.appliedIndex());
+  }
 }

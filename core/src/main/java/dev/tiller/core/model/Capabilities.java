@@ -54,6 +54,9 @@ public final class Capabilities {
     if (task.getResources().getPortMappingsCount() > 0) {
       required.add(PORT_MAPPING);
     }
+    if (JobSpecs.hasInputs(task)) {
+      required.add(INPUTS);
+    }
     if (task.getArtifactsCount() > 0) {
       required.add(ARTIFACTS);
     }

@@ -21,6 +21,18 @@ public final class JobSpecs {
     return separatorIndex < 0 ? null : name.substring(0, separatorIndex);
   }
 
+  /**
+   * Returns whether the task needs secrets or rendered templates. {@code task} must be unpacked.
+   */
+  public static boolean hasInputs(TaskTemplate task) {
+    for (int index = 0; index < task.getFilesCount(); index++) {
+      if (task.getFiles(index).getTemplate()) {
+        return true;
+      }
+    }
+    return task.getSecretsCount() > 0;
+  }
+
   /** Returns the value for {@code JobVersion.revision}. */
   public static long computeRevision(JobSpec spec, long runId) {
     JobSpec replacingParts =

@@ -42,6 +42,7 @@ public final class ClusterState {
   IMap<String, Token> tokens = Map.empty();
   NamespaceTable namespaces = NamespaceTable.EMPTY;
   AuditLog auditLog = AuditLog.EMPTY;
+  SecretStore secrets = SecretStore.EMPTY;
   List<Incident> incidents = List.of();
   IdempotencyGeneration previousGeneration;
   IdempotencyGeneration currentGeneration;
@@ -65,6 +66,7 @@ public final class ClusterState {
     workerIdsByName = source.workerIdsByName;
     renewalSequences = source.renewalSequences;
     tokens = source.tokens;
+    secrets = source.secrets;
     namespaces = source.namespaces;
     auditLog = source.auditLog;
     incidents = source.incidents;
@@ -188,6 +190,10 @@ public final class ClusterState {
 
   public AuditLog getAuditLog() {
     return auditLog;
+  }
+
+  public SecretStore getSecrets() {
+    return secrets;
   }
 
   /** Returns the latest incidents, oldest first. */

@@ -27,6 +27,7 @@ public final class Digests {
   static final long TOKEN_SEED = 6;
   static final long INCIDENT_SEED = 7;
   static final long IDEMPOTENCY_SEED = 8;
+  static final long SECRET_SEED = 16;
   static final long NAMESPACE_SEED = 20;
   static final long AUDIT_SEED = 21;
 

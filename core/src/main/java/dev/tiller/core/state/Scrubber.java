@@ -129,6 +129,9 @@ public final class Scrubber {
             digest +=
                 Digests.hashRenewal(workerId, state.getRenewalSequence(workerId))
                     - Digests.hashRenewal(workerId, previous.getRenewalSequence(workerId)));
+    if (state.secrets != previous.secrets) {
+      digest += state.secrets.computeDigest() - previous.secrets.computeDigest();
+    }
     if (state.clusterInfo != previous.clusterInfo
         || state.tokens != previous.tokens
         || state.namespaces.records != previous.namespaces.records

@@ -10,6 +10,7 @@ import dev.tiller.core.model.Content;
 import dev.tiller.core.model.ContentId;
 import dev.tiller.core.model.ContentList;
 import dev.tiller.core.model.JobWrite;
+import dev.tiller.core.model.Secret;
 import dev.tiller.core.model.SnapshotHeader;
 import dev.tiller.core.model.Transaction;
 import java.io.IOException;
@@ -59,6 +60,10 @@ public record Snapshot(ClusterState state, long appliedIndex) {
             .build());
     digest += state.auditLog.computeDigest();
     writeAuditLog(output);
+    digest += state.secrets.computeDigest();
+    for (Secret secret : state.secrets) {
+      output.writeMessage(startTransaction().addPutSecrets(secret).build());
+    }
     for (WorkerState worker : state.workers.toList()) {
       digest += Digests.hashWorker(state, worker);
       output.writeMessage(

@@ -51,6 +51,7 @@ public final class StateBudget {
         + state.contents.getByteCount()
         + state.contents.getChunkCount() * CHUNK_BYTES
         + state.tokens.size() * TOKEN_BYTES
+        + state.secrets.getChargeBytes()
         + state.systemSlotChargeBytes * state.workers.size();
   }
 
@@ -95,7 +96,8 @@ public final class StateBudget {
     TaskTemplate task = spec.getTask();
     long elementCount =
         task.getCommandCount()
-            + 3L * (task.getEnvCount() + task.getFilesCount())
+            + 3L * (task.getEnvCount() + task.getFilesCount() + task.getSecretsCount())
+            + spec.getTagsCount()
             + task.getResources().getPortNamesCount()
             + 3L * task.getResources().getPortMappingsCount()
             + 4L * (task.getArtifactsCount() + task.getVolumesCount())

@@ -6,6 +6,7 @@ import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Namespace;
+import dev.tiller.core.model.Secret;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
@@ -96,6 +97,12 @@ public final class TransactionApplier {
       state.digest -= state.auditLog.getDigest();
       state.auditLog = state.auditLog.applyWrite(transaction.getAudit());
       state.digest += state.auditLog.getDigest();
+    }
+    for (Secret secret : transaction.getPutSecretsList()) {
+      replaceSecret(secret.getName(), secret);
+    }
+    for (String name : transaction.getDeletedSecretNamesList()) {
+      replaceSecret(name, null);
     }
     if (transaction.getIncidentsCount() > 0) {
       appendIncidents();
@@ -249,6 +256,12 @@ public final class TransactionApplier {
         Digests.hashRecord(Digests.NAMESPACE_SEED, namespace)
             - Digests.hashRecord(Digests.NAMESPACE_SEED, state.namespaces.records.get(name, null));
     state.namespaces = state.namespaces.withRecord(name, namespace);
+  }
+
+  private void replaceSecret(String name, @Nullable Secret secret) {
+    state.digest -= state.secrets.getDigest();
+    state.secrets = state.secrets.replaceSecret(name, secret);
+    state.digest += state.secrets.getDigest();
   }
 
   private void appendIncidents() {

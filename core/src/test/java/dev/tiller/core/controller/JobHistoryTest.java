@@ -7,6 +7,7 @@ import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.PutJob;
+import dev.tiller.core.model.RestartJob;
 import dev.tiller.core.model.RevertJob;
 import dev.tiller.core.model.ScaleJob;
 import org.junit.jupiter.api.BeforeEach;
@@ -66,6 +67,20 @@ class JobHistoryTest {
         Command.newBuilder().setRevertJob(RevertJob.newBuilder().setName("job").setVersion(1)));
 
     assertThat(fixture.getJob("job").getSpec().getTask().getCommand(0)).isEqualTo("v1");
+  }
+
+  @Test
+  void restartsDoNotPushThePreviousReleaseOutOfTheHistory() {
+    submitWithoutCount(createRelease(1));
+    submitWithoutCount(createRelease(2));
+    for (int restartCount = 0; restartCount < 20; restartCount++) {
+      fixture.decideCommand(
+          Command.newBuilder().setRestartJob(RestartJob.newBuilder().setName("job")));
+      fixture.reportAssignedChanges();
+    }
+
+    assertThat(fixture.getJob("job").findVersion(1)).isNotNull();
+    assertThat(fixture.getJob("job").versions()).hasSize(7);
   }
 
   @Test

@@ -24,6 +24,7 @@ import dev.tiller.server.config.ServerCredentials;
 import dev.tiller.server.consensus.Peers;
 import dev.tiller.server.consensus.RaftAdmin;
 import dev.tiller.server.consensus.storage.LocalDisk;
+import dev.tiller.server.secrets.SecretsKey;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -36,6 +37,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the files from which servers start. It contacts no server and overwrites nothing. */
 public final class ClusterInitializer {
@@ -54,27 +56,57 @@ public final class ClusterInitializer {
   public static ClusterFiles initializeCluster(
       Path directory, List<Member> members, int maxLeaseMillis) throws IOException {
     return writeCluster(
-        directory, members, maxLeaseMillis, tokens -> createEmptyState(members, tokens));
+        directory,
+        members,
+        maxLeaseMillis,
+        SecretsKey.generateKey(),
+        tokens -> createEmptyState(members, tokens));
   }
 
   /**
    * Like {@link #initializeCluster}, but the cluster starts with the jobs and workers of {@code
    * backupFile}. It has new tokens and a new CA, so no server or worker of the old cluster can
    * connect to it. Its {@code max_lease} admits every job of the backup.
+   *
+   * @param keyFile the old cluster's secrets key; may be null if the backup has no secret
+   * @param dropSecrets leaves out the backup's secrets, for when their key is lost
    */
-  public static ClusterFiles restoreCluster(Path directory, List<Member> members, Path backupFile)
+  public static ClusterFiles restoreCluster(
+      Path directory,
+      List<Member> members,
+      Path backupFile,
+      @Nullable Path keyFile,
+      boolean dropSecrets)
       throws IOException {
-    Snapshot backup = readBackup(backupFile);
+    Snapshot backup =
+        dropSecrets ? Restore.dropSecrets(readBackup(backupFile)) : readBackup(backupFile);
+    SecretsKey key = keyFile == null ? SecretsKey.generateKey() : SecretsKey.readFrom(keyFile);
+    if (!backup.state().getSecrets().isKeyAccepted(key.getId())) {
+      throw new IOException(
+          ("the backup holds %d secrets, and %s; pass the old cluster's %s with"
+                  + " --secrets-key, or --drop-secrets if it is lost")
+              .formatted(
+                  backup.state().getSecrets().size(),
+                  keyFile == null ? "not their key" : keyFile + " is not their key",
+                  SecretsKey.FILE_NAME));
+    }
     int maxLeaseMillis =
         Math.max(Leases.DEFAULT_MAX_LEASE_MILLIS, Restore.findLongestLeaseMillis(backup.state()));
     return writeCluster(
         directory,
         members,
         maxLeaseMillis,
+        key,
         tokens ->
             Restore.prepareSnapshot(
                     backup, members, tokens, maxLeaseMillis, System.currentTimeMillis())
                 .state());
+  }
+
+  /** Restores a backup that holds no secret. */
+  public static ClusterFiles restoreCluster(Path directory, List<Member> members, Path backupFile)
+      throws IOException {
+    return restoreCluster(directory, members, backupFile, null, false);
   }
 
   /**
@@ -108,12 +140,18 @@ public final class ClusterInitializer {
             .toList();
     ServerConfig.validateMembers(members);
     requireEmptyDirectory(serverDirectory);
-    writeServer(
-        serverDirectory,
-        CertificateAuthority.readFrom(caDirectory),
-        server,
-        members,
-        maxLeaseMillis);
+    ServerConfig config =
+        writeServer(
+            serverDirectory,
+            CertificateAuthority.readFrom(caDirectory),
+            server,
+            members,
+            maxLeaseMillis);
+    // A cluster that 0.1.0 created has no key until its operator creates one.
+    Path keyFile = caDirectory.resolve(SecretsKey.FILE_NAME);
+    if (Files.exists(keyFile)) {
+      SecretsKey.readFrom(keyFile).writeTo(config.getSecretsKeyFile());
+    }
     return serverDirectory.resolve(ServerConfig.FILE_NAME);
   }
 
@@ -121,6 +159,7 @@ public final class ClusterInitializer {
       Path directory,
       List<Member> members,
       int maxLeaseMillis,
+      SecretsKey secretsKey,
       Function<List<Token>, ClusterState> createState)
       throws IOException {
     ServerConfig.validateMembers(members);
@@ -128,6 +167,7 @@ public final class ClusterInitializer {
     var files = new ClusterFiles(directory);
     CertificateAuthority authority = CertificateAuthority.generateAuthority();
     authority.writeTo(directory);
+    secretsKey.writeTo(directory.resolve(SecretsKey.FILE_NAME));
     String adminSecret = TokenSecrets.generateSecret();
     JoinToken joinToken =
         JoinToken.create(authority.getCertificate(), TokenSecrets.generateSecret());
@@ -145,6 +185,7 @@ public final class ClusterInitializer {
               member,
               members,
               maxLeaseMillis));
+      secretsKey.writeTo(configs.getLast().getSecretsKeyFile());
       incarnationsById.put(member.getId(), configs.getLast().readIdentity().getIncarnation());
     }
     Membership founders = Peers.toMembership(members, id -> incarnationsById.getOrDefault(id, 0L));

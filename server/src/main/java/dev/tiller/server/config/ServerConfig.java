@@ -7,6 +7,7 @@ import dev.tiller.protocol.transport.ServerAddresses;
 import dev.tiller.raft.model.Peer;
 import dev.tiller.server.consensus.Peers;
 import dev.tiller.server.consensus.storage.LegacyFormat;
+import dev.tiller.server.secrets.SecretsKey;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -52,6 +53,10 @@ public record ServerConfig(
 
   public Member getSelf() {
     return findMember(members, serverId);
+  }
+
+  public Path getSecretsKeyFile() {
+    return tlsDirectory.resolve(SecretsKey.FILE_NAME);
   }
 
   public Path getRaftDirectory() {

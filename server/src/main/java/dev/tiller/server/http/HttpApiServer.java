@@ -9,6 +9,7 @@ import dev.tiller.server.http.endpoints.EventEndpoints;
 import dev.tiller.server.http.endpoints.JobReadEndpoints;
 import dev.tiller.server.http.endpoints.JobWriteEndpoints;
 import dev.tiller.server.http.endpoints.MonitoringEndpoints;
+import dev.tiller.server.http.endpoints.SecretEndpoints;
 import dev.tiller.server.http.endpoints.TaskEndpoints;
 import dev.tiller.server.http.endpoints.TokenEndpoints;
 import dev.tiller.server.http.endpoints.WorkerEndpoints;
@@ -19,6 +20,7 @@ import dev.tiller.server.http.routing.Route;
 import dev.tiller.server.http.routing.Router;
 import dev.tiller.server.network.TaskLogSource;
 import dev.tiller.server.replica.ServerNode;
+import dev.tiller.server.secrets.SecretsKeyFile;
 import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Future;
@@ -93,14 +95,15 @@ public final class HttpApiServer implements AutoCloseable {
       ServerNode node,
       RequestLimits limits,
       Supplier<String> metrics,
-      TaskLogSource logs)
+      TaskLogSource logs,
+      SecretsKeyFile keyFile)
       throws IOException {
     if (credentials == null
         && (address.isUnresolved() || !address.getAddress().isLoopbackAddress())) {
       throw new IllegalArgumentException(
           "address=%s is not a loopback address, so it requires TLS".formatted(address));
     }
-    var server = new HttpApiServer(node, limits, metrics, logs);
+    var server = new HttpApiServer(node, limits, metrics, logs, keyFile);
     try {
       server.openListeners(address, credentials);
     } catch (IOException failure) {
@@ -114,7 +117,11 @@ public final class HttpApiServer implements AutoCloseable {
   }
 
   private HttpApiServer(
-      ServerNode node, RequestLimits limits, Supplier<String> metrics, TaskLogSource logs) {
+      ServerNode node,
+      RequestLimits limits,
+      Supplier<String> metrics,
+      TaskLogSource logs,
+      SecretsKeyFile keyFile) {
     events = new EventEndpoints(node);
     var sampler = new ActivitySampler(node);
     samplerTimerId =
@@ -127,6 +134,7 @@ public final class HttpApiServer implements AutoCloseable {
     routes.addAll(DiscoveryEndpoints.createRoutes());
     routes.addAll(WorkerEndpoints.createRoutes());
     routes.addAll(new ClusterEndpoints(node, sampler).createRoutes());
+    routes.addAll(new SecretEndpoints(keyFile).createRoutes());
     routes.addAll(TokenEndpoints.createRoutes());
     routes.addAll(events.createRoutes());
     routes.addAll(

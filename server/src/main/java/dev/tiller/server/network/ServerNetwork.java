@@ -8,6 +8,7 @@ import dev.tiller.protocol.transport.Limits;
 import dev.tiller.protocol.transport.LinkFilter;
 import dev.tiller.protocol.transport.Transport;
 import dev.tiller.protocol.wire.PeerMessage;
+import dev.tiller.server.inputs.InputService;
 import dev.tiller.server.replica.ServerEnvironment;
 import dev.tiller.server.replica.ServerEnvironment.Component;
 import dev.tiller.server.replica.ServerNode;
@@ -52,8 +53,8 @@ public final class ServerNetwork implements LogRunner.MessageReceiver, AutoClose
     this.logRelay = new TaskLogRelay(workerConnections, environment, node::getStatus);
   }
 
-  public void openWorkerListener(InetAddress address, CertificateAuthority authority)
-      throws IOException {
+  public void openWorkerListener(
+      InetAddress address, CertificateAuthority authority, InputService inputs) throws IOException {
     workerTransport.openListener(
         new InetSocketAddress(address, self.getWorkerPort()),
         tls,
@@ -63,7 +64,8 @@ public final class ServerNetwork implements LogRunner.MessageReceiver, AutoClose
             gatewayExecutor,
             new CertificateIssuer(authority, node),
             workerConnections,
-            logRelay));
+            logRelay,
+            inputs));
   }
 
   public TaskLogSource getTaskLogSource() {

@@ -7,6 +7,7 @@ import dev.tiller.protocol.wire.GatewayMessage;
 import dev.tiller.protocol.wire.Refusal;
 import dev.tiller.protocol.wire.WorkerMessage;
 import dev.tiller.server.gateway.WorkerConnection;
+import dev.tiller.server.inputs.InputService;
 import dev.tiller.server.replica.ServerNode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -20,7 +21,8 @@ record WorkerListener(
     Executor gatewayExecutor,
     CertificateIssuer issuer,
     WorkerConnections connections,
-    TaskLogRelay logRelay)
+    TaskLogRelay logRelay,
+    InputService inputs)
     implements ConnectionHandler.Factory {
   private static final int MAX_BACKLOG_BYTES = 4 << 20;
 
@@ -83,6 +85,8 @@ record WorkerListener(
       WorkerMessage message = WorkerMessage.parseFrom(frame);
       if (message.hasLogChunk()) {
         logRelay.onChunk(connection.getPeer(), message.getLogChunk());
+      } else if (message.hasInputRequest()) {
+        inputs.onRequest(this, message.getInputRequest());
       } else {
         node.getGateway().onMessage(this, message);
       }
@@ -93,6 +97,7 @@ record WorkerListener(
       if (admitted) {
         connections.removeConnection(getWorkerName(), connection);
         node.getGateway().onClosed(this);
+        inputs.onClosed(this);
       }
     }
 

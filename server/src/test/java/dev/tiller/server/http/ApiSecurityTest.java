@@ -247,6 +247,7 @@ class ApiSecurityTest {
         api.cluster.getServer(1).getNode(),
         RequestLimits.DEFAULT,
         () -> "",
+        null,
         null);
   }
 

@@ -131,6 +131,9 @@ class OpenApiContractTest {
         "{\"id\": 1, \"host\": \"127.0.0.1\", \"raft_port\": 1, \"peer_port\": 2, \"worker_port\": 3, \"http_port\": 4, \"voter\": true}",
         409);
     callOperation("removeServer", "7", null, 200);
+    callOperation("putSecret", "password", "{\"value\": \"text\"}", 200);
+    callOperation("listSecrets", "", null, 200);
+    callOperation("deleteSecret", "password", null, 200);
     callOperation("releaseHold", "", null, 200);
     callOperation("transferLeader", "", "{\"server_id\": 1}", 200);
     callOperation("stopJobs", "", "{\"names\": [\"nightly\"], \"purge\": true}", 200);

@@ -118,7 +118,8 @@ class RequestLimitsTest {
         new InetSocketAddress(
             InetAddress.ofLiteral("127.0.0.1"), TestCluster.createMember(2).getHttpPort());
     listener =
-        HttpApiServer.start(address, null, cluster.getServer(1).getNode(), limits, () -> "", null);
+        HttpApiServer.start(
+            address, null, cluster.getServer(1).getNode(), limits, () -> "", null, null);
   }
 
   private String awaitStatus(String token, int status) {

@@ -6,6 +6,7 @@ import dev.tiller.core.model.TaskReport;
 import dev.tiller.protocol.wire.Assignment;
 import dev.tiller.protocol.wire.GatewayMessage;
 import dev.tiller.protocol.wire.Grant;
+import dev.tiller.protocol.wire.InputRequest;
 import dev.tiller.protocol.wire.LogRequest;
 import dev.tiller.protocol.wire.Refusal;
 import dev.tiller.protocol.wire.Renew;
@@ -40,6 +41,7 @@ public final class Agent {
   private final GatewayLinks links;
   private final RenewalLog renewals;
   private final TaskTable tasks;
+  private final InputTable inputs;
   private final FollowedHistory history = new FollowedHistory();
 
   /** The version of the newest assignment received. */
@@ -82,7 +84,8 @@ public final class Agent {
     this.logReader = logReader;
     this.renewals = new RenewalLog(loop.readNanos());
     this.leaseStartNanos = loop.readNanos();
-    this.tasks = new TaskTable(driver);
+    this.inputs = new InputTable(driver);
+    this.tasks = new TaskTable(driver, inputs);
     this.links = new GatewayLinks(config, loop, random, connector, new LinkListener());
   }
 
@@ -200,6 +203,10 @@ public final class Agent {
     boolean needsGrant = tasks.startWaitingTasks(loop.readNanos() - leaseStartNanos);
     reconciling = false;
     sendReports();
+    InputRequest request = inputs.pollRequest();
+    if (request != null) {
+      links.sendOnPrimary(WorkerMessage.newBuilder().setInputRequest(request).build());
+    }
     if ((needsGrant && !renewals.isAwaitingGrant())
         || getRenewalIntervalNanos() < scheduledIntervalNanos) {
       sendRenewal();
@@ -307,6 +314,7 @@ public final class Agent {
       cancelGrantTimer();
       sendRenewal();
       tasks.queueReportsSentBefore(Long.MAX_VALUE);
+      inputs.requestAllInputs();
       reconcileTasks();
     }
 
@@ -321,6 +329,10 @@ public final class Agent {
         case ASSIGNMENT -> recordAssignment(message.getAssignment());
         case GRANT -> recordGrant(message.getGrant());
         case REFUSAL -> recordRefusal(message.getRefusal());
+        case TASK_INPUTS -> {
+          inputs.recordInputs(message.getTaskInputs());
+          reconcileTasks();
+        }
         case LOG_REQUEST -> readLog(message.getLogRequest(), replySender);
         // A newer server may send kinds that this agent does not know.
         case STATUS, TAKEOVER, KIND_NOT_SET -> {}

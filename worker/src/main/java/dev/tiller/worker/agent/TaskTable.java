@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskReport;
 import dev.tiller.protocol.wire.Assignment;
+import dev.tiller.protocol.wire.TaskInputs;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.protocol.wire.TaskReports;
 import dev.tiller.worker.driver.Driver;
@@ -96,6 +97,7 @@ final class TaskTable {
   }
 
   private final Driver driver;
+  private final InputTable inputs;
   private final Long2ObjectOpenHashMap<TrackedTask> tasksById = new Long2ObjectOpenHashMap<>();
 
   /** The values of tasksById, for iteration without allocation. */
@@ -106,12 +108,14 @@ final class TaskTable {
   private final List<TrackedTask> reportQueue = new ArrayList<>();
   private int shortestLeaseMs = Integer.MAX_VALUE;
 
-  TaskTable(Driver driver) {
+  TaskTable(Driver driver, InputTable inputs) {
+    this.inputs = inputs;
     this.driver = driver;
   }
 
   void adoptTask(RetainedTask retained) {
     addTask(retained.launch().getTaskId(), retained.launch()).phase = Phase.STARTED;
+    inputs.addTask(retained.launch(), true);
     recordReport(retained.report());
   }
 
@@ -131,6 +135,7 @@ final class TaskTable {
       TrackedTask known = tasksById.get(launch.getTaskId());
       if (known == null) {
         waitingTasks.add(addTask(launch.getTaskId(), launch));
+        inputs.addTask(launch, false);
       } else if (!known.isLaunchedBy(launch)) {
         // A history that this worker has left gave the same id to another task.
         stopTask(known, StopReason.WORKER_STOPPED);
@@ -167,9 +172,12 @@ final class TaskTable {
       boolean leaseSuffices =
           leaseNanos - leaseAgeNanos >= Math.min(leaseNanos / 2, SUFFICIENT_LEASE_NANOS);
       needsGrant |= !leaseSuffices;
-      if (leaseSuffices && !hasLivePredecessor(task)) {
+      TaskInputs taskInputs = inputs.findInputs(task.id);
+      if (taskInputs != null && !taskInputs.getError().isEmpty()) {
+        endUnstartedTask(task, StopReason.START_FAILED, taskInputs.getError());
+      } else if (taskInputs != null && leaseSuffices && !hasLivePredecessor(task)) {
         task.phase = Phase.STARTED;
-        driver.startTask(task.launch);
+        inputs.startTask(task.launch, taskInputs);
       } else {
         waitingTasks.set(retainedCount++, task);
       }
@@ -189,6 +197,7 @@ final class TaskTable {
     task.report = report;
     if (report.getStopReason() != StopReason.NONE) {
       task.phase = Phase.ENDED;
+      inputs.removeTask(task.id);
       if (task.listing == Listing.ABSENT) {
         driver.releaseTask(task.id);
       }
@@ -274,7 +283,7 @@ final class TaskTable {
     TrackedTask task = tasksById.get(taskId);
     if (task == null) {
       task = addTask(taskId, TaskLaunch.getDefaultInstance());
-      endUnstartedTask(task, StopReason.WORKER_STOPPED);
+      endUnstartedTask(task, StopReason.WORKER_STOPPED, "");
     }
     boolean newlyStopping = listing == Listing.STOPPING && task.listing != Listing.STOPPING;
     absentTasks.remove(task);
@@ -288,17 +297,18 @@ final class TaskTable {
 
   private void stopTask(TrackedTask task, StopReason reason) {
     switch (task.phase) {
-      case WAITING -> endUnstartedTask(task, reason);
+      case WAITING -> endUnstartedTask(task, reason, "");
       case STARTED -> driver.stopTask(task.id, reason);
       case ENDED -> {}
     }
   }
 
-  private void endUnstartedTask(TrackedTask task, StopReason reason) {
+  private void endUnstartedTask(TrackedTask task, StopReason reason, String detail) {
     recordReport(
         TaskReport.newBuilder()
             .setTaskId(task.id)
             .setStopReason(reason)
+            .setDetail(detail)
             .setReportNumber(Integer.MAX_VALUE)
             .build());
   }
@@ -317,6 +327,7 @@ final class TaskTable {
         task.phase = Phase.ENDED;
         driver.releaseTask(task.id);
         tasksById.remove(task.id);
+        inputs.removeTask(task.id);
         iterator.remove();
         tasks.getLast().position = task.position;
         tasks.set(task.position, tasks.getLast());

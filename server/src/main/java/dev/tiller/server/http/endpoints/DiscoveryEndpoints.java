@@ -7,21 +7,16 @@ import com.google.common.net.HostAndPort;
 import dev.tiller.client.model.Page;
 import dev.tiller.client.model.PrometheusTargetGroup;
 import dev.tiller.client.model.TaskAddress;
-import dev.tiller.core.model.Slots;
-import dev.tiller.core.model.Task;
-import dev.tiller.core.model.Worker;
-import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
-import dev.tiller.core.state.WorkerState;
 import dev.tiller.server.http.routing.Exchange;
 import dev.tiller.server.http.routing.Paging;
 import dev.tiller.server.http.routing.Parameter;
 import dev.tiller.server.http.routing.Route;
+import dev.tiller.server.http.views.Discovery;
 import dev.tiller.server.http.views.TaskEntry;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -33,6 +28,8 @@ public final class DiscoveryEndpoints {
       new Parameter<>("job", String.class, "Only this job's tasks.");
   private static final Parameter<String> PORT =
       new Parameter<>("port", String.class, "Only ports with this name.");
+  private static final Parameter<String> TAG =
+      new Parameter<>("tag", String.class, "Only tasks of jobs with this tag.");
 
   private DiscoveryEndpoints() {}
 
@@ -44,6 +41,7 @@ public final class DiscoveryEndpoints {
                 READ,
                 "listJobAddresses",
                 "List the addresses of a job's healthy tasks")
+            .withParameters(TAG)
             .buildPaged(TaskAddress.class, DiscoveryEndpoints::listJobAddresses),
         Route.defineRoute(
                 "GET",
@@ -51,7 +49,7 @@ public final class DiscoveryEndpoints {
                 READ,
                 "listPrometheusTargets",
                 "List the ports of healthy tasks for Prometheus's HTTP service discovery")
-            .withParameters(JOB, PORT)
+            .withParameters(JOB, PORT, TAG)
             .buildArray(PrometheusTargetGroup.class, DiscoveryEndpoints::listPrometheusTargets));
   }
 
@@ -62,10 +60,11 @@ public final class DiscoveryEndpoints {
         state ->
             paging.selectByNumber(
                 Stream.of(JobReadEndpoints.requireJob(state, exchange.getPathName()))
+                    .filter(job -> hasTag(job, exchange.findParameter(TAG)))
                     .<TaskEntry.Live>mapMulti(
-                        (job, action) -> forEachDiscoverable(state, job, action)),
+                        (job, action) -> Discovery.forEachTask(state, job, action)),
                 task -> task.slot().getIndex(),
-                task -> renderAddress(state, task)));
+                task -> Discovery.renderAddress(state, task)));
   }
 
   /** An absent job gives an empty list, because on an error Prometheus keeps its old targets. */
@@ -73,17 +72,19 @@ public final class DiscoveryEndpoints {
       Exchange exchange) {
     String jobName = exchange.findParameter(JOB);
     String portName = exchange.findParameter(PORT);
+    String tag = exchange.findParameter(TAG);
     return exchange.readState(
         state -> jobName == null ? Long.MAX_VALUE : countSlots(state, jobName),
         state ->
             (jobName == null
                     ? Streams.stream(state.getJobs())
                     : Stream.ofNullable(state.findJob(jobName)))
-                .filter(job -> job.isVisible() && hasPorts(job))
-                .<TaskEntry.Live>mapMulti((job, action) -> forEachDiscoverable(state, job, action))
+                .filter(job -> job.isVisible() && hasPorts(job) && hasTag(job, tag))
+                .<TaskEntry.Live>mapMulti(
+                    (job, action) -> Discovery.forEachTask(state, job, action))
                 .mapMulti((task, action) ->
                     forEachTargetGroup(
-                        task.jobName(), renderAddress(state, task), portName, action)));
+                        task.jobName(), Discovery.renderAddress(state, task), portName, action)));
   }
 
   /** A slot is rendered once for each of its ports. */
@@ -92,6 +93,15 @@ public final class DiscoveryEndpoints {
     return job == null
         ? 0
         : job.slots().size() * (1L + job.getSpec().getTask().getResources().getPortNamesCount());
+  }
+
+  private static boolean hasTag(JobState job, @Nullable String tag) {
+    return tag == null || job.getSpec().getTagsList().contains(tag);
+  }
+
+  /** The commas around each tag let a Prometheus rule match it wherever it stands. */
+  private static String formatTags(List<String> tags) {
+    return tags.isEmpty() ? "" : "," + String.join(",", tags) + ",";
   }
 
   private static boolean hasPorts(JobState job) {
@@ -122,37 +132,11 @@ public final class DiscoveryEndpoints {
                         address.worker(),
                         "__meta_tiller_datacenter",
                         address.datacenter(),
+                        "__meta_tiller_tags",
+                        formatTags(address.tags()),
                         "__meta_tiller_port",
                         name)));
           }
         });
-  }
-
-  private static void forEachDiscoverable(
-      ClusterState state, JobState job, Consumer<TaskEntry.Live> action) {
-    job.slots()
-        .forEach(slot -> {
-          Task task = slot.getTask();
-          WorkerState worker =
-              task.getHealthy() && !Slots.isStopping(task)
-                  ? state.findWorker(task.getWorkerId())
-                  : null;
-          if (worker != null
-              && worker.worker().getStatus() != Worker.Status.DOWN
-              && worker.worker().getIncarnation() == task.getIncarnation()) {
-            action.accept(new TaskEntry.Live(job.name(), slot, task));
-          }
-        });
-  }
-
-  private static TaskAddress renderAddress(ClusterState state, TaskEntry.Live task) {
-    WorkerInfo worker = Objects.requireNonNull(state.findWorker(task.getWorkerId())).info();
-    return new TaskAddress(
-        task.getId(),
-        task.slot().getIndex(),
-        worker.getName(),
-        worker.getDatacenter(),
-        worker.getAddress(),
-        task.getPorts(state));
   }
 }

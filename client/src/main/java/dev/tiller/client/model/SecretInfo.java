@@ -1,0 +1,6 @@
+package dev.tiller.client.model;
+
+import java.time.Instant;
+
+/** A secret, without its value. {@code version} increases with each change of the value. */
+public record SecretInfo(String name, long version, Instant updatedAt) {}

@@ -1,0 +1,176 @@
+package dev.tiller.server.templates;
+
+import com.samskivert.mustache.BasicCollector;
+import com.samskivert.mustache.Mustache;
+import com.samskivert.mustache.MustacheException;
+import java.io.Writer;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A Mustache template of a task's file. It reads only maps and lists, so it can call no method, and
+ * every secret and job that it uses is known before it is rendered.
+ */
+public final class FileTemplate {
+  public static final String SECRET_PREFIX = "secrets.";
+  public static final String SERVICE_PREFIX = "services.";
+  private static final int MAX_OUTPUT_LENGTH = 1 << 20;
+
+  private static final int MAX_SECTION_COUNT = 64;
+  private static final int MAX_STEP_COUNT = 1_000_000;
+  private static final Set<String> TASK_FIELDS =
+      Set.of("address", "task_id", "slot", "worker", "datacenter", "-first", "-last", "-index");
+
+  private final String text;
+  private final SortedSet<String> secretNames = new TreeSet<>();
+  private final SortedSet<String> serviceNames = new TreeSet<>();
+
+  /** Throws an {@link IllegalArgumentException} that names the cause if {@code text} is invalid. */
+  public FileTemplate(String text) {
+    this.text = text;
+    try {
+      Mustache.compiler().compile(text).visit(new NameCollector());
+    } catch (MustacheException invalid) {
+      throw new IllegalArgumentException(invalid.getMessage(), invalid);
+    }
+  }
+
+  public SortedSet<String> getSecretNames() {
+    return secretNames;
+  }
+
+  public SortedSet<String> getServiceNames() {
+    return serviceNames;
+  }
+
+  /** Throws an {@link IllegalArgumentException} if a value is missing or a limit is exceeded. */
+  public String render(Map<String, Object> values) {
+    var output = new BoundedWriter();
+    try {
+      Mustache.compiler()
+          .escapeHTML(false)
+          .withCollector(new BoundedCollector())
+          .compile(text)
+          .execute(values, output);
+    } catch (MustacheException failure) {
+      throw new IllegalArgumentException(failure.getMessage(), failure);
+    }
+    return output.builder.toString();
+  }
+
+  private final class NameCollector implements Mustache.Visitor {
+    private int sectionCount;
+
+    @Override
+    public void visitText(String text) {}
+
+    @Override
+    public void visitVariable(String name) {
+      if (name.startsWith(SECRET_PREFIX)) {
+        secretNames.add(name.substring(SECRET_PREFIX.length()));
+      } else if (!TASK_FIELDS.contains(name) && !name.startsWith("ports.")) {
+        throw new IllegalArgumentException(
+            ("unknown name {{%s}}; expected secrets.NAME, or inside {{#services.JOB}} one of address,"
+                    + " ports.NAME, task_id, slot, worker and datacenter")
+                .formatted(name));
+      }
+    }
+
+    @Override
+    public boolean visitSection(String name) {
+      if (++sectionCount > MAX_SECTION_COUNT) {
+        throw new IllegalArgumentException(
+            "has more than %d sections".formatted(MAX_SECTION_COUNT));
+      }
+      if (name.startsWith(SERVICE_PREFIX)) {
+        serviceNames.add(name.substring(SERVICE_PREFIX.length()));
+      } else {
+        visitVariable(name);
+      }
+      return true;
+    }
+
+    @Override
+    public boolean visitInvertedSection(String name) {
+      return visitSection(name);
+    }
+
+    @Override
+    public boolean visitInclude(String name) {
+      throw new IllegalArgumentException("cannot include another template: " + name);
+    }
+
+    @Override
+    public boolean visitParent(String name) {
+      return visitInclude(name);
+    }
+
+    @Override
+    public boolean visitBlock(String name) {
+      return visitInclude(name);
+    }
+  }
+
+  /** Counts lookups and iterations, since nested sections can take long without any output. */
+  private static final class BoundedCollector extends BasicCollector {
+    private long stepCount;
+
+    @Override
+    public @Nullable Iterator<?> toIterator(Object value) {
+      if (!(value instanceof List<?> list)) {
+        return null;
+      }
+      addSteps(list.size());
+      return list.iterator();
+    }
+
+    @Override
+    public Mustache.@Nullable VariableFetcher createFetcher(Object context, String name) {
+      Mustache.VariableFetcher fetcher =
+          context instanceof Map<?, ?> ? super.createFetcher(context, name) : null;
+      return fetcher == null
+          ? null
+          : (map, key) -> {
+            stepCount++;
+            return fetcher.get(map, key);
+          };
+    }
+
+    @Override
+    public <K, V> Map<K, V> createFetcherCache() {
+      return new HashMap<>();
+    }
+
+    private void addSteps(int count) {
+      stepCount += count;
+      if (stepCount > MAX_STEP_COUNT) {
+        throw new IllegalArgumentException("takes more than %d steps".formatted(MAX_STEP_COUNT));
+      }
+    }
+  }
+
+  private static final class BoundedWriter extends Writer {
+    final StringBuilder builder = new StringBuilder();
+
+    @Override
+    public void write(char[] characters, int offset, int length) {
+      if (builder.length() + length > MAX_OUTPUT_LENGTH) {
+        throw new IllegalArgumentException(
+            "renders more than %d characters".formatted(MAX_OUTPUT_LENGTH));
+      }
+      builder.append(characters, offset, length);
+    }
+
+    @Override
+    public void flush() {}
+
+    @Override
+    public void close() {}
+  }
+}
