@@ -1,10 +1,12 @@
 package dev.tiller.client.model;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,23 +62,29 @@ public record JobDefinition(
   }
 
   /**
-   * A port of the worker, which is forwarded to the port {@code to} of a container if that is set.
+   * A port of the worker, which Tiller chooses unless it is static. It is forwarded to the port
+   * {@code to} of a container if that is set.
    */
-  public record Port(@Nullable String name, @Nullable Integer to) {
+  public record Port(
+      @Nullable String name,
+      @JsonProperty("static") @Nullable Integer staticPort,
+      @Nullable Integer to) {
     /** A port that has only a name is written as that name. */
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     public static Port of(String name) {
-      return new Port(name, null);
+      return new Port(name, null, null);
     }
 
     @JsonValue
     @Nullable Object toJson() {
-      if (to == null) {
+      if (to == null && staticPort == null) {
         return name;
       }
       Map<String, @Nullable Object> fields = new LinkedHashMap<>();
       fields.put("name", name);
+      fields.put("static", staticPort);
       fields.put("to", to);
+      fields.values().removeIf(Objects::isNull);
       return fields;
     }
   }
@@ -84,9 +92,15 @@ public record JobDefinition(
   /** A file that workers download. An archive is unpacked into the directory {@code path}. */
   public record Artifact(@Nullable String url, @Nullable String sha256, @Nullable String path) {}
 
-  /** A directory that appears at {@code path}, which may be relative to the task's directory. */
+  /**
+   * A directory that appears at {@code path}, which may be relative to the task's directory. It is
+   * either each slot's own, with a {@code name}, or a {@code hostVolume} of the worker.
+   */
   public record Volume(
-      @Nullable String hostVolume, @Nullable String path, @Nullable Boolean readOnly) {}
+      @Nullable String name,
+      @Nullable String hostVolume,
+      @Nullable String path,
+      @Nullable Boolean readOnly) {}
 
   /** An init command or a sidecar. Without an {@code image}, it runs in the job's. */
   public record Command(

@@ -5,7 +5,7 @@ public final class Volumes {
   private Volumes() {}
 
   /** Returns whether each slot of {@code spec} has a volume of its own. */
-  public static boolean hasSlotVolume(JobSpec spec) {
+  public static boolean hasSlotVolume(JobSpecOrBuilder spec) {
     for (int index = 0; index < spec.getTask().getVolumesCount(); index++) {
       if (spec.getTask().getVolumes(index).hasName()) {
         return true;

@@ -67,6 +67,7 @@ public final class JobSpecParser {
                 parseInteger("max_unavailable", job.maxUnavailable(), 1, 1, MAX_TASK_COUNT));
     parseAvailabilityFields(job, builder);
     parseBatchFields(job, builder);
+    VolumeFields.checkSlotVolumes(job, builder);
     JobSpec spec = builder.build();
     checkSize("", spec);
     return spec;

@@ -8,6 +8,7 @@ import dev.tiller.client.model.JobDefinition;
 import dev.tiller.client.model.JobDefinition.Port;
 import dev.tiller.core.model.PortMapping;
 import dev.tiller.core.model.Resources;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -56,13 +57,15 @@ final class ResourceFields {
     resources
         .getPortMappingsList()
         .forEach(port -> taskPorts.put(port.getName(), port.getTaskPort()));
+    List<Port> ports = new ArrayList<>();
+    for (String name : resources.getPortNamesList()) {
+      int port = resources.getStaticPortsCount() == 0 ? 0 : resources.getStaticPorts(ports.size());
+      ports.add(new Port(name, port == 0 ? null : port, taskPorts.get(name)));
+    }
     return new JobDefinition.Resources(
         Units.formatCpu(resources.getCpuMillis()),
         Units.formatMemory(resources.getMemoryMib()),
-        JobSpecFormatter.omitEmpty(
-            resources.getPortNamesList().stream()
-                .map(name -> new Port(name, taskPorts.get(name)))
-                .toList()),
+        JobSpecFormatter.omitEmpty(ports),
         resources.getProcessCount() == 0 ? null : resources.getProcessCount(),
         resources.getDiskMib() == 0 ? null : Units.formatMemory(resources.getDiskMib()));
   }
@@ -70,6 +73,7 @@ final class ResourceFields {
   private static void addPorts(List<Port> ports, boolean hasImage, Resources.Builder builder) {
     Map<String, Port> portsByName = new TreeMap<>();
     Set<Integer> taskPorts = new HashSet<>();
+    Set<Integer> staticPorts = new HashSet<>();
     for (int index = 0; index < ports.size(); index++) {
       String field = appendIndex("resources.ports", index);
       Port port = ports.get(index);
@@ -83,20 +87,30 @@ final class ResourceFields {
       if (earlier != null && !earlier.equals(port)) {
         throw new InvalidFieldException(field, "repeats the name " + quoteValue(name));
       }
+      if (earlier == null && port.staticPort() != null) {
+        addNumber(field + ".static", port.staticPort(), staticPorts);
+      }
       if (earlier == null && port.to() != null) {
         if (!hasImage) {
           throw new InvalidFieldException(field + ".to", "requires an image");
         }
-        if (!taskPorts.add(Fields.requireRange(field + ".to", port.to(), 1, MAX_PORT))) {
-          throw new InvalidFieldException(field + ".to", "repeats the port " + port.to());
-        }
+        addNumber(field + ".to", port.to(), taskPorts);
       }
     }
     portsByName.forEach((name, port) -> {
       builder.addPortNames(name);
+      if (!staticPorts.isEmpty()) {
+        builder.addStaticPorts(port.staticPort() == null ? 0 : port.staticPort());
+      }
       if (port.to() != null) {
         builder.addPortMappings(PortMapping.newBuilder().setName(name).setTaskPort(port.to()));
       }
     });
+  }
+
+  private static void addNumber(String field, int port, Set<Integer> earlierPorts) {
+    if (!earlierPorts.add(Fields.requireRange(field, port, 1, MAX_PORT))) {
+      throw new InvalidFieldException(field, "repeats the port " + port);
+    }
   }
 }

@@ -6,9 +6,11 @@ import static dev.tiller.client.json.InvalidFieldException.quoteValue;
 import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.client.model.JobDefinition;
 import dev.tiller.core.model.InlineFile;
+import dev.tiller.core.model.JobSpecOrBuilder;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.VolumeMount;
 import dev.tiller.core.model.VolumeMounts;
+import dev.tiller.core.model.Volumes;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -43,12 +45,27 @@ final class VolumeFields {
     }
   }
 
+  /** Refuses the fields that would start tasks in short-lived slots, each with a new volume. */
+  static void checkSlotVolumes(JobDefinition job, JobSpecOrBuilder spec) {
+    if (Volumes.hasSlotVolume(spec)) {
+      String reason = "cannot be combined with a volume that has a name";
+      int maxSurge = spec.getUpdate().getMaxSurge();
+      Fields.requireAbsent("update.max_surge", maxSurge == 0 ? null : maxSurge, reason);
+      Fields.requireAbsent("surge_after", job.surgeAfter(), reason);
+      Fields.requireAbsent("schedule", job.schedule(), reason);
+      Fields.requireAbsent("parameters", job.parameters(), reason);
+    }
+  }
+
   static @Nullable List<JobDefinition.Volume> formatVolumes(TaskTemplate task) {
     return JobSpecFormatter.omitEmpty(
         task.getVolumesList().stream()
             .map(volume ->
                 new JobDefinition.Volume(
-                    volume.getHostVolume(), volume.getPath(), volume.getReadOnly()))
+                    volume.hasName() ? volume.getName() : null,
+                    volume.hasName() ? null : volume.getHostVolume(),
+                    volume.getPath(),
+                    volume.getReadOnly()))
             .toList());
   }
 
@@ -56,8 +73,16 @@ final class VolumeFields {
     String path =
         Fields.requirePresent(field + ".path", volume.path()).replaceFirst("(?<=.)/$", "");
     String root = path.startsWith("/") ? "/" : "";
-    return VolumeMount.newBuilder()
-        .setHostVolume(Fields.parseName(field + ".host_volume", volume.hostVolume()))
+    if ((volume.name() == null) == (volume.hostVolume() == null)) {
+      throw new InvalidFieldException(field, "needs either name or host_volume");
+    }
+    VolumeMount.Builder mount = VolumeMount.newBuilder();
+    if (volume.name() != null) {
+      mount.setName(Fields.parseName(field + ".name", volume.name()));
+    } else {
+      mount.setHostVolume(Fields.parseName(field + ".host_volume", volume.hostVolume()));
+    }
+    return mount
         .setPath(
             root
                 + TaskTemplateParser.parseRelativePath(

@@ -94,6 +94,17 @@ class JobSpecParserTest {
   }
 
   @Test
+  void staticPortsAndSlotVolumesSurviveFormatting() {
+    JobSpec spec =
+        parseFields(
+            "resources: {ports: [{name: b, static: 80}, a]}, volumes: [{name: v, path: p}]");
+
+    assertThat(spec.getTask().getResources().getStaticPortsList()).containsExactly(0, 80);
+    assertThat(spec.getTask().getVolumes(0).getName()).isEqualTo("v");
+    assertThat(JobSpecParser.parseJob("job", JobSpecFormatter.formatJob(spec))).isEqualTo(spec);
+  }
+
+  @Test
   void equivalentSpellingsGiveEqualSpecs() {
     assertThat(
             parseFields(
@@ -124,6 +135,13 @@ class JobSpecParserTest {
           volumes: [{host_volume: a, path: /srv/../usr}] | volumes[0].path
           volumes: [{host_volume: a, path: /}] | volumes[0].path
           volumes: [{host_volume: a, path: a}, {host_volume: b, path: a/b}] | volumes[1].path
+          volumes: [{path: a}] | volumes[0]
+          volumes: [{name: a, host_volume: a, path: a}] | volumes[0]
+          volumes: [{name: ../a, path: a}] | volumes[0].name
+          volumes: [{name: a, path: a}], update: {max_surge: 1} | update.max_surge
+          volumes: [{name: a, path: a}], type: batch, parameters: {} | parameters
+          resources: {ports: [{name: a, static: 0}]} | resources.ports[0].static
+          resources: {ports: [{name: a, static: 1}, {name: b, static: 1}]} | resources.ports[1].static
           sidecars: [{name: a}] | sidecars[0].command
           init: [{name: a, image: a}, {name: a, image: a}] | init[1].name
           resources: {processes: 0} | resources.processes

@@ -1,5 +1,6 @@
 package dev.tiller.server.http.routing;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.google.common.base.CaseFormat;
 import dev.tiller.client.ApiHeaders;
 import dev.tiller.client.json.ApiJson;
@@ -158,7 +159,11 @@ public final class OpenApiDocument {
   private ObjectNode describeRecord(JavaType type) {
     ObjectNode schema = createSchema("object");
     for (RecordComponent component : type.getRawClass().getRecordComponents()) {
-      String name = CaseFormat.LOWER_CAMEL.to(CaseFormat.LOWER_UNDERSCORE, component.getName());
+      JsonProperty renaming = component.getAccessor().getAnnotation(JsonProperty.class);
+      String name =
+          renaming != null
+              ? renaming.value()
+              : CaseFormat.LOWER_CAMEL.to(CaseFormat.LOWER_UNDERSCORE, component.getName());
       JavaType componentType =
           ApiJson.MAPPER
               .getTypeFactory()
