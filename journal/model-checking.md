@@ -1,0 +1,76 @@
+# Checking the consensus rules
+
+## Problem
+
+The rules for identity, membership, founding, epochs and forks were reasoned, not tested. The earlier
+[model](recovery.md#what-the-model-covers) had no membership changes, and every known violation was outside it.
+
+## Three levels
+
+| Check | Runs | Finds | Misses |
+|---|---|---|---|
+| `RecoveryModel` | Every schedule of an abstraction, within small bounds | Unsafe rules | Bugs in the code; liveness |
+| `RandomScheduleTest` | The real core, under an adversary that strikes just after a vote or an acknowledgement | Bugs in the core; deadlocks | Storage and the driver |
+| The [simulator](simulator.md) | The real core, driver, storage, replica and workers | Bugs between the layers | Rare interleavings of votes |
+
+An exhaustive search of the real core was considered and not tried: its timers, sessions and rounds make nearly every state
+distinct.
+
+## The model
+
+A leader appends a no-op and then the stages of up to two membership changes, so a log is named by a campaign and a stage.
+States are stored as 64-bit fingerprints, which makes a missed state possible but unlikely: about one chance in 7,000 for
+the largest search. Times are from a shared machine.
+
+| Voters | Campaigns | Faults | States | Time | Result |
+|---|---|---|---|---|---|
+| 3 | 2 | 1 undetected rollback, 2 reboots | 841,590 | 1 s | Safe |
+| 3 | 3 | 1 undetected rollback, 1 reboot | 3,658,536 | 5 s | Safe |
+| 3 | 3 | 3 wipes | 4,035,890 | 6 s | Safe |
+| 4 | 2 | 2 wipes | 586,887 | 1 s | Safe |
+| 5 | 2 | 1 undetected rollback, 1 reboot | 21,845,641 | 61 s | Safe |
+| 5 | 2 | 1 wipe | 499,594 | 1 s | Safe |
+| 5 | 2 | 2 wipes | 6,941,857 | 18 s | Safe |
+| 5 | 3 | 1 wipe | 32,819,635 | 117 s | Safe |
+| 1 to 2 | 3 | 2 wipes | 370,607 | 1 s | Safe |
+| 3 to 2 | 2 | 2 wipes | 1,024,189 | 1 s | Safe |
+| 3 to 2 | 3 | 1 wipe | 3,031,763 | 5 s | Safe |
+| 3 to 2 to 1 | 3 | 1 wipe | 20,353,459 | 37 s | Safe |
+| 3 to 3, one replaced | 2 | 1 wipe | 5,705,129 | 13 s | Safe |
+| 3 to 4 | 2 | 1 wipe | 1,510,876 | 3 s | Safe |
+| 4 to 3 | 2 | 1 undetected rollback, 1 reboot | 71,490,939 | 200 s | Safe |
+| 4 to 3 | 2 | 1 wipe | 1,294,595 | 2 s | Safe |
+| 4 to 3 | 2 | 2 wipes | 22,006,596 | 48 s | Safe |
+| 4 to 3 to 2 | 2 | 1 wipe | 12,035,645 | 29 s | Safe |
+| 4 to 5 | 2 | 1 wipe | 12,132,339 | 36 s | Safe |
+| 5 to 4 | 2 | 1 wipe | 14,867,019 | 49 s | Safe |
+| 3 | 2 | 1 undetected rollback, 1 wipe | | | **Unsafe**: the documented limit |
+
+Omitting any one of 15 rules breaks an invariant, and `RecoveryModelTest` shows each. Some need a larger case:
+
+| Omitted rule | Smallest case tried that fails | Safe without it |
+|---|---|---|
+| Advance the term if no leader answers | 5 voters, 1 wipe | 3 or 4 voters |
+| Confirm votes | 5 voters, 1 wipe | 3 voters |
+| Confirm a vote only within one boot | 5 voters, 2 wipes | |
+| Take no floor from a deposed leader | 3 voters, 3 campaigns | 2 campaigns |
+| Joint consensus | 4 to 3 voters, 1 wipe | |
+| Suffice for later memberships | 4 to 3 voters, 1 wipe | |
+
+The model does not cover snapshots, identities, founding, epochs, a floor that is lowered later, or two servers that collect
+answers at once. The other two checks do.
+
+## What they found
+
+- **The design's membership rule is not enough.** With single-server changes, the model breaks an invariant although the answers
+  suffice for every membership that they name. The core uses [joint consensus](consensus-core.md#decisions) instead. This
+  was suspected beforehand, and the model confirmed it.
+- **Confirmation needs the boot id**, which version 0.1.0 lacked. This too was suspected and then confirmed.
+- **A deadlock in the first core.** A wiped server answered no one until its log had reached its floor. If the only holder
+  of that floor had rebooted, it waited for the wiped server's answer. A test on real sockets showed it, as did reading the
+  stalls of the random schedules. A wiped server now answers with its floor.
+- **A replaced directory is a lost voter** until the replacement commits. 36 of the first 500 random schedules stalled, and
+  the two that were read had a reboot in that window. That is the limit which `--trust-disk` ends.
+- **Two mistakes in the model itself.** A candidate went on counting votes after it had accepted another leader's entries,
+  which gave false violations. And servers knew of every commit at once, which made "suffice for later memberships" look
+  unnecessary, although a directed test needs it.
