@@ -118,8 +118,14 @@ final class DiskFaults {
     return () -> server.disk.syncFailurePercent -= percent;
   }
 
-  /** A replaced directory counts as lost for the rest of the run. */
+  /**
+   * A replaced directory counts as lost for the rest of the run, and a forced recovery is in
+   * progress until every survivor serves.
+   */
   private boolean hasRedundancy() {
-    return cluster.operator.countSettledVoters() >= 3 && !cluster.operator.hasReplacedDirectory();
+    return cluster.operator.countSettledVoters() >= 3
+        && !cluster.operator.hasReplacedDirectory()
+        && (!cluster.operator.hasCutHistory()
+            || cluster.servers.stream().allMatch(Server::isServing));
   }
 }

@@ -145,6 +145,10 @@ final class Operator {
     }
     survivors.forEach(
         server -> events.scheduleAction(events.random.nextLong(SECOND), server::start));
+    if (survivors.stream().allMatch(server -> server.hostId >= FIRST_ADDED_HOST_ID)) {
+      // A worker may know none of their addresses.
+      restartAgents();
+    }
   }
 
   /** Replaces all servers with a cluster that is restored from the state at {@code backupIndex}. */
@@ -166,7 +170,11 @@ final class Operator {
     cluster.committedLog.restartFrom(state);
     cluster.seedServers(state);
     cluster.servers.forEach(Server::start);
-    // The workers need a restart with the new cluster's join token.
+    // The workers need the new cluster's join token.
+    restartAgents();
+  }
+
+  private void restartAgents() {
     for (Machine machine : cluster.machines) {
       if (machine.hasAgent()) {
         machine.crashAgent();

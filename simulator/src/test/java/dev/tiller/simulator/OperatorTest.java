@@ -38,6 +38,27 @@ class OperatorTest extends DirectedTest {
   }
 
   @Test
+  void workersFindTheOnlySurvivorAlthoughTheirConnectionsToItAreHalfOpen() {
+    startCluster(3, 8);
+    Server survivor = getFollower();
+    List<Integer> lostIds =
+        cluster.servers.stream()
+            .filter(server -> !server.equals(survivor))
+            .map(server -> server.hostId)
+            .toList();
+    faults.partitionServers(lostIds, faults.getHostIds());
+    cluster.runFor(10 * SECOND);
+    survivor.losePower();
+
+    cluster.maxLeaseMillis = Leases.DEFAULT_LEASE_MILLIS;
+    cluster.operator.forceRecovery(List.of(survivor));
+    cluster.runUntil(
+        "every worker connects",
+        30 * SECOND,
+        () -> survivor.isUp() && survivor.getProcess().sockets.size() == 8);
+  }
+
+  @Test
   void restoredClusterRunsTheJobsOfItsBackupOnly() {
     startCluster(3, 2);
     runJob(Jobs.createService("kept", 2));

@@ -176,6 +176,9 @@ final class GatewayLinks {
     }
     if (isStandbyServing()) {
       promoteStandby();
+    } else if (standby != null && !standby.isAwaitingStatus()) {
+      // If its machine has rebooted, only traffic reveals that the connection is gone.
+      standby.requestStatus();
     }
     updateLinks();
   }
