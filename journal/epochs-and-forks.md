@@ -40,8 +40,10 @@ The first leader of a new epoch commits one transaction, which
 Each leader records a random id and its first sequence; the state keeps the last 64. Assignments and grants carry the
 position (generation, mark, sequence), and a worker returns the newest with each renewal. A gateway sends nothing from
 a state that does not contain that position. That costs no round trip at a failover: a gateway that is behind the
-position has nothing newer to send. It holds the renewal until its state contains the position. If that has not
-happened after 0.7 s of serving and applying entries, it refuses the worker and records an incident.
+position has nothing newer to send. It holds the renewal until its state contains the position. After 200 ms
+it sends an empty batch through the log. If the position is still missing once that has applied, it refuses the worker
+and records an incident. A timeout of 0.7 s stood here first; a deposed leader with a slow replica thread then reported a
+false fork in 1 of 8,000 simulator seeds.
 
 The first design forwarded the renewal and checked afterwards, which proves a fork without a timeout. But every new
 connection then renewed once, so a worker that refused all assignments stayed `ready` and kept getting tasks.

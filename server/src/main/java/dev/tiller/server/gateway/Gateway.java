@@ -246,7 +246,7 @@ public final class Gateway {
       heldRenewals.dropRenewal(session);
       queueRenewal(renewal, promoted);
     } else {
-      heldRenewals.holdRenewal(renewal, state);
+      heldRenewals.holdRenewal(renewal);
     }
   }
 
@@ -408,7 +408,7 @@ public final class Gateway {
     pushAssignments();
     drainInbox();
     long nowNanos = host.readNanos();
-    heldRenewals.checkRenewals(state, view.serving(), renewal -> queueRenewal(renewal, true));
+    heldRenewals.checkRenewals(state, renewal -> queueRenewal(renewal, true));
     batches.handleTimers(nowNanos);
     primaryWorkerCount = primariesByWorkerId.size();
     ignoredRenewals.handleTimers(nowNanos);

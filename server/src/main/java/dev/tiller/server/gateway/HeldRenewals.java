@@ -1,6 +1,7 @@
 package dev.tiller.server.gateway;
 
 import dev.tiller.core.model.Incident;
+import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.Histories;
 import dev.tiller.protocol.wire.GatewayMessage;
@@ -8,33 +9,37 @@ import dev.tiller.protocol.wire.Refusal;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The renewals of workers that have seen a position that this server's state lacks. Usually the
- * state is a few entries behind. If it stays so while it advances, the history has forked.
+ * state is a few entries behind. If it still lacks the position after an entry that was proposed
+ * later has applied, the history has forked.
  */
 final class HeldRenewals {
-  /** Several times the lag at which a server stops serving. */
-  private static final long FORK_TIMEOUT_NANOS = 700_000_000;
+  /** Most holds end before this, and need no barrier. */
+  private static final long BARRIER_INTERVAL_NANOS = 200_000_000;
 
   private static final long INCIDENT_INTERVAL_NANOS = 60_000_000_000L;
 
-  private record Hold(Renewal renewal, long sinceNanos, long sinceSequence) {}
+  private record Hold(Renewal renewal, long sinceNanos) {}
+
+  /** The entry {@code sequence} was proposed after {@code startNanos}. */
+  private record Barrier(long startNanos, long sequence) {}
 
   private final GatewayHost host;
   private final Map<Session, Hold> holds = new LinkedHashMap<>();
   private long nextIncidentNanos;
+  private volatile @Nullable Barrier passedBarrier;
+  private volatile boolean barrierPending;
 
   HeldRenewals(GatewayHost host) {
     this.host = host;
     this.nextIncidentNanos = host.readNanos();
   }
 
-  void holdRenewal(Renewal renewal, ClusterState state) {
-    holds.merge(
-        renewal.session(),
-        new Hold(renewal, host.readNanos(), state.getSequence()),
-        (old, _) -> new Hold(renewal, old.sinceNanos(), old.sinceSequence()));
+  void holdRenewal(Renewal renewal) {
+    holds.put(renewal.session(), new Hold(renewal, host.readNanos()));
   }
 
   void dropRenewal(Session session) {
@@ -44,21 +49,35 @@ final class HeldRenewals {
   }
 
   /** Passes on the renewals that {@code state} has caught up with, and refuses those of a fork. */
-  void checkRenewals(ClusterState state, boolean serving, Consumer<Renewal> release) {
+  void checkRenewals(ClusterState state, Consumer<Renewal> release) {
+    Barrier barrier = passedBarrier;
     for (var iterator = holds.entrySet().iterator(); iterator.hasNext(); ) {
       var entry = iterator.next();
       Hold hold = entry.getValue();
       if (entry.getKey().assignments.isWorkerInHistory(state)) {
         iterator.remove();
         release.accept(hold.renewal());
-      } else if (!serving) {
-        entry.setValue(new Hold(hold.renewal(), host.readNanos(), state.getSequence()));
-      } else if (host.readNanos() - hold.sinceNanos() > FORK_TIMEOUT_NANOS
-          && state.getSequence() > hold.sinceSequence()) {
+      } else if (barrier != null
+          && barrier.startNanos() - hold.sinceNanos() > 0
+          && state.getSequence() >= barrier.sequence()) {
         iterator.remove();
         refuseWorker(hold.renewal().session(), state);
+      } else if (!barrierPending && host.readNanos() - hold.sinceNanos() > BARRIER_INTERVAL_NANOS) {
+        startBarrier(state);
       }
     }
+  }
+
+  private void startBarrier(ClusterState state) {
+    barrierPending = true;
+    long startNanos = host.readNanos();
+    host.submitBatch(
+        WorkerBatch.getDefaultInstance(),
+        state.getSequence(),
+        (sequence, _) -> {
+          passedBarrier = sequence == 0 ? null : new Barrier(startNanos, sequence);
+          barrierPending = false;
+        });
   }
 
   private void refuseWorker(Session session, ClusterState state) {
