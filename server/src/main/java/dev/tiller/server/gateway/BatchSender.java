@@ -35,7 +35,7 @@ final class BatchSender {
   private static final int ATTRIBUTE_BYTES_PER_WEIGHT = 1024;
 
   /** A renewal alone waits this long for company, so that an idle cluster writes few entries. */
-  private static final long RENEWAL_DELAY_NANOS = 50_000_000;
+  private static final long RENEWAL_DELAY_NANOS = 150_000_000;
 
   /** Gets the renewals of a batch once its entry, {@code sequence}, has applied. */
   interface Listener {
