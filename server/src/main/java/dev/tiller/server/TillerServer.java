@@ -3,6 +3,7 @@ package dev.tiller.server;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tiller.core.controller.StepKind;
 import dev.tiller.core.model.Member;
+import dev.tiller.core.state.ListMapper;
 import dev.tiller.protocol.tls.PrivateFiles;
 import dev.tiller.protocol.transport.ServerAddresses;
 import dev.tiller.protocol.wire.PeerMessage;
@@ -25,6 +26,7 @@ import dev.tiller.server.inputs.InputService;
 import dev.tiller.server.jvm.ComponentThread;
 import dev.tiller.server.jvm.HeapGrowthLimit;
 import dev.tiller.server.jvm.LibraryPreloader;
+import dev.tiller.server.jvm.ParallelListMapper;
 import dev.tiller.server.jvm.ThreadSlowdown;
 import dev.tiller.server.jvm.WarmUp;
 import dev.tiller.server.metrics.ServerMetrics;
@@ -329,6 +331,11 @@ public final class TillerServer implements AutoCloseable {
     @Override
     public void writeUnrevokedTokens(byte[] bytes) throws IOException {
       PrivateFiles.writeBytes(tokensFile, bytes);
+    }
+
+    @Override
+    public ListMapper getListMapper() {
+      return new ParallelListMapper();
     }
 
     @Override

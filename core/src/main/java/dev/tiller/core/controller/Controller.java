@@ -16,6 +16,7 @@ import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.Digests;
 import dev.tiller.core.state.EntryApplier;
 import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.StateBudget;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -267,6 +268,7 @@ public final class Controller {
     long lifetimeNanos =
         keyCount < LARGE_GENERATION_SIZE ? IDEMPOTENCY_GENERATION_NANOS : LARGE_GENERATION_NANOS;
     if (keyCount >= MAX_GENERATION_SIZE
+        || StateBudget.isGenerationFull(tip.getState())
         || tip.getNowNanos() - generationStartNanos >= lifetimeNanos) {
       generationStartNanos = tip.getNowNanos();
       tip.commitTransaction(Transaction.newBuilder().setRotateIdempotencyRecords(true).build());

@@ -14,8 +14,10 @@ import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.Token;
 import io.lacuna.bifurcan.IMap;
 import io.lacuna.bifurcan.Map;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +32,7 @@ public final class ClusterState {
   long digest;
   long lastTaskId;
   ClusterInfo clusterInfo = ClusterInfo.getDefaultInstance();
-  JobTable jobs = JobTable.EMPTY;
+  HashTrie<String, JobState> jobs = HashTrie.createEmpty(JobState::name, ClusterState::hashName);
   JobLinks jobLinks = JobLinks.EMPTY;
   ContentStore contents = ContentStore.EMPTY;
   // Derived; see StateBudget.
@@ -202,8 +204,8 @@ public final class ClusterState {
   }
 
   public @Nullable IdempotencyRecord findIdempotencyRecord(IdempotencyKey key) {
-    IdempotencyRecord current = currentGeneration.records().get(key, null);
-    return current != null ? current : previousGeneration.records().get(key, null);
+    IdempotencyRecord current = currentGeneration.records().get(key);
+    return current != null ? current : previousGeneration.records().get(key);
   }
 
   public IdempotencyGeneration getPreviousGeneration() {
@@ -239,6 +241,31 @@ public final class ClusterState {
     ClusterState copy = new ClusterState(this);
     copy.workers = workers.with(worker.id(), worker);
     return copy;
+  }
+
+  /**
+   * Writes a job and what is derived from it, on a private copy.
+   *
+   * @param recordsChanged false if only slots were overwritten
+   */
+  void replaceJob(@Nullable JobState old, @Nullable JobState updated, boolean recordsChanged) {
+    String name = Objects.requireNonNull(updated == null ? old : updated).name();
+    jobs = jobs.with(name, updated);
+    if (recordsChanged) {
+      jobLinks = jobLinks.replaceJob(old == null ? JobState.createEmpty(name) : old, updated);
+      namespaces = namespaces.replaceJob(name, old, updated);
+      StateBudget.chargeJob(this, old, -1);
+      StateBudget.chargeJob(this, updated, 1);
+    }
+  }
+
+  /** Ordinary names collide in {@link String#hashCode}, such as "Aa" and "BB". */
+  private static long hashName(String name) {
+    long hash = 0;
+    for (int index = 0; index < name.length(); index++) {
+      hash = Long.rotateLeft((hash + name.charAt(index)) * 0x9e3779b97f4a7c15L, 29);
+    }
+    return HashCommon.mix(hash);
   }
 
   private static <V> Iterator<V> iterateValues(IMap<String, V> map) {

@@ -1,12 +1,11 @@
 package dev.tiller.core.state;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.tiller.core.model.Content;
 import dev.tiller.core.model.ContentId;
 import dev.tiller.core.model.JobVersion;
-import io.lacuna.bifurcan.IMap;
-import io.lacuna.bifurcan.Map;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,29 +18,40 @@ import java.util.zip.CRC32C;
  */
 public final class ContentStore {
   static final ContentStore EMPTY =
-      new ContentStore(new Map<>(ContentId::low, ContentId::equals), 0);
+      new ContentStore(HashTrie.createEmpty(Chunk::getId, ContentId::low), 0);
 
   /** {@code jobCount} counts jobs and not versions, so that an update touches few chunks. */
-  record Chunk(ByteString data, int checksum, int jobCount) {
-    static Chunk create(ByteString data) {
-      return new Chunk(data, computeChecksum(data), 0);
+  @SuppressWarnings("ArrayRecordComponent")
+  record Chunk(long idHigh, long idLow, byte[] bytes, int checksum, int jobCount) {
+    static Chunk create(Content content, int jobCount) {
+      byte[] bytes = content.getData().toByteArray();
+      return new Chunk(
+          content.getIdHigh(), content.getIdLow(), bytes, computeChecksum(bytes), jobCount);
     }
 
-    boolean isIntact() {
-      return checksum == computeChecksum(data);
+    ContentId getId() {
+      return new ContentId(idHigh, idLow);
     }
 
-    private static int computeChecksum(ByteString data) {
+    ByteString getData() {
+      return UnsafeByteOperations.unsafeWrap(bytes);
+    }
+
+    private Chunk addJobs(int count) {
+      return new Chunk(idHigh, idLow, bytes, checksum, jobCount + count);
+    }
+
+    private static int computeChecksum(byte[] bytes) {
       CRC32C checksum = new CRC32C();
-      checksum.update(data.toByteArray());
+      checksum.update(bytes);
       return (int) checksum.getValue();
     }
   }
 
-  final IMap<ContentId, Chunk> chunks;
+  final HashTrie<ContentId, Chunk> chunks;
   private final long byteCount;
 
-  ContentStore(IMap<ContentId, Chunk> chunks, long byteCount) {
+  ContentStore(HashTrie<ContentId, Chunk> chunks, long byteCount) {
     this.chunks = chunks;
     this.byteCount = byteCount;
   }
@@ -56,11 +66,11 @@ public final class ContentStore {
 
   /** Throws {@link IllegalStateException} if no version of this state refers to {@code id}. */
   public ByteString getData(ContentId id) {
-    Chunk chunk = chunks.get(id, null);
+    Chunk chunk = chunks.get(id);
     if (chunk == null) {
       throw new IllegalStateException("content=%s is missing".formatted(id));
     }
-    return chunk.data;
+    return chunk.getData();
   }
 
   /** Returns the distinct {@code contents} that a write must carry. */
@@ -69,7 +79,7 @@ public final class ContentStore {
     return contents.stream()
         .filter(content -> {
           ContentId id = ContentId.of(content);
-          return seenIds.add(id) && !chunks.contains(id);
+          return seenIds.add(id) && chunks.get(id) == null;
         })
         .toList();
   }
@@ -81,37 +91,32 @@ public final class ContentStore {
    */
   ContentStore replaceVersions(
       List<JobVersion> oldVersions, List<JobVersion> newVersions, List<Content> supplied) {
-    Set<ContentId> oldIds = collectIds(oldVersions);
-    Set<ContentId> newIds = collectIds(newVersions);
-    if (oldIds.isEmpty() && newIds.isEmpty()) {
+    Set<ContentId> addedIds = findExclusiveIds(newVersions, oldVersions);
+    Set<ContentId> removedIds = findExclusiveIds(oldVersions, newVersions);
+    if (addedIds.isEmpty() && removedIds.isEmpty()) {
       return this;
     }
-    var suppliedData = new HashMap<ContentId, ByteString>();
-    supplied.forEach(content -> suppliedData.put(ContentId.of(content), content.getData()));
-    IMap<ContentId, Chunk> updated = chunks;
+    var suppliedById = new HashMap<ContentId, Content>();
+    supplied.forEach(content -> suppliedById.put(ContentId.of(content), content));
+    HashTrie<ContentId, Chunk> updated = chunks;
     long newByteCount = byteCount;
-    for (ContentId id : newIds) {
-      if (oldIds.remove(id)) {
-        continue;
-      }
-      Chunk chunk = updated.get(id, null);
+    for (ContentId id : addedIds) {
+      Chunk chunk = updated.get(id);
       if (chunk == null) {
-        ByteString data = suppliedData.get(id);
-        if (data == null || !ContentId.hashData(data).equals(id)) {
+        Content content = suppliedById.get(id);
+        if (content == null || !ContentId.hashData(content.getData()).equals(id)) {
           throw new InvariantViolationException("content=%s is missing or has another hash", id);
         }
-        chunk = Chunk.create(data);
-        newByteCount += data.size();
+        chunk = Chunk.create(content, 0);
+        newByteCount += chunk.bytes.length;
       }
-      updated = updated.put(id, new Chunk(chunk.data, chunk.checksum, chunk.jobCount + 1));
+      updated = updated.with(id, chunk.addJobs(1));
     }
-    for (ContentId id : oldIds) {
-      Chunk chunk = updated.get(id, null);
-      if (chunk != null && chunk.jobCount > 1) {
-        updated = updated.put(id, new Chunk(chunk.data, chunk.checksum, chunk.jobCount - 1));
-      } else if (chunk != null) {
-        updated = updated.remove(id);
-        newByteCount -= chunk.data.size();
+    for (ContentId id : removedIds) {
+      Chunk chunk = updated.get(id);
+      if (chunk != null) {
+        updated = updated.with(id, chunk.jobCount > 1 ? chunk.addJobs(-1) : null);
+        newByteCount -= chunk.jobCount > 1 ? 0 : chunk.bytes.length;
       }
     }
     return new ContentStore(updated, newByteCount);
@@ -119,28 +124,40 @@ public final class ContentStore {
 
   /** Returns whether the store holds exactly the chunks of {@code jobs}, undamaged. */
   boolean isIntact(Iterable<JobState> jobs) {
-    var jobCounts = new Object2IntOpenHashMap<ContentId>();
+    long idSum = 0;
     for (JobState job : jobs) {
-      collectIds(job.versions()).forEach(id -> jobCounts.addTo(id, 1));
+      for (ContentId id : findExclusiveIds(job.versions(), List.of())) {
+        idSum += id.high() ^ id.low();
+      }
     }
-    for (var entry : chunks) {
-      if (entry.value().jobCount != jobCounts.getInt(entry.key()) || !entry.value().isIntact()) {
+    for (Chunk chunk : chunks) {
+      idSum -= (chunk.idHigh ^ chunk.idLow) * chunk.jobCount;
+      if (chunk.checksum != Chunk.computeChecksum(chunk.bytes)) {
         return false;
       }
     }
-    return jobCounts.size() == chunks.size();
+    return idSum == 0;
   }
 
-  private static Set<ContentId> collectIds(List<JobVersion> versions) {
-    Set<ContentId> ids = new HashSet<>();
-    ByteString previousIds = ByteString.EMPTY;
+  /** Returns the ids that occur in {@code versions} and not in {@code others}. */
+  private static Set<ContentId> findExclusiveIds(
+      List<JobVersion> versions, List<JobVersion> others) {
+    Set<ContentId> ids = null;
     for (JobVersion version : versions) {
-      ByteString versionIds = version.getSpec().getTask().getContentIds();
-      if (!versionIds.equals(previousIds)) {
+      ByteString versionIds = getIds(version);
+      if (!versionIds.isEmpty()
+          && others.stream().noneMatch(other -> getIds(other).equals(versionIds))) {
+        ids = ids == null ? new ObjectOpenHashSet<>() : ids;
         ids.addAll(ContentId.listIds(version.getSpec().getTask()));
-        previousIds = versionIds;
       }
     }
-    return ids;
+    for (int index = others.size() - 1; index >= 0 && ids != null && !ids.isEmpty(); index--) {
+      ContentId.listIds(others.get(index).getSpec().getTask()).forEach(ids::remove);
+    }
+    return ids == null ? Set.of() : ids;
+  }
+
+  private static ByteString getIds(JobVersion version) {
+    return version.getSpec().getTask().getContentIds();
   }
 }

@@ -2,23 +2,29 @@ package dev.tiller.core.state;
 
 import dev.tiller.core.model.IdempotencyKey;
 import dev.tiller.core.model.IdempotencyRecord;
-import io.lacuna.bifurcan.IMap;
-import io.lacuna.bifurcan.Map;
 
 /**
  * The idempotency records written since {@code firstSequence}, which are dropped together.
  *
  * @param digest their share of the state's digest
+ * @param byteCount an estimate of their heap
  */
 public record IdempotencyGeneration(
-    long firstSequence, IMap<IdempotencyKey, IdempotencyRecord> records, long digest) {
+    long firstSequence,
+    HashTrie<IdempotencyKey, IdempotencyRecord> records,
+    long digest,
+    long byteCount) {
 
   static IdempotencyGeneration createEmpty(long firstSequence) {
     return new IdempotencyGeneration(
-        firstSequence, new Map<>(IdempotencyKey::getLow, IdempotencyKey::equals), 0);
+        firstSequence,
+        HashTrie.createEmpty(IdempotencyRecord::getKey, key -> key.getLow() ^ key.getHigh()),
+        0,
+        0);
   }
 
-  IdempotencyGeneration withFirstSequence(long sequence) {
-    return new IdempotencyGeneration(sequence, records, digest);
+  /** Ends the loading of a generation that began at {@code sequence}. */
+  IdempotencyGeneration freeze(long sequence) {
+    return new IdempotencyGeneration(sequence, records.freeze(), digest, byteCount);
   }
 }

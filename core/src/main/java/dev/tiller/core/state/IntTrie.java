@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,41 @@ public final class IntTrie<V> {
   @SuppressWarnings("unchecked")
   public static <V> IntTrie<V> empty() {
     return (IntTrie<V>) EMPTY;
+  }
+
+  /** The keys of {@code values} must increase. */
+  static <V> IntTrie<V> copyOfSorted(List<V> values, ToIntFunction<V> getKey) {
+    int lastKey = -1;
+    for (V value : values) {
+      if (getKey.applyAsInt(value) <= lastKey) {
+        throw new IllegalArgumentException("a key after %d is not greater".formatted(lastKey));
+      }
+      lastKey = getKey.applyAsInt(value);
+    }
+    int shift = 0;
+    while (lastKey >> shift > MASK) {
+      shift += BITS;
+    }
+    return values.isEmpty()
+        ? empty()
+        : new IntTrie<>(buildNode(values, getKey, shift), shift, values.size());
+  }
+
+  private static <V> @Nullable Object[] buildNode(
+      List<V> values, ToIntFunction<V> getKey, int level) {
+    @Nullable Object[] node =
+        new Object[((getKey.applyAsInt(values.getLast()) >>> level) & MASK) + 1];
+    for (int start = 0, end = 0; start < values.size(); start = end) {
+      int prefix = getKey.applyAsInt(values.get(start)) >>> level;
+      while (end < values.size() && getKey.applyAsInt(values.get(end)) >>> level == prefix) {
+        end++;
+      }
+      node[prefix & MASK] =
+          level == 0
+              ? values.get(start)
+              : buildNode(values.subList(start, end), getKey, level - BITS);
+    }
+    return node;
   }
 
   public int size() {

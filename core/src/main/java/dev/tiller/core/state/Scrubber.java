@@ -1,6 +1,7 @@
 package dev.tiller.core.state;
 
 import com.google.common.collect.Sets;
+import dev.tiller.core.model.IdempotencyRecord;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
@@ -52,7 +53,8 @@ public final class Scrubber {
 
     /** Returns {@code state}, which may be newer than the one checked, with the damage rebuilt. */
     public ClusterState rebuildDerivedRecords(ClusterState state) {
-      ClusterState rebuilt = staleSlotLists ? SlotLists.rebuildSlotLists(state) : state;
+      ClusterState rebuilt =
+          staleSlotLists ? SlotLists.rebuildSlotLists(state, ListMapper.SEQUENTIAL) : state;
       for (String name : staleJobNames) {
         JobState job = rebuilt.findJob(name);
         if (job != null) {
@@ -280,8 +282,8 @@ public final class Scrubber {
       return generation.digest();
     }
     long sum = 0;
-    for (var entry : generation.records()) {
-      sum += Digests.hashIdempotencyRecord(entry.value());
+    for (IdempotencyRecord record : generation.records()) {
+      sum += Digests.hashIdempotencyRecord(record);
     }
     return sum;
   }

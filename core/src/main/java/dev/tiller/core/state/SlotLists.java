@@ -19,7 +19,7 @@ final class SlotLists {
         : Slots.getLiveTasks(slot).stream().mapToInt(Task::getWorkerId).distinct().toArray();
   }
 
-  static ClusterState rebuildSlotLists(ClusterState state) {
+  static ClusterState rebuildSlotLists(ClusterState state, ListMapper mapper) {
     Int2ObjectMap<List<AssignedSlot>> slotsByWorker = new Int2ObjectOpenHashMap<>();
     for (JobState job : state.getJobs()) {
       job.slots()
@@ -31,13 +31,17 @@ final class SlotLists {
             }
           });
     }
-    ClusterState rebuilt = state;
-    for (WorkerState worker : state.workers.toList()) {
-      // The leader's tip has versions that are ahead of its head.
-      long version = Math.max(state.getSequence(), worker.assignmentVersion());
-      List<AssignedSlot> slots = slotsByWorker.getOrDefault(worker.id(), List.of());
-      rebuilt = rebuilt.withWorker(WorkerState.create(worker.worker(), slots, version));
-    }
+    List<WorkerState> workers =
+        mapper.mapAll(
+            state.workers.toList(),
+            worker ->
+                WorkerState.create(
+                    worker.worker(),
+                    slotsByWorker.getOrDefault(worker.id(), List.of()),
+                    // The leader's tip has versions that are ahead of its head.
+                    Math.max(state.getSequence(), worker.assignmentVersion())));
+    ClusterState rebuilt = new ClusterState(state);
+    rebuilt.workers = IntTrie.copyOfSorted(workers, WorkerState::id);
     return rebuilt;
   }
 }

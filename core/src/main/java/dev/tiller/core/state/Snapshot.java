@@ -1,13 +1,10 @@
 package dev.tiller.core.state;
 
 import com.google.common.collect.Iterables;
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import dev.tiller.core.model.AuditChunk;
 import dev.tiller.core.model.AuditWrite;
-import dev.tiller.core.model.Content;
-import dev.tiller.core.model.ContentId;
 import dev.tiller.core.model.ContentList;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Secret;
@@ -16,17 +13,16 @@ import dev.tiller.core.model.Transaction;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
 
 /** A state, the log index that it reflects, and its serialized form, which is also the backup's. */
 public record Snapshot(ClusterState state, long appliedIndex) {
   /** "TILLERSN" in little-endian order. */
-  private static final long MAGIC = 0x4e5352454c4c4954L;
+  static final long MAGIC = 0x4e5352454c4c4954L;
 
-  private static final int FORMAT_VERSION = 2;
-  private static final int BUFFER_BYTES = 64 * 1024;
+  static final int FORMAT_VERSION = 2;
+  static final int BUFFER_BYTES = 64 * 1024;
   private static final int CHUNKS_PER_LIST = 64;
   private static final int RECORDS_PER_TRANSACTION = 1024;
 
@@ -47,7 +43,6 @@ public record Snapshot(ClusterState state, long appliedIndex) {
             .setDigest(state.digest)
             .setPreviousGenerationSequence(state.previousGeneration.firstSequence())
             .setCurrentGenerationSequence(state.currentGeneration.firstSequence())
-            .setContentCount(state.contents.getChunkCount())
             .build());
     writeContents(output);
     long digest = Digests.hashClusterRecords(state);
@@ -86,13 +81,9 @@ public record Snapshot(ClusterState state, long appliedIndex) {
     for (IdempotencyGeneration generation :
         List.of(state.previousGeneration, state.currentGeneration)) {
       output.writeMessage(startTransaction().setRotateIdempotencyRecords(true).build());
-      for (var entries : Iterables.partition(generation.records(), RECORDS_PER_TRANSACTION)) {
-        Transaction.Builder transaction = startTransaction();
-        for (var entry : entries) {
-          digest += Digests.hashIdempotencyRecord(entry.value());
-          transaction.addIdempotencyRecords(entry.value());
-        }
-        output.writeMessage(transaction.build());
+      for (var records : Iterables.partition(generation.records(), RECORDS_PER_TRANSACTION)) {
+        digest += records.stream().mapToLong(Digests::hashIdempotencyRecord).sum();
+        output.writeMessage(startTransaction().addAllIdempotencyRecords(records).build());
       }
     }
     checkDigest(digest, state.digest);
@@ -112,92 +103,29 @@ public record Snapshot(ClusterState state, long appliedIndex) {
   }
 
   private void writeContents(MessageWriter output) throws IOException {
-    for (var entries : Iterables.partition(state.contents.chunks, CHUNKS_PER_LIST)) {
+    if (!state.contents.isIntact(state.getJobs())) {
+      throw new IOException("the stored content fails its checksums or reference counts");
+    }
+    for (var chunks : Iterables.partition(state.contents.chunks, CHUNKS_PER_LIST)) {
       ContentList.Builder list = ContentList.newBuilder();
-      for (var entry : entries) {
-        if (!entry.value().isIntact()) {
-          throw new IOException("content=%s fails its checksum".formatted(entry.key()));
-        }
-        list.addContents(entry.key().toContent(entry.value().data()));
+      for (ContentStore.Chunk chunk : chunks) {
+        list.addContents(chunk.getId().toContent(chunk.getData())).addJobCounts(chunk.jobCount());
       }
       output.writeMessage(list.build());
     }
-  }
-
-  /** Returns chunks that no job refers to yet, in a map that is edited in place. */
-  private static ContentStore readContents(CodedInputStream input, long count) throws IOException {
-    var chunks = ContentStore.EMPTY.chunks.linear();
-    long byteCount = 0;
-    while (chunks.size() < count) {
-      for (Content content : ContentList.parseFrom(readMessage(input)).getContentsList()) {
-        chunks = chunks.put(ContentId.of(content), ContentStore.Chunk.create(content.getData()));
-        byteCount += content.getData().size();
-      }
-    }
-    return new ContentStore(chunks, byteCount);
+    output.writeMessage(ContentList.getDefaultInstance());
   }
 
   /** Reads a snapshot, and throws if it is truncated, damaged or of a newer format. */
   public static Snapshot readFrom(InputStream stream) throws IOException {
-    CodedInputStream input = CodedInputStream.newInstance(stream, BUFFER_BYTES);
-    if (input.readFixed64() != MAGIC) {
-      throw new IOException("the data is not a Tiller snapshot or backup");
-    }
-    SnapshotHeader header = SnapshotHeader.parseFrom(readMessage(input));
-    if (header.getFormatVersion() < 1 || header.getFormatVersion() > FORMAT_VERSION) {
-      throw new IOException(
-          "snapshot formatVersion=%d is not supported; this build reads versions 1 to %d"
-              .formatted(header.getFormatVersion(), FORMAT_VERSION));
-    }
-    ClusterState state = new ClusterState(ClusterState.EMPTY);
-    state.contents = readContents(input, header.getContentCount());
-    // Without workers, a job's write edits no slot list. Building each list once is much faster.
-    List<Transaction> workerTransactions = new ArrayList<>();
-    for (Transaction transaction = Transaction.parseFrom(readMessage(input));
-        transaction.getRepair();
-        transaction = Transaction.parseFrom(readMessage(input))) {
-      if (transaction.getPutWorkersCount() > 0) {
-        workerTransactions.add(transaction);
-      } else {
-        state = restoreRecords(state, transaction, header);
-      }
-    }
-    for (Transaction transaction : workerTransactions) {
-      state = restoreRecords(state, transaction, header);
-    }
-    state.contents =
-        new ContentStore(state.contents.chunks.forked(), state.contents.getByteCount());
-    state = SlotLists.rebuildSlotLists(state);
-    checkDigest(state.digest, header.getDigest());
-    state = state.withHead(header.getHead());
-    state.lastTaskId = header.getLastTaskId();
-    state.previousGeneration =
-        state.previousGeneration.withFirstSequence(header.getPreviousGenerationSequence());
-    state.currentGeneration =
-        state.currentGeneration.withFirstSequence(header.getCurrentGenerationSequence());
-    return new Snapshot(state, header.getAppliedIndex());
+    return readFrom(stream, ListMapper.SEQUENTIAL);
   }
 
-  private static ClusterState restoreRecords(
-      ClusterState state, Transaction transaction, SnapshotHeader header) throws IOException {
-    try {
-      return TransactionApplier.applyTransaction(
-          state, transaction, header.getHead().getSequence());
-    } catch (RuntimeException exception) {
-      throw new IOException("the snapshot holds an invalid record", exception);
-    }
+  public static Snapshot readFrom(InputStream stream, ListMapper mapper) throws IOException {
+    return SnapshotReader.readSnapshot(stream, mapper);
   }
 
-  private static byte[] readMessage(CodedInputStream input) throws IOException {
-    input.resetSizeCounter();
-    byte[] bytes = input.readByteArray();
-    if (input.readFixed32() != computeChecksum(bytes)) {
-      throw new IOException("a message of %d bytes fails its checksum".formatted(bytes.length));
-    }
-    return bytes;
-  }
-
-  private static int computeChecksum(byte[] bytes) {
+  static int computeChecksum(byte[] bytes) {
     CRC32C checksum = new CRC32C();
     checksum.update(bytes);
     return (int) checksum.getValue();
@@ -226,7 +154,7 @@ public record Snapshot(ClusterState state, long appliedIndex) {
     return Transaction.newBuilder().setRepair(true);
   }
 
-  private static void checkDigest(long actual, long expected) throws IOException {
+  static void checkDigest(long actual, long expected) throws IOException {
     if (actual != expected) {
       throw new IOException(
           "the snapshot's records have digest=%x, expected=%x".formatted(actual, expected));

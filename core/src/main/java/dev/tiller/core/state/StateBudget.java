@@ -3,6 +3,7 @@ package dev.tiller.core.state;
 import com.google.common.collect.Iterables;
 import dev.tiller.core.model.AuxiliaryCommand;
 import dev.tiller.core.model.Constraint;
+import dev.tiller.core.model.IdempotencyRecord;
 import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * placing and replacing its tasks never needs more. See journal/state-budget.md.
  */
 public final class StateBudget {
-  /** For connections, requests, events and idempotency records, which have their own bounds. */
+  /** For connections, requests and events, which have their own bounds. */
   private static final long RESERVED_HEAP_BYTES = 256 << 20;
 
   /** A reload holds two states, and the collector needs the remainder. */
@@ -30,14 +31,19 @@ public final class StateBudget {
   private static final long PORT_BYTES = 16;
   private static final int JOB_BYTES = 768;
   private static final int VERSION_BYTES = 384;
-  private static final int CHUNK_BYTES = 112;
+  private static final int CHUNK_BYTES = 80;
   private static final int TOKEN_BYTES = 512;
 
   /** Includes its sessions in a gateway. */
   private static final int WORKER_BYTES = 2048;
 
+  private static final int IDEMPOTENCY_RECORD_BYTES = 152;
+
+  /** Each of the two generations of idempotency records may take this much beside the budget. */
+  private static final int GENERATION_PERCENT = 10;
+
   /** The objects of one string in a list. */
-  private static final int ELEMENT_BYTES = 48;
+  private static final int ELEMENT_BYTES = 56;
 
   private StateBudget() {}
 
@@ -69,6 +75,19 @@ public final class StateBudget {
     return ("the state budget is exhausted: this change needs %d bytes, and %d of %d bytes are in"
             + " use; purge or scale down jobs, or give every server a larger heap")
         .formatted(addedBytes, chargeBytes - addedBytes, budgetBytes);
+  }
+
+  /** Returns whether the current generation of idempotency records must end, whatever its age. */
+  public static boolean isGenerationFull(ClusterState state) {
+    long budgetBytes = state.clusterInfo.getStateBudgetBytes();
+    return budgetBytes > 0
+        && state.currentGeneration.byteCount() >= budgetBytes / 100 * GENERATION_PERCENT;
+  }
+
+  static long chargeIdempotencyRecord(IdempotencyRecord record) {
+    int textLength =
+        record.getResult().getMessage().length() + record.getResult().getJobName().length();
+    return IDEMPOTENCY_RECORD_BYTES + (textLength == 0 ? 0 : ELEMENT_BYTES + 2L * textLength);
   }
 
   /** Adds the charge for the record and slots of {@code job}, times {@code sign}. */

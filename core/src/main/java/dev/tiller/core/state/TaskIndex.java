@@ -2,8 +2,12 @@ package dev.tiller.core.state;
 
 import dev.tiller.core.model.Slot;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +20,36 @@ sealed interface TaskIndex {
   int MAX_LEAF_SIZE = 64;
   int RESOURCE_COUNT = 3;
   Leaf EMPTY = new Leaf(new long[0], new String[0], new Slot[0], new int[0]);
+
+  record Entry(long taskId, String jobName, Slot slot, WorkerUsage usage) {}
+
+  /** {@code entries} are in the order of their ids. */
+  static TaskIndex create(List<Entry> entries, int shift) {
+    int count = entries.size();
+    if (count > MAX_LEAF_SIZE && shift < Long.SIZE) {
+      return createBranch(entries, shift);
+    }
+    Leaf leaf =
+        new Leaf(
+            new long[count], new String[count], new Slot[count], new int[count * RESOURCE_COUNT]);
+    for (int position = 0; position < count; position++) {
+      leaf.writeEntry(position, entries.get(position));
+    }
+    return leaf;
+  }
+
+  private static Branch createBranch(List<Entry> entries, int shift) {
+    Map<Integer, List<Entry>> entriesByChild =
+        entries.stream()
+            .collect(Collectors.groupingBy(entry -> getChildIndex(entry.taskId, shift)));
+    Branch branch = new Branch(new TaskIndex[1 << BITS], new int[RESOURCE_COUNT << BITS]);
+    for (int index = 0; index < branch.children.length; index++) {
+      List<Entry> childEntries = entriesByChild.get(index);
+      branch.children[index] = childEntries == null ? EMPTY : create(childEntries, shift + BITS);
+      writeUsage(branch.usages, index, branch.children[index].sumUsage());
+    }
+    return branch;
+  }
 
   /** Returns the resources of each task or child, {@link #RESOURCE_COUNT} values each. */
   int[] getUsages();
@@ -145,23 +179,27 @@ sealed interface TaskIndex {
         }
         return new Leaf(taskIds, jobNames, newSlots, newUsages);
       }
-      Leaf grown = insertEntry(taskId, jobName, newSlot, usage);
+      Leaf grown = insertEntry(new Entry(taskId, jobName, newSlot, usage));
       return grown.slots.length > MAX_LEAF_SIZE && shift < Long.SIZE
           ? grown.toBranch(shift)
           : grown;
     }
 
-    private Leaf insertEntry(long taskId, String jobName, Slot slot, WorkerUsage usage) {
+    private Leaf insertEntry(Entry entry) {
       int position = taskIds.length;
-      while (position > 0 && taskIds[position - 1] > taskId) {
+      while (position > 0 && taskIds[position - 1] > entry.taskId) {
         position--;
       }
       Leaf grown = copyAround(position, 1);
-      grown.taskIds[position] = taskId;
-      grown.jobNames[position] = jobName;
-      grown.slots[position] = slot;
-      writeUsage(grown.usages, position, usage);
+      grown.writeEntry(position, entry);
       return grown;
+    }
+
+    private void writeEntry(int position, Entry entry) {
+      taskIds[position] = entry.taskId;
+      jobNames[position] = entry.jobName;
+      slots[position] = entry.slot;
+      writeUsage(usages, position, entry.usage);
     }
 
     private WorkerUsage getUsage(int position) {
@@ -175,9 +213,11 @@ sealed interface TaskIndex {
       Leaf copy =
           new Leaf(
               Arrays.copyOf(taskIds, length),
-              Arrays.copyOf(jobNames, length),
-              Arrays.copyOf(slots, length),
+              new String[length],
+              new Slot[length],
               Arrays.copyOf(usages, length * RESOURCE_COUNT));
+      System.arraycopy(jobNames, 0, copy.jobNames, 0, position);
+      System.arraycopy(slots, 0, copy.slots, 0, position);
       int source = growth > 0 ? position : position + 1;
       int target = source + growth;
       int count = slots.length - source;
@@ -195,19 +235,11 @@ sealed interface TaskIndex {
 
     @Override
     public Branch toBranch(int shift) {
-      Leaf[] leaves = new Leaf[1 << BITS];
-      Arrays.fill(leaves, EMPTY);
+      List<Entry> entries = new ArrayList<>(slots.length);
       for (int index = 0; index < slots.length; index++) {
-        int child = getChildIndex(taskIds[index], shift);
-        leaves[child] =
-            leaves[child].insertEntry(
-                taskIds[index], jobNames[index], slots[index], getUsage(index));
+        entries.add(new Entry(taskIds[index], jobNames[index], slots[index], getUsage(index)));
       }
-      int[] childUsages = new int[leaves.length * RESOURCE_COUNT];
-      for (int child = 0; child < leaves.length; child++) {
-        writeUsage(childUsages, child, leaves[child].sumUsage());
-      }
-      return new Branch(Arrays.copyOf(leaves, leaves.length, TaskIndex[].class), childUsages);
+      return createBranch(entries, shift);
     }
 
     @SuppressWarnings("ReferenceEquality")

@@ -187,7 +187,7 @@ public final class TransactionApplier {
           Digests.hashRecord(nameHash + Digests.JOB_SEED, job)
               - Digests.hashRecord(nameHash + Digests.JOB_SEED, old.job());
     }
-    List<JobVersion> versions = VersionWriter.writeVersions(state, old.versions(), write, nameHash);
+    List<JobVersion> versions = writeVersions(old.versions(), write, nameHash);
     SlotWriter slots = new SlotWriter(old, nameHash, Invariants.indexEndReasons(write));
     for (Slot slot : write.getPutSlotsList()) {
       slots.replaceSlot(slot.getIndex(), slot);
@@ -199,19 +199,11 @@ public final class TransactionApplier {
       slots.slots.toList().forEach(slot -> slots.replaceSlot(slot.getIndex(), null));
     }
     JobState updated = new JobState(old.name(), job, versions, slots.slots, slots.summary);
-    if (existing == null
-        || write.hasJob()
-        || write.getDeleteJob()
-        || versions != old.versions()
-        || updated.slots().size() != old.slots().size()) {
-      StateBudget.chargeJob(state, existing, -1);
-      StateBudget.chargeJob(state, write.getDeleteJob() ? null : updated, 1);
-    }
     if (write.getDeleteJob()) {
       state.digest -= Digests.hashJob(updated);
-      state.jobs = state.jobs.with(old.name(), null);
-      state.jobLinks = state.jobLinks.replaceJob(old, null);
-      state.namespaces = state.namespaces.replaceJob(old.name(), old, null);
+      if (existing != null) {
+        state.replaceJob(existing, null, true);
+      }
       return;
     }
     // A job that is already damaged must still take its workers' reports.
@@ -224,16 +216,31 @@ public final class TransactionApplier {
       throw new InvariantViolationException(
           "job=%s lacks its record or the spec of version=%d", old.name(), job.getVersion());
     }
-    state.jobs = state.jobs.with(old.name(), updated);
-    if (write.hasJob() || write.getPutVersionsCount() + write.getDeletedVersionsCount() > 0) {
-      state.jobLinks = state.jobLinks.replaceJob(old, updated);
-      state.namespaces = state.namespaces.replaceJob(old.name(), old, updated);
+    state.replaceJob(
+        existing,
+        updated,
+        existing == null
+            || write.hasJob()
+            || versions != old.versions()
+            || updated.slots().size() != old.slots().size());
+  }
+
+  private List<JobVersion> writeVersions(List<JobVersion> old, JobWrite write, long nameHash) {
+    if (write.getPutVersionsCount() + write.getDeletedVersionsCount() == 0
+        && !write.getDeleteJob()) {
+      return old;
     }
+    VersionWriter writer = new VersionWriter(nameHash, old);
+    List<JobVersion> versions = writer.writeVersions(write);
+    state.digest += writer.addedDigest;
+    state.recordChargeBytes += writer.addedChargeBytes;
+    state.contents = state.contents.replaceVersions(old, versions, writer.contents);
+    return versions;
   }
 
   private void putIdempotencyRecord(IdempotencyRecord record) {
     IdempotencyGeneration generation = state.currentGeneration;
-    var records = generation.records().put(record.getKey(), record);
+    var records = generation.records().with(record.getKey(), record);
     if (records.size() == generation.records().size()) {
       throw new InvariantViolationException(
           "idempotency key with low=%x is recorded twice", record.getKey().getLow());
@@ -241,7 +248,11 @@ public final class TransactionApplier {
     long hash = Digests.hashIdempotencyRecord(record);
     state.digest += hash;
     state.currentGeneration =
-        new IdempotencyGeneration(generation.firstSequence(), records, generation.digest() + hash);
+        new IdempotencyGeneration(
+            generation.firstSequence(),
+            records,
+            generation.digest() + hash,
+            generation.byteCount() + StateBudget.chargeIdempotencyRecord(record));
   }
 
   private void replaceToken(String hash, @Nullable Token token) {

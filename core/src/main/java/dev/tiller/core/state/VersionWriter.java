@@ -10,42 +10,39 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
-/** Writes the versions of one job, with their share of the digest, the charge and the contents. */
+/** Writes the versions of one job, and collects what that changes in the rest of the state. */
 final class VersionWriter {
-  private final ClusterState state;
+  /** The chunks that the write supplies. */
+  final List<Content> contents = new ArrayList<>();
+
+  long addedDigest;
+  long addedChargeBytes;
+
   private final long nameHash;
   private final List<JobVersion> versions;
 
-  private VersionWriter(ClusterState state, long nameHash, List<JobVersion> old) {
-    this.state = state;
+  VersionWriter(long nameHash, List<JobVersion> old) {
     this.nameHash = nameHash;
     this.versions = new ArrayList<>(old);
   }
 
-  /** Changes {@code state}, which is private to the caller, and returns the job's new versions. */
-  static List<JobVersion> writeVersions(
-      ClusterState state, List<JobVersion> old, JobWrite write, long nameHash) {
-    if (write.getPutVersionsCount() + write.getDeletedVersionsCount() == 0
-        && !write.getDeleteJob()) {
-      return old;
-    }
-    VersionWriter writer = new VersionWriter(state, nameHash, old);
-    List<Content> contents = new ArrayList<>(write.getPutContentsList());
-    write.getDeletedVersionsList().forEach(writer::removeVersion);
+  /** Returns the job's new versions. */
+  List<JobVersion> writeVersions(JobWrite write) {
+    contents.addAll(write.getPutContentsList());
+    write.getDeletedVersionsList().forEach(this::removeVersion);
     for (JobVersion version : write.getPutVersionsList()) {
-      writer.removeVersion(version.getVersion());
-      writer.addVersion(version, contents);
+      removeVersion(version.getVersion());
+      addVersion(version);
     }
     if (write.getDeleteJob()) {
-      List.copyOf(writer.versions).forEach(version -> writer.removeVersion(version.getVersion()));
+      List.copyOf(versions).forEach(version -> removeVersion(version.getVersion()));
     }
-    writer.versions.sort(Comparator.comparingLong(JobVersion::getVersion));
-    state.contents = state.contents.replaceVersions(old, writer.versions, contents);
-    return List.copyOf(writer.versions);
+    versions.sort(Comparator.comparingLong(JobVersion::getVersion));
+    return List.copyOf(versions);
   }
 
   /** A version of feature level 1 is packed here, and keeps its share of the digest. */
-  private void addVersion(JobVersion version, List<Content> contents) {
+  private void addVersion(JobVersion version) {
     long hash = Digests.hashVersion(nameHash, version);
     PackedSpec packed = PackedSpec.pack(version.getSpec());
     JobVersion stored = version;
@@ -55,8 +52,8 @@ final class VersionWriter {
       stored =
           stored.toBuilder().setDigestOffset(hash - Digests.hashVersion(nameHash, stored)).build();
     }
-    state.digest += hash;
-    state.recordChargeBytes += StateBudget.chargeSpec(stored.getSpec());
+    addedDigest += hash;
+    addedChargeBytes += StateBudget.chargeSpec(stored.getSpec());
     if (!versions.isEmpty()) {
       JobSpec shared = shareParts(stored.getSpec(), versions.getLast().getSpec());
       stored = stored.hasSpec() ? stored.toBuilder().setSpec(shared).build() : stored;
@@ -68,8 +65,8 @@ final class VersionWriter {
     for (int index = 0; index < versions.size(); index++) {
       if (versions.get(index).getVersion() == number) {
         JobVersion removed = versions.remove(index);
-        state.digest -= Digests.hashVersion(nameHash, removed);
-        state.recordChargeBytes -= StateBudget.chargeSpec(removed.getSpec());
+        addedDigest -= Digests.hashVersion(nameHash, removed);
+        addedChargeBytes -= StateBudget.chargeSpec(removed.getSpec());
         return;
       }
     }

@@ -7,6 +7,7 @@ import dev.tiller.core.model.Worker;
 import dev.tiller.core.model.WorkerInfo;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
@@ -80,11 +81,21 @@ public final class WorkerState {
   }
 
   static WorkerState create(Worker worker, List<AssignedSlot> assignedSlots, long sequence) {
-    WorkerState state = createIdle(worker, sequence);
+    WorkerState idle = createIdle(worker, sequence);
+    List<TaskIndex.Entry> entries = new ArrayList<>(assignedSlots.size());
     for (AssignedSlot assigned : assignedSlots) {
-      state = state.replaceSlot(assigned.jobName(), null, assigned.slot(), sequence);
+      Slot slot = assigned.slot();
+      for (Task task : Slots.getLiveTasks(slot)) {
+        if (task.getWorkerId() == idle.id) {
+          boolean newest = task.getId() == idle.getNewestTaskId(slot);
+          WorkerUsage usage = newest ? WorkerUsage.ofSlot(slot) : WorkerUsage.NONE;
+          entries.add(new TaskIndex.Entry(task.getId(), assigned.jobName(), slot, usage));
+        }
+      }
     }
-    return state;
+    entries.sort(Comparator.comparingLong(TaskIndex.Entry::taskId));
+    TaskIndex tasks = TaskIndex.create(entries, 0);
+    return new WorkerState(worker, idle, tasks, assignedSlots.size(), sequence, tasks.sumUsage());
   }
 
   public Worker worker() {

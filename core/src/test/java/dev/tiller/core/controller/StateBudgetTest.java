@@ -9,6 +9,7 @@ import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.EnrolWorker;
+import dev.tiller.core.model.IdempotencyKey;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
@@ -139,6 +140,18 @@ class StateBudgetTest {
     fixture.advanceBy(61_000);
     assertThat(fixture.getState().getJobCount()).isEqualTo(2);
     assertThat(fixture.getJob("cron").job().getBlockedReason()).isEmpty();
+  }
+
+  @Test
+  void idempotencyRecordsOfRefusalsAreBoundedByTheirBytes() {
+    ScaleJob.Builder scale = ScaleJob.newBuilder().setName("x".repeat(1000));
+    for (int index = 1; index <= 1000; index++) {
+      IdempotencyKey.Builder key = IdempotencyKey.newBuilder().setLow(index);
+      fixture.decideCommand(Command.newBuilder().setScaleJob(scale).setIdempotencyKey(key));
+      fixture.advanceBy(10);
+    }
+
+    assertThat(fixture.getState().getPreviousGeneration().records().size()).isBetween(1, 100);
   }
 
   /** An element takes far more heap than its few serialized bytes. */

@@ -1,6 +1,7 @@
 package dev.tiller.core.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -42,6 +43,28 @@ class IntTrieTest {
         assertThat(trie.toList()).isEqualTo(List.copyOf(expected.values()));
         assertThat(oldTrie.toList()).isEqualTo(List.copyOf(old.values()));
       }
+    }
+  }
+
+  @Test
+  void copyOfSortedEqualsSingleWrites() {
+    Random random = new Random(1);
+    for (int round = 0; round < 200; round++) {
+      List<Integer> keys =
+          random
+              .ints(random.nextInt(300), 0, 1 << random.nextInt(31))
+              .sorted()
+              .distinct()
+              .boxed()
+              .toList();
+      IntTrie<Integer> written = IntTrie.empty();
+      for (Integer key : keys) {
+        written = written.with(key, key);
+      }
+      IntTrie<Integer> copy = IntTrie.copyOfSorted(keys, key -> key);
+
+      assertThat(copy.toList()).isEqualTo(keys).hasSize(copy.size());
+      copy.forEachChangedKey(written, key -> fail("key=%d differs", key));
     }
   }
 }

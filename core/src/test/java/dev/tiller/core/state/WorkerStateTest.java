@@ -1,6 +1,7 @@
 package dev.tiller.core.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import com.sun.management.ThreadMXBean;
 import dev.tiller.core.model.Slot;
@@ -63,6 +64,9 @@ class WorkerStateTest {
 
       assertThat(mirror).isEqualTo(getSlotsByTask());
       mirror.forEach((id, slot) -> assertThat(worker.findSlotOfTask(id).slot()).isSameAs(slot));
+      WorkerState rebuilt = worker.rebuildUsage();
+      rebuilt.forEachChangedTask(worker, (taskId, _, _, _) -> fail("taskId=%d differs", taskId));
+      assertThat(rebuilt.isUsageCurrent(null)).isTrue();
       assertThat(worker.slots()).hasSize(slots.size()).hasSize(worker.getSlotCount());
       assertThat(worker.isUsageCurrent(null) && worker.isUsageCurrent(before)).isTrue();
     }

@@ -1,6 +1,7 @@
 package dev.tiller.server.replica;
 
 import dev.tiller.core.controller.StepKind;
+import dev.tiller.core.state.ListMapper;
 import dev.tiller.protocol.wire.PeerMessage;
 import java.io.IOException;
 import java.util.concurrent.Executor;
@@ -100,6 +101,11 @@ public interface ServerEnvironment {
 
   /** Blocks until {@code bytes} is durable. A server without an API needs no such record. */
   default void writeUnrevokedTokens(byte[] bytes) throws IOException {}
+
+  /** Returns the threads that decode a snapshot. */
+  default ListMapper getListMapper() {
+    return ListMapper.SEQUENTIAL;
+  }
 
   /** Ends the server, which cannot continue. */
   void failServer(String reason);

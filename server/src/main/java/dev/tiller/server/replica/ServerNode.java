@@ -282,7 +282,7 @@ public final class ServerNode implements ReplicatedLog.Listener {
 
   @Override
   public Runnable readSnapshot(InputStream input) throws IOException {
-    Snapshot snapshot = Snapshot.readFrom(input);
+    Snapshot snapshot = Snapshot.readFrom(input, context.environment().getListMapper());
     return () -> replica.installSnapshot(snapshot);
   }
 

@@ -2,23 +2,25 @@ package dev.tiller.core.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
-class JobTableTest {
+class HashTrieTest {
   @Test
   void agreesWithAMapAndReportsItsChanges() {
     Random random = new Random(1);
     Map<String, JobState> expected = new HashMap<>();
     Map<String, JobState> mirror = new HashMap<>();
-    JobTable table = JobTable.EMPTY;
+    // Names that differ only in leading zeros collide.
+    HashTrie<String, JobState> table =
+        HashTrie.createEmpty(JobState::name, name -> HashCommon.mix(Long.parseLong(name)));
     for (int round = 0; round < 100; round++) {
-      JobTable before = table;
+      HashTrie<String, JobState> before = table;
       for (int count = random.nextInt(1 << random.nextInt(10)); count > 0; count--) {
-        // Leading NUL characters do not change the hash.
-        String name = "\0".repeat(random.nextInt(20) / 18) + random.nextInt(500);
+        String name = "0".repeat(random.nextInt(20) / 18) + random.nextInt(500);
         JobState job = random.nextInt(100) < round ? null : JobState.createEmpty(name);
         table = table.with(name, job);
         expected.compute(name, (_, _) -> job);
