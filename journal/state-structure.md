@@ -85,3 +85,14 @@ The prototypes are in the commit before "Remove the prototypes of a mutable stat
 An ordinary pass visited every job and worker, and rehashed every slot of a job in which one had changed. That was the reason to replace the library's map of
 jobs with a trie whose versions can be compared. A pass now reads only what differs from the previous one, on both sides of each slot list, so
 an idle server's background thread used 0.6 ms of CPU a second at 250,000 tasks. Under the wave a pass costs about 18 µs for each change.
+
+## The idle cost
+
+Five idle servers with 8,000 workers used 1.46 cores in one sample of 6 s on a busy machine, 0.1 of it for the profiler and metrics: peer connections 0.45, worker
+connections 0.44, the replica thread 0.15, log writes 0.11, the gateway 0.09 and timers 0.06. So the cost is wake-ups and system calls, not the state. Each gateway
+sent a batch of renewals every 50 ms, and each batch is a replication round. The delay is now 150 ms, which by count halves an idle cluster's
+entries, from about 105 to 50 a second with the leader probes. Its effect on CPU was not measured. The worker connections' share is 4,000 renewals and grants a second,
+and would fall only with a longer renewal interval, which also delays the detection of a silent gateway.
+
+In the wave's profile the gateway thread had a quarter of the samples of a follower's replica thread. 44% of them were in finding and sending the changed
+workers' assignments, and 13% in loading workers' records.
