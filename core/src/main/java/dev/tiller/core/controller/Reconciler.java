@@ -156,6 +156,9 @@ final class Reconciler {
         mayStart
             && goal.strategy().hasSlotPerWorker()
             && tracked.table.getCount(SlotFlag.LOCAL_VACANCY) > 0;
+    // An edit writes a slot once, so the end of a shutdown delay postpones what else the slot
+    // needs.
+    needsPass |= tracked.table.getCount(SlotFlag.SIGNAL_DUE) > 0;
     var edit = new JobEdit(tip, goal, placer);
     var decisions = new SlotDecisions(tip, queue, goal, tracked, edit);
     decisions.stopUnwantedTasks(budget);

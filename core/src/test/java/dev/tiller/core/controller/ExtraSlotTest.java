@@ -279,6 +279,18 @@ class ExtraSlotTest {
   }
 
   @Test
+  void stopAtTheEndOfAShutdownDelayReachesTheSuccessorToo() {
+    spec.setShutdownDelayMs(5_000).getUpdateBuilder().setMaxSurge(0);
+    fleet.runJob(spec);
+    updateJob();
+
+    fixture.advanceClock(5_000);
+    fixture.stopJob("job", false);
+
+    assertThat(fixture.findTasks(_ -> true)).hasSize(2).allMatch(Slots::isStopping);
+  }
+
+  @Test
   void taskThatIsNotInDiscoveryStopsWithoutTheShutdownDelay() {
     fixture.putJob(spec.setShutdownDelayMs(5_000));
 
