@@ -1,6 +1,6 @@
 package dev.tiller.core.controller;
 
-import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeMultiset;
 import dev.tiller.core.model.Placement;
@@ -9,6 +9,7 @@ import dev.tiller.core.state.WorkerState;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -29,8 +30,8 @@ final class BlockedJobs {
   private final WorkerClassifier classifier;
   private final Map<Placement, WorkerClass> classesByPlacement = new HashMap<>();
   private final Long2ObjectMap<WorkerClass> classesById = new Long2ObjectOpenHashMap<>();
-  private final SetMultimap<Integer, WorkerClass> narrowClassesByWorker =
-      LinkedHashMultimap.create();
+  // Trees, because the hash sets of a class's workers would all grow in one step.
+  private final SetMultimap<Integer, WorkerClass> narrowClassesByWorker = MultimapBuilder.hashKeys().treeSetValues(Comparator.<WorkerClass>comparingLong(workerClass -> workerClass.id)).build();
   private final FitTree<WorkerClass> broadClasses = new FitTree<>();
   private final TreeMultiset<Long> ranks = TreeMultiset.create();
   private long lastClassId;

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,8 @@ final class JobQueue {
   private final Set<String> largeJobNames = new HashSet<>();
   private final TimerSet<String> timers = new TimerSet<>();
   private final TimerSet<String> restartTimers = new TimerSet<>();
-  private final Map<String, SequencedSet<String>> watchersByJob = new HashMap<>();
+  // Trees, because the hash sets of jobs that have the same watchers would all grow in one step.
+private final Map<String, SequencedSet<String>> watchersByJob = new HashMap<>();
   private final Map<String, List<String>> watchedNamesByWatcher = new HashMap<>();
   // Sets that have left watchersByJob, and whose jobs are not dirty yet.
   private final ArrayDeque<SequencedSet<String>> notifiedWatchers = new ArrayDeque<>();
@@ -122,7 +124,7 @@ final class JobQueue {
 
   /** Marks {@code watcherName} dirty at the next {@link #notifyWatchers} for {@code jobName}. */
   void watchJob(String jobName, String watcherName) {
-    if (watchersByJob.computeIfAbsent(jobName, _ -> new LinkedHashSet<>()).add(watcherName)) {
+    if (watchersByJob.computeIfAbsent(jobName, _ -> new TreeSet<>()).add(watcherName)) {
       watchedNamesByWatcher.computeIfAbsent(watcherName, _ -> new ArrayList<>()).add(jobName);
       tip.addUndoAction(() -> removeWatcher(jobName, watcherName));
     }
