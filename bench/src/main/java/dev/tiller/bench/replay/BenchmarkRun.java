@@ -1,6 +1,7 @@
 package dev.tiller.bench.replay;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Closer;
 import com.sun.management.HotSpotDiagnosticMXBean;
@@ -14,6 +15,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,7 +78,13 @@ public final class BenchmarkRun implements AutoCloseable {
       while (!clock.waitUntil(replay::isDone, Duration.ofMillis(100), Duration.ofSeconds(1))) {
         processes.requireNoCrash();
       }
-      return new Outcome(testbed.history(), Concurrently.awaitResult(replay));
+      Measurements measurements = Concurrently.awaitResult(replay);
+      if (options.recordsHops) {
+        List<Integer> serverIds = testbed.observer().listServerIds();
+        Concurrently.forEach(serverIds, requireNonNull(testbed.servers())::terminateServer);
+        measurements.hopTimes = HopRecordings.readTimes(directory, serverIds, clock);
+      }
+      return new Outcome(testbed.history(), measurements);
     } finally {
       if (!options.serverJvmFlags.isEmpty() || !options.fleetJvmFlags.isEmpty()) {
         processes.terminateAll();

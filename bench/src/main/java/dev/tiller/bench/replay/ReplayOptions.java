@@ -44,7 +44,10 @@ public final class ReplayOptions {
       description = "Send a job's change only after its previous one was acknowledged.")
   boolean serialChanges;
 
-  @Option(names = "--no-standby", description = "Give each worker one connection instead of two.")
+  @Option(names = "--hops", description = "Report the time of each hop and hand-off of a start.")
+ boolean recordsHops;
+
+@Option(names = "--no-standby", description = "Give each worker one connection instead of two.")
   boolean withoutStandby;
 
   @Option(names = "--no-server-faults", description = "Skip the faults and snapshots of servers.")

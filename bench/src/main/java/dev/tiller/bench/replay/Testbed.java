@@ -86,10 +86,15 @@ record Testbed(
     List<Member> members = ServerConfig.loadConfig(files.getConfigFile(1)).members();
     var control = new ControlClient(files.readCertificateAuthority());
     closer.register(control::close);
+    List<String> serverJvmFlags = new ArrayList<>(options.serverJvmFlags);
+    if (options.recordsHops) {
+      checkArgument(!external, "--hops needs local servers, and so does not work with --cluster");
+      serverJvmFlags.add(HopRecordings.createJvmFlag(directory));
+    }
     LocalServers servers =
         external
             ? null
-            : new LocalServers(files, processes, control, options.serverJvmFlags, linkDelayNanos);
+            : new LocalServers(files, processes, control, serverJvmFlags, linkDelayNanos);
     int workerCount =
         trace
             .selectEvents(TraceEvent.AddWorkers.class)

@@ -51,6 +51,10 @@ final class Latencies {
         selectPercentile(sorted, 50), selectPercentile(sorted, 99), selectPercentile(sorted, 100));
   }
 
+  double computeMean() {
+    return samplesBySecond.stream().flatMapToLong(LongArrayList::longStream).mapToDouble(Latencies::convertToMillis).average().orElse(0);
+  }
+
   /** Returns the highest p99 of any 5 s window, sliding in steps of 1 s. */
   double findWorstWindowP99() {
     double worst = 0;

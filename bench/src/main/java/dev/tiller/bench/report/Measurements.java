@@ -7,6 +7,7 @@ import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
 
 /** What was measured beside the history, during the measure phase. */
 public final class Measurements {
@@ -20,7 +21,10 @@ public final class Measurements {
   public final Queue<ReasonSample> reasonSamples = new ConcurrentLinkedQueue<>();
   public final Queue<ReaderSample> readerSamples = new ConcurrentLinkedQueue<>();
   public ClientCounts clientCounts = new ClientCounts(0, 0, 0, 0, 0);
-  public long setupUs;
+  /** Null unless the servers recorded their hops. */
+ public @Nullable HopTimes hopTimes;
+
+public long setupUs;
 
   /** From the start to the last event of the trace, and to when the cluster had settled. */
   public long traceUs;

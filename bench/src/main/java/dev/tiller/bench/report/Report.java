@@ -94,7 +94,10 @@ public final class Report {
     conditions.forEach((name, condition) ->
         condition.addFigures(
             result.withObjectProperty("conditions").putObject(name), measurements.reasonSamples));
-    ReaderFigures.addFigures(result, measurements.readerSamples, history.measureStartUs);
+    if (measurements.hopTimes != null) {
+ new HopFigures(history, measurements.hopTimes).addFigures(result, jobs);
+}
+ReaderFigures.addFigures(result, measurements.readerSamples, history.measureStartUs);
     result.put("snapshotted_servers", measurements.snapshottedServerCount);
     result.put("snapshot_ms", measurements.snapshotMillis);
     putNumber(result, "setup_s", measurements.setupUs / 1e6);

@@ -7,6 +7,7 @@ import dev.tiller.server.concurrent.CoalescedTask;
 import dev.tiller.server.consensus.LogEnvironment.LogThread;
 import dev.tiller.server.consensus.ReplicatedLog.Listener;
 import dev.tiller.server.consensus.storage.FileContent;
+import dev.tiller.server.tracing.Hop;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -94,6 +95,7 @@ final class ListenerFeed {
       return;
     }
     deliveredIndex = entry.getIndex();
+ Hop.COMMITTED.recordNumbers(deliveredIndex, 0);
     if (entry.hasMembership()
         && entry.getIndex() >= membershipIndex
         && entry.getMembership().getOldVotersCount() == 0) {

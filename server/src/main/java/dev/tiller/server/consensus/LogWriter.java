@@ -3,6 +3,7 @@ package dev.tiller.server.consensus;
 import dev.tiller.raft.Action;
 import dev.tiller.raft.model.Entry;
 import dev.tiller.server.consensus.LogEnvironment.LogThread;
+import dev.tiller.server.tracing.Hop;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -36,7 +37,8 @@ final class LogWriter {
   }
 
   void addWrite(Action.Write write) {
-    waiting.add(write);
+    recordHop(Hop.APPENDED, write);
+waiting.add(write);
   }
 
   void startNextWrite() {
@@ -49,8 +51,10 @@ final class LogWriter {
     context.runOnDisk(
         LogThread.WRITER,
         () -> {
-          executeWrite(write);
-          context.runOnConsensus(() -> {
+          recordHop(Hop.WRITING, write);
+ executeWrite(write);
+ recordHop(Hop.WRITTEN, write);
+ context.runOnConsensus(() -> {
             isWriting = false;
             if (write instanceof Action.AppendEntries) {
               lastAppendNanos = context.readNanos() - startNanos;
@@ -59,6 +63,12 @@ final class LogWriter {
             startNextWrite();
           });
         });
+  }
+
+  private static void recordHop(Hop hop, Action.Write write) {
+    if (write instanceof Action.AppendEntries append) {
+      hop.recordNumbers(append.entries().getLast().getIndex(), 0);
+    }
   }
 
   private Action.Write takeMergedWrite() {

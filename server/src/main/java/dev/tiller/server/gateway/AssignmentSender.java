@@ -13,6 +13,7 @@ import dev.tiller.protocol.wire.Assignment;
 import dev.tiller.protocol.wire.GatewayMessage;
 import dev.tiller.protocol.wire.Renew;
 import dev.tiller.protocol.wire.TaskLaunch;
+import dev.tiller.server.tracing.Hop;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
@@ -180,6 +181,7 @@ final class AssignmentSender {
     }
     for (TaskLaunch launch : launches.subList(0, listedCount)) {
       assignment.addLaunches(addContents(state, launch));
+ Hop.ASSIGNED.recordNumbers(launch.getTaskId(), 0);
     }
     return assignment;
   }

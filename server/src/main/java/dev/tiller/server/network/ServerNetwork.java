@@ -12,6 +12,7 @@ import dev.tiller.server.inputs.InputService;
 import dev.tiller.server.replica.ServerEnvironment;
 import dev.tiller.server.replica.ServerEnvironment.Component;
 import dev.tiller.server.replica.ServerNode;
+import dev.tiller.server.tracing.Hop;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -93,7 +94,10 @@ public final class ServerNetwork implements LogRunner.MessageReceiver, AutoClose
     } else if (message.hasLogChunk()) {
       logRelay.onChunk(new Identity.Server(serverId), message.getLogChunk());
     } else if (peerBacklog.tryAdmit(message.getSerializedSize())) {
-      node.onPeerMessage(serverId, message);
+      if (message.hasCommands()) {
+message.getCommands().getCommandsList().forEach(forwarded -> Hop.RECEIVED.recordCommand(forwarded.getCommand()));
+}
+node.onPeerMessage(serverId, message);
     }
   }
 }

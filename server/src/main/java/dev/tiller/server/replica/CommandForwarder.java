@@ -15,6 +15,7 @@ import dev.tiller.server.concurrent.CoalescedTask;
 import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.replica.ServerEnvironment.Component;
 import dev.tiller.server.replica.ServerEnvironment.Stage;
+import dev.tiller.server.tracing.Hop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -244,7 +245,8 @@ final class CommandForwarder {
       if (!pendingById.containsKey(pending.message.getRequestId())) {
         continue;
       }
-      pending.sent = true;
+      Hop.FORWARDED.recordCommand(pending.message.getCommand());
+pending.sent = true;
       pending.sentNanos = nowNanos;
       batch.addCommands(pending.message);
       batchBytes += leaderId == context.serverId() ? 0 : pending.message.getSerializedSize();

@@ -9,6 +9,7 @@ import dev.tiller.core.model.Entry;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.EntryApplier;
+import dev.tiller.core.state.EntryApplier.Applied;
 import dev.tiller.protocol.wire.Decision;
 import dev.tiller.protocol.wire.Decisions;
 import dev.tiller.protocol.wire.ForwardedCommand;
@@ -19,6 +20,7 @@ import dev.tiller.server.concurrent.CoalescedTask;
 import dev.tiller.server.concurrent.Pacer;
 import dev.tiller.server.replica.ServerEnvironment.Component;
 import dev.tiller.server.replica.ServerEnvironment.Stage;
+import dev.tiller.server.tracing.Hop;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -135,7 +137,8 @@ final class Leadership {
       if (MembershipChanges.isMembershipCommand(message.getCommand())) {
         membershipChanges.executeCommand(originId, message);
       } else {
-        queue.addCommand(originId, message, nowNanos);
+        Hop.QUEUED.recordCommand(message.getCommand());
+queue.addCommand(originId, message, nowNanos);
       }
     }
     roundTask.scheduleRun();
@@ -264,7 +267,8 @@ final class Leadership {
       CommandResult result =
           controller.decideCommand(
               message.getCommand(), queued.originId(), message.getAcceptedSequence());
-      decisionsByOrigin
+      Hop.DECIDED.recordCommand(message.getCommand());
+decisionsByOrigin
           .computeIfAbsent(queued.originId(), _ -> Decisions.newBuilder())
           .addDecisions(
               Decision.newBuilder().setRequestId(message.getRequestId()).setResult(result));
@@ -277,7 +281,8 @@ final class Leadership {
     Entry entry = tip.sealEntry();
     Proposal proposal = new Proposal(entry, tip.getState(), proposedNanos);
     inFlight.add(proposal);
-    context.getLog().proposeEntry(getTerm(), proposal.bytes);
+    Hop.PROPOSED.recordNumbers(tip.getState().getLastTaskId(), entry.getSequence());
+context.getLog().proposeEntry(getTerm(), proposal.bytes);
     sendDecisions(entry);
   }
 

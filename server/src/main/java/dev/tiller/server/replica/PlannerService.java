@@ -12,6 +12,7 @@ import dev.tiller.protocol.wire.Plans;
 import dev.tiller.server.concurrent.CoalescedTask;
 import dev.tiller.server.replica.ServerEnvironment.Component;
 import dev.tiller.server.replica.ServerEnvironment.Stage;
+import dev.tiller.server.tracing.Hop;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -145,12 +146,14 @@ final class PlannerService {
     Plans.Builder plans = Plans.newBuilder().setTerm(evaluations.getTerm());
     List<Request> deferred = new ArrayList<>();
     for (Evaluation evaluation : evaluations.getEvaluationsList()) {
-      Plan plan = evaluation.getBackground() ? null : quickLevel.createPlan(evaluation);
+      Hop.PLANNING.recordJob(evaluation.getJobName());
+Plan plan = evaluation.getBackground() ? null : quickLevel.createPlan(evaluation);
       if (plan == null) {
         deferred.add(new Request(leaderId, evaluations.getTerm(), evaluation));
         plan = Plan.newBuilder().setEvaluationId(evaluation.getId()).setDeferred(true).build();
       }
-      plans.addPlans(plan);
+      Hop.PLANNED.recordJob(evaluation.getJobName());
+plans.addPlans(plan);
     }
     sendPlans(leaderId, plans);
     if (!deferred.isEmpty()) {

@@ -14,6 +14,7 @@ import dev.tiller.server.concurrent.Pacer;
 import dev.tiller.server.consensus.storage.FileContent;
 import dev.tiller.server.replica.ServerEnvironment.Component;
 import dev.tiller.server.replica.ServerEnvironment.Stage;
+import dev.tiller.server.tracing.Hop;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -134,7 +135,8 @@ final class Replica {
     if (predicted == null && leadership != null) {
       leadership.handleUnpredictedOutcome(outcome);
     }
-    context.environment().recordLatency(Stage.APPLY, context.readNanos() - startNanos);
+    Hop.APPLIED.recordNumbers(applied.getSequence(), index);
+context.environment().recordLatency(Stage.APPLY, context.readNanos() - startNanos);
     switch (outcome) {
       case EntryApplier.Applied success -> publishEntry(success, bytes);
       case EntryApplier.Skipped _ -> context.counters().skippedEntries.increment();

@@ -14,13 +14,13 @@ import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.Snapshot;
 import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.server.concurrent.CoalescedTask;
-import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.consensus.ReplicatedLog;
 import dev.tiller.server.consensus.storage.FileContent;
 import dev.tiller.server.gateway.Gateway;
 import dev.tiller.server.gateway.GatewayHost;
 import dev.tiller.server.replica.ServerEnvironment.Component;
 import dev.tiller.server.replica.ServerEnvironment.Stage;
+import dev.tiller.server.tracing.Hop;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -126,7 +126,8 @@ public final class ServerNode implements ReplicatedLog.Listener {
 
   /** Never completes exceptionally. A command without an idempotency key gets a random one. */
   public CompletableFuture<CommandResult> submitCommand(Command command) {
-    CommandResult refusal = admitRequest(commandAdmission);
+    Hop.ACCEPTED.recordCommand(command);
+CommandResult refusal = admitRequest(commandAdmission);
     long startNanos = context.readNanos();
     if (refusal != null) {
       return CompletableFuture.completedFuture(refusal);

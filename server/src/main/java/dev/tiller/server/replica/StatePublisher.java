@@ -4,6 +4,7 @@ import dev.tiller.core.model.ChainHead;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.EntryApplier.Applied;
+import dev.tiller.server.tracing.Hop;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -110,7 +111,8 @@ final class StatePublisher {
   }
 
   private void publishState(ClusterState state) {
-    published = state;
+    Hop.PUBLISHED.recordNumbers(state.getSequence(), 0);
+published = state;
     onPublished.accept(state);
     forwarder.advanceHead(state.getHead());
   }

@@ -1,0 +1,5 @@
+/** Flight Recorder events. */
+@NullMarked
+package dev.tiller.server.tracing;
+
+import org.jspecify.annotations.NullMarked;
