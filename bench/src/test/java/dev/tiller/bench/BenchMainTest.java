@@ -55,7 +55,8 @@ class BenchMainTest {
         {"at_ms":0,"phase":"measure","op":"readers","kind":"list","loops":1,"duration_ms":200}
         """;
 
-    JsonNode result = replayTrace(SETUP + faults + createLoad(120), "--records=" + records, "--hops");
+    JsonNode result =
+        replayTrace(SETUP + faults + createLoad(120), "--records=" + records, "--hops");
 
     assertThat(result.get("changes").asInt()).isEqualTo(123);
     assertThat(result.get("blocked").asInt()).isEqualTo(1);
@@ -63,7 +64,9 @@ class BenchMainTest {
     assertThat(result.at("/readers/responses").asInt()).isPositive();
     assertThat(result.get("plans_by_server")).hasSize(5);
     JsonNode hops = result.at("/hops_ms/update");
-    assertThat(Stream.of("accepted", "started").map(hop -> hops.at("/" + hop + "/p50").asDouble())).as("hops over a link of 1 ms each way").allMatch(millis -> millis >= 1);
+    assertThat(Stream.of("accepted", "started").map(hop -> hops.at("/" + hop + "/p50").asDouble()))
+        .as("hops over a link of 1 ms each way")
+        .allMatch(millis -> millis >= 1);
     assertThat(result.at("/start_ms/p50").asDouble())
         .as("client, peer and worker links are delayed")
         .isGreaterThan(4);

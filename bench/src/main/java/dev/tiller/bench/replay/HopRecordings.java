@@ -20,10 +20,12 @@ final class HopRecordings {
 
   /** A server writes its file when it exits normally. */
   static String createJvmFlag(Path directory) {
-    return "-XX:StartFlightRecording:settings=none,+%s#enabled=true,maxsize=4g,filename=%s".formatted(Hop.EVENT_NAME, directory.resolve("{name}" + SUFFIX));
+    return "-XX:StartFlightRecording:settings=none,+%s#enabled=true,maxsize=4g,filename=%s"
+        .formatted(Hop.EVENT_NAME, directory.resolve("{name}" + SUFFIX));
   }
 
-  static HopTimes readTimes(Path directory, List<Integer> serverIds, RunClock clock) throws IOException {
+  static HopTimes readTimes(Path directory, List<Integer> serverIds, RunClock clock)
+      throws IOException {
     var times = new HopTimes();
     for (int serverId : serverIds) {
       Path file = directory.resolve(getProcessName(serverId) + SUFFIX);
@@ -32,7 +34,13 @@ final class HopRecordings {
         try (var recording = new RecordingFile(file)) {
           while (recording.hasMoreEvents()) {
             RecordedEvent event = recording.readEvent();
-            times.addPassage(Hop.valueOf(event.getString("hop")), serverId, clock.convertToMicros(event.getLong("nanos")), requireNonNullElse(event.getString("jobName"), ""), event.getLong("number"), event.getLong("secondNumber"));
+            times.addPassage(
+                Hop.valueOf(event.getString("hop")),
+                serverId,
+                clock.convertToMicros(event.getLong("nanos")),
+                requireNonNullElse(event.getString("jobName"), ""),
+                event.getLong("number"),
+                event.getLong("secondNumber"));
           }
         }
       }

@@ -45,9 +45,9 @@ public final class ReplayOptions {
   boolean serialChanges;
 
   @Option(names = "--hops", description = "Report the time of each hop and hand-off of a start.")
- boolean recordsHops;
+  boolean recordsHops;
 
-@Option(names = "--no-standby", description = "Give each worker one connection instead of two.")
+  @Option(names = "--no-standby", description = "Give each worker one connection instead of two.")
   boolean withoutStandby;
 
   @Option(names = "--no-server-faults", description = "Skip the faults and snapshots of servers.")

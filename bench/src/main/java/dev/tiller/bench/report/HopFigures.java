@@ -52,35 +52,60 @@ final class HopFigures {
   private void addJob(MatchedJob job) {
     Map<RequestRecord, Expectation> firstByChange = new HashMap<>();
     job.expectations().stream()
-        .filter(expectation -> !expectation.tasks.isEmpty() && !expectation.inherited && !expectation.extra)
-        .forEach(expectation -> firstByChange.merge(expectation.change, expectation, BinaryOperator.minBy(Comparator.comparingLong(Expectation::getFirstStartUs))));
+        .filter(expectation ->
+            !expectation.tasks.isEmpty() && !expectation.inherited && !expectation.extra)
+        .forEach(expectation ->
+            firstByChange.merge(
+                expectation.change,
+                expectation,
+                BinaryOperator.minBy(Comparator.comparingLong(Expectation::getFirstStartUs))));
     List<RequestRecord> changes = job.job().changes;
     for (int index = 0; index < changes.size(); index++) {
       RequestRecord change = changes.get(index);
       Expectation first = firstByChange.get(change);
-      if (first != null && change.event.phase() == MEASURE && (index == 0 || change.sendUs - changes.get(index - 1).ackUs > MIN_DISTANCE_US)) {
-        listPath(change, first.tasks.getFirst()).ifPresent(path -> addPath(first.replacement ? "update" : "new_job", change.scheduledUs, path));
+      if (first != null
+          && change.event.phase() == MEASURE
+          && (index == 0 || change.sendUs - changes.get(index - 1).ackUs > MIN_DISTANCE_US)) {
+        listPath(change, first.tasks.getFirst())
+            .ifPresent(path ->
+                addPath(first.replacement ? "update" : "new_job", change.scheduledUs, path));
       }
     }
   }
 
   private void addPath(String kind, long scheduledUs, Map<String, Long> timesUs) {
-    Map<String, Latencies> durations = durationsByKind.computeIfAbsent(kind, _ -> new LinkedHashMap<>());
+    Map<String, Latencies> durations =
+        durationsByKind.computeIfAbsent(kind, _ -> new LinkedHashMap<>());
     long previousUs = scheduledUs;
     for (Map.Entry<String, Long> point : timesUs.entrySet()) {
       long timeUs = Math.max(previousUs, point.getValue());
-      durations.computeIfAbsent(point.getKey(), _ -> new Latencies()).addSample(previousUs, previousUs, timeUs);
+      durations
+          .computeIfAbsent(point.getKey(), _ -> new Latencies())
+          .addSample(previousUs, previousUs, timeUs);
       previousUs = timeUs;
     }
-    durations.computeIfAbsent("total", _ -> new Latencies()).addSample(scheduledUs, scheduledUs, previousUs);
+    durations
+        .computeIfAbsent("total", _ -> new Latencies())
+        .addSample(scheduledUs, scheduledUs, previousUs);
   }
 
-  /** Returns the time of each point, in order. A point that the task bypassed has the lowest time. */
+  /**
+   * Returns the time of each point, in order. A point that the task bypassed has the lowest time.
+   */
   private Optional<Map<String, Long>> listPath(RequestRecord change, TaskRecord task) {
-    Passage decided = times.findByJob(Hop.DECIDED, task.jobId, change.sendUs, task.startUs).orElse(null);
+    Passage decided =
+        times.findByJob(Hop.DECIDED, task.jobId, change.sendUs, task.startUs).orElse(null);
     Passage assigned = times.findAssignment(task.id).orElse(null);
-    Passage proposed = decided == null ? null : times.findByNumber(Hop.PROPOSED, decided.serverId(), task.id).orElse(null);
-    Passage applied = proposed == null || assigned == null ? null : times.findByNumber(Hop.APPLIED, assigned.serverId(), proposed.secondNumber()).orElse(null);
+    Passage proposed =
+        decided == null
+            ? null
+            : times.findByNumber(Hop.PROPOSED, decided.serverId(), task.id).orElse(null);
+    Passage applied =
+        proposed == null || assigned == null
+            ? null
+            : times
+                .findByNumber(Hop.APPLIED, assigned.serverId(), proposed.secondNumber())
+                .orElse(null);
     if (assigned == null || proposed == null || applied == null) {
       return Optional.empty();
     }
@@ -93,18 +118,32 @@ final class HopFigures {
     Map<String, Long> path = new LinkedHashMap<>();
     path.put("sent", change.sendUs);
     for (Hop hop : EnumSet.range(Hop.ACCEPTED, Hop.PLANNED)) {
-      path.put(hop.name().toLowerCase(Locale.ROOT), getTimeUs(times.findByJob(hop, task.jobId, change.sendUs, proposed.timeUs())));
+      path.put(
+          hop.name().toLowerCase(Locale.ROOT),
+          getTimeUs(times.findByJob(hop, task.jobId, change.sendUs, proposed.timeUs())));
     }
     path.put("proposed", proposed.timeUs());
-    path.put("leader_appended", getTimeUs(times.findByNumber(Hop.APPENDED, proposed.serverId(), logIndex)));
-    path.put("quorum_appended", getTimeUs(times.findByNumber(Hop.APPENDED, quorumServerId, logIndex)));
-    path.put("quorum_writing", getTimeUs(times.findByNumber(Hop.WRITING, quorumServerId, logIndex)));
-    path.put("quorum_written", getTimeUs(times.findByNumber(Hop.WRITTEN, quorumServerId, logIndex)));
-    long gatewayCommitUs = getTimeUs(times.findByNumber(Hop.COMMITTED, assigned.serverId(), logIndex));
-    path.put("leader_committed", Math.min(gatewayCommitUs, getTimeUs(times.findByNumber(Hop.COMMITTED, proposed.serverId(), logIndex))));
+    path.put(
+        "leader_appended",
+        getTimeUs(times.findByNumber(Hop.APPENDED, proposed.serverId(), logIndex)));
+    path.put(
+        "quorum_appended", getTimeUs(times.findByNumber(Hop.APPENDED, quorumServerId, logIndex)));
+    path.put(
+        "quorum_writing", getTimeUs(times.findByNumber(Hop.WRITING, quorumServerId, logIndex)));
+    path.put(
+        "quorum_written", getTimeUs(times.findByNumber(Hop.WRITTEN, quorumServerId, logIndex)));
+    long gatewayCommitUs =
+        getTimeUs(times.findByNumber(Hop.COMMITTED, assigned.serverId(), logIndex));
+    path.put(
+        "leader_committed",
+        Math.min(
+            gatewayCommitUs,
+            getTimeUs(times.findByNumber(Hop.COMMITTED, proposed.serverId(), logIndex))));
     path.put("gateway_committed", gatewayCommitUs);
     path.put("gateway_applied", applied.timeUs());
-    path.put("gateway_published", getTimeUs(times.findByNumber(Hop.PUBLISHED, assigned.serverId(), proposed.secondNumber())));
+    path.put(
+        "gateway_published",
+        getTimeUs(times.findByNumber(Hop.PUBLISHED, assigned.serverId(), proposed.secondNumber())));
     path.put("assigned", assigned.timeUs());
     path.put("started", task.startUs);
     return Optional.of(path);

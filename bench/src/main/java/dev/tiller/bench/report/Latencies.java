@@ -52,7 +52,11 @@ final class Latencies {
   }
 
   double computeMean() {
-    return samplesBySecond.stream().flatMapToLong(LongArrayList::longStream).mapToDouble(Latencies::convertToMillis).average().orElse(0);
+    return samplesBySecond.stream()
+        .flatMapToLong(LongArrayList::longStream)
+        .mapToDouble(Latencies::convertToMillis)
+        .average()
+        .orElse(0);
   }
 
   /** Returns the highest p99 of any 5 s window, sliding in steps of 1 s. */

@@ -21,10 +21,11 @@ public final class Measurements {
   public final Queue<ReasonSample> reasonSamples = new ConcurrentLinkedQueue<>();
   public final Queue<ReaderSample> readerSamples = new ConcurrentLinkedQueue<>();
   public ClientCounts clientCounts = new ClientCounts(0, 0, 0, 0, 0);
-  /** Null unless the servers recorded their hops. */
- public @Nullable HopTimes hopTimes;
 
-public long setupUs;
+  /** Null unless the servers recorded their hops. */
+  public @Nullable HopTimes hopTimes;
+
+  public long setupUs;
 
   /** From the start to the last event of the trace, and to when the cluster had settled. */
   public long traceUs;

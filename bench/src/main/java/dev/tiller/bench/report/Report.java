@@ -95,9 +95,9 @@ public final class Report {
         condition.addFigures(
             result.withObjectProperty("conditions").putObject(name), measurements.reasonSamples));
     if (measurements.hopTimes != null) {
- new HopFigures(history, measurements.hopTimes).addFigures(result, jobs);
-}
-ReaderFigures.addFigures(result, measurements.readerSamples, history.measureStartUs);
+      new HopFigures(history, measurements.hopTimes).addFigures(result, jobs);
+    }
+    ReaderFigures.addFigures(result, measurements.readerSamples, history.measureStartUs);
     result.put("snapshotted_servers", measurements.snapshottedServerCount);
     result.put("snapshot_ms", measurements.snapshotMillis);
     putNumber(result, "setup_s", measurements.setupUs / 1e6);

@@ -3,15 +3,21 @@ package dev.tiller.bench.search;
 import com.google.common.collect.Streams;
 import dev.tiller.core.controller.JobPreview;
 import dev.tiller.core.model.Command;
+import dev.tiller.core.model.DeleteVolume;
 import dev.tiller.core.model.DispatchJob;
 import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.Namespace;
+import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.PromoteJob;
 import dev.tiller.core.model.PutJob;
 import dev.tiller.core.model.ReadBarrier;
 import dev.tiller.core.model.RebalanceJob;
+import dev.tiller.core.model.RestartJob;
 import dev.tiller.core.model.RevertJob;
 import dev.tiller.core.model.ScaleJob;
+import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.StopJob;
+import dev.tiller.core.model.StopTask;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.server.http.views.JobViews;
@@ -85,6 +91,11 @@ final class JobActions {
             job -> Command.newBuilder().setPromoteJob(PromoteJob.newBuilder().setName(job.name())),
             job ->
                 Command.newBuilder().setRebalanceJob(RebalanceJob.newBuilder().setName(job.name())),
+            job -> Command.newBuilder().setRestartJob(RestartJob.newBuilder().setName(job.name())),
+            job -> Command.newBuilder().setStopTask(createTaskStop(job)),
+            job ->
+                Command.newBuilder()
+                    .setDeleteVolume(DeleteVolume.newBuilder().setJobName(job.name())),
             job ->
                 Command.newBuilder().setDispatchJob(DispatchJob.newBuilder().setName(job.name())),
             job -> Command.newBuilder().setPutJob(PutJob.newBuilder().setSpec(createUpdate(job))));
@@ -116,6 +127,16 @@ final class JobActions {
     return "scale %s %d times around count=%d".formatted(name, changeCount, baseCount);
   }
 
+  /** The quota may be below what the namespace already uses. */
+  String setQuota() {
+    long cpuMillis = 1_000L * draws.drawCount(500_000);
+    cluster.submitCommand(
+        Command.newBuilder()
+            .setPutNamespace(
+                Namespace.newBuilder().setName(Namespaces.DEFAULT).setQuotaCpuMillis(cpuMillis)));
+    return "set a quota of %d millicores".formatted(cpuMillis);
+  }
+
   String readJobs() {
     InProcessCluster.Checkpoint now = cluster.createCheckpoint();
     List<JobState> jobs = drawJobs();
@@ -134,6 +155,13 @@ final class JobActions {
                 job.name(),
                 () -> JobPreview.previewJob(now.state(), createUpdate(job), now.nowMs())));
     return "read %d jobs".formatted(jobs.size());
+  }
+
+  private static StopTask.Builder createTaskStop(JobState job) {
+    Slot slot = job.slots().get(0);
+    return StopTask.newBuilder()
+        .setJobName(job.name())
+        .setTaskId(slot == null ? 0 : slot.getTask().getId());
   }
 
   private JobSpec createUpdate(JobState job) {

@@ -125,6 +125,8 @@ final class JobGroup {
                       (first, _) -> first,
                       TreeMap::new)));
     }
+    setSometimes("sidecars", 8, List.of(Map.of("name", "proxy", "command", List.of("./proxy"))));
+    setSometimes("volumes", 20, List.of(Map.of("host_volume", "data", "path", "data")));
     StopReason normalEnd = type.equals("batch") ? StopReason.COMPLETED : StopReason.NONE;
     behavior =
         new TaskBehavior(

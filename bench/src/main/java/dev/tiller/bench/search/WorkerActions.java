@@ -7,6 +7,7 @@ import dev.tiller.bench.trace.TraceEvent;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.DrainWorker;
 import dev.tiller.core.model.RemoveWorker;
+import dev.tiller.core.model.RevokeWorker;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ final class WorkerActions {
     MOVE,
     SHRINK,
     FAIL_TASKS,
+    REVOKE,
     REMOVE
   }
 
@@ -96,6 +98,12 @@ final class WorkerActions {
         workers.reconnectWorker(node);
       }
       case FAIL_TASKS -> node.faulty = !node.faulty;
+      case REVOKE -> {
+        workers.silenceWorker(node, true);
+        cluster.submitCommand(
+            Command.newBuilder()
+                .setRevokeWorker(RevokeWorker.newBuilder().setName(node.info.getName())));
+      }
       case REMOVE -> {
         workers.silenceWorker(node, true);
         cluster.submitCommand(

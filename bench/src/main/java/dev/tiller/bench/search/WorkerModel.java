@@ -4,6 +4,7 @@ import static dev.tiller.server.gateway.BatchWeights.MAX_BATCH_WEIGHT;
 import static dev.tiller.server.gateway.BatchWeights.REGISTRATION_WEIGHT;
 import static dev.tiller.server.gateway.BatchWeights.REPORT_WEIGHT;
 
+import dev.tiller.core.model.Capabilities;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.Registration;
 import dev.tiller.core.model.Slot;
@@ -78,8 +79,16 @@ final class WorkerModel {
     return nodes;
   }
 
+  /** One worker in ten is of the previous release, and has no capabilities. */
   void addWorker(WorkerInfo info) {
-    renewingNodes.add(addNode(info, 1));
+    WorkerInfo.Builder capable = info.toBuilder().clearAttributes();
+    if (nodes.size() % 10 != 9) {
+      Capabilities.FEATURES.stream()
+          .sorted()
+          .map(Capabilities::createAttribute)
+          .forEach(capable::addAttributes);
+    }
+    renewingNodes.add(addNode(capable.addAllAttributes(info.getAttributesList()).build(), 1));
   }
 
   /** Registers the worker again, which it must after a change of its info or incarnation. */

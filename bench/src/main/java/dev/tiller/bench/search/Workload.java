@@ -44,7 +44,7 @@ final class Workload {
             jobs::commandJobs,
             jobs::commandJobs,
             jobs::scaleRepeatedly,
-            jobs::readJobs,
+            () -> draws.drawOneIn(4) ? jobs.setQuota() : jobs.readJobs(),
             workers::changeWorkers,
             workers::changeWorkers,
             workers::changeWorkers,

@@ -31,7 +31,10 @@ final class BlockedJobs {
   private final Map<Placement, WorkerClass> classesByPlacement = new HashMap<>();
   private final Long2ObjectMap<WorkerClass> classesById = new Long2ObjectOpenHashMap<>();
   // Trees, because the hash sets of a class's workers would all grow in one step.
-  private final SetMultimap<Integer, WorkerClass> narrowClassesByWorker = MultimapBuilder.hashKeys().treeSetValues(Comparator.<WorkerClass>comparingLong(workerClass -> workerClass.id)).build();
+  private final SetMultimap<Integer, WorkerClass> narrowClassesByWorker =
+      MultimapBuilder.hashKeys()
+          .treeSetValues(Comparator.<WorkerClass>comparingLong(workerClass -> workerClass.id))
+          .build();
   private final FitTree<WorkerClass> broadClasses = new FitTree<>();
   private final TreeMultiset<Long> ranks = TreeMultiset.create();
   private long lastClassId;

@@ -28,7 +28,7 @@ final class JobQueue {
   private final TimerSet<String> timers = new TimerSet<>();
   private final TimerSet<String> restartTimers = new TimerSet<>();
   // Trees, because the hash sets of jobs that have the same watchers would all grow in one step.
-private final Map<String, SequencedSet<String>> watchersByJob = new HashMap<>();
+  private final Map<String, SequencedSet<String>> watchersByJob = new HashMap<>();
   private final Map<String, List<String>> watchedNamesByWatcher = new HashMap<>();
   // Sets that have left watchersByJob, and whose jobs are not dirty yet.
   private final ArrayDeque<SequencedSet<String>> notifiedWatchers = new ArrayDeque<>();

@@ -95,7 +95,7 @@ final class ListenerFeed {
       return;
     }
     deliveredIndex = entry.getIndex();
- Hop.COMMITTED.recordNumbers(deliveredIndex, 0);
+    Hop.COMMITTED.recordNumbers(deliveredIndex, 0);
     if (entry.hasMembership()
         && entry.getIndex() >= membershipIndex
         && entry.getMembership().getOldVotersCount() == 0) {

@@ -38,7 +38,7 @@ final class LogWriter {
 
   void addWrite(Action.Write write) {
     recordHop(Hop.APPENDED, write);
-waiting.add(write);
+    waiting.add(write);
   }
 
   void startNextWrite() {
@@ -52,9 +52,9 @@ waiting.add(write);
         LogThread.WRITER,
         () -> {
           recordHop(Hop.WRITING, write);
- executeWrite(write);
- recordHop(Hop.WRITTEN, write);
- context.runOnConsensus(() -> {
+          executeWrite(write);
+          recordHop(Hop.WRITTEN, write);
+          context.runOnConsensus(() -> {
             isWriting = false;
             if (write instanceof Action.AppendEntries) {
               lastAppendNanos = context.readNanos() - startNanos;

@@ -181,7 +181,7 @@ final class AssignmentSender {
     }
     for (TaskLaunch launch : launches.subList(0, listedCount)) {
       assignment.addLaunches(addContents(state, launch));
- Hop.ASSIGNED.recordNumbers(launch.getTaskId(), 0);
+      Hop.ASSIGNED.recordNumbers(launch.getTaskId(), 0);
     }
     return assignment;
   }

@@ -95,9 +95,12 @@ public final class ServerNetwork implements LogRunner.MessageReceiver, AutoClose
       logRelay.onChunk(new Identity.Server(serverId), message.getLogChunk());
     } else if (peerBacklog.tryAdmit(message.getSerializedSize())) {
       if (message.hasCommands()) {
-message.getCommands().getCommandsList().forEach(forwarded -> Hop.RECEIVED.recordCommand(forwarded.getCommand()));
-}
-node.onPeerMessage(serverId, message);
+        message
+            .getCommands()
+            .getCommandsList()
+            .forEach(forwarded -> Hop.RECEIVED.recordCommand(forwarded.getCommand()));
+      }
+      node.onPeerMessage(serverId, message);
     }
   }
 }

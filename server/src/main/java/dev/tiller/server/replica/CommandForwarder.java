@@ -246,7 +246,7 @@ final class CommandForwarder {
         continue;
       }
       Hop.FORWARDED.recordCommand(pending.message.getCommand());
-pending.sent = true;
+      pending.sent = true;
       pending.sentNanos = nowNanos;
       batch.addCommands(pending.message);
       batchBytes += leaderId == context.serverId() ? 0 : pending.message.getSerializedSize();

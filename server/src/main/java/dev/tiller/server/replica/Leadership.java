@@ -9,7 +9,6 @@ import dev.tiller.core.model.Entry;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.EntryApplier;
-import dev.tiller.core.state.EntryApplier.Applied;
 import dev.tiller.protocol.wire.Decision;
 import dev.tiller.protocol.wire.Decisions;
 import dev.tiller.protocol.wire.ForwardedCommand;
@@ -138,7 +137,7 @@ final class Leadership {
         membershipChanges.executeCommand(originId, message);
       } else {
         Hop.QUEUED.recordCommand(message.getCommand());
-queue.addCommand(originId, message, nowNanos);
+        queue.addCommand(originId, message, nowNanos);
       }
     }
     roundTask.scheduleRun();
@@ -268,7 +267,7 @@ queue.addCommand(originId, message, nowNanos);
           controller.decideCommand(
               message.getCommand(), queued.originId(), message.getAcceptedSequence());
       Hop.DECIDED.recordCommand(message.getCommand());
-decisionsByOrigin
+      decisionsByOrigin
           .computeIfAbsent(queued.originId(), _ -> Decisions.newBuilder())
           .addDecisions(
               Decision.newBuilder().setRequestId(message.getRequestId()).setResult(result));
@@ -282,7 +281,7 @@ decisionsByOrigin
     Proposal proposal = new Proposal(entry, tip.getState(), proposedNanos);
     inFlight.add(proposal);
     Hop.PROPOSED.recordNumbers(tip.getState().getLastTaskId(), entry.getSequence());
-context.getLog().proposeEntry(getTerm(), proposal.bytes);
+    context.getLog().proposeEntry(getTerm(), proposal.bytes);
     sendDecisions(entry);
   }
 

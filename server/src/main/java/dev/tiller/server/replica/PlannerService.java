@@ -147,13 +147,13 @@ final class PlannerService {
     List<Request> deferred = new ArrayList<>();
     for (Evaluation evaluation : evaluations.getEvaluationsList()) {
       Hop.PLANNING.recordJob(evaluation.getJobName());
-Plan plan = evaluation.getBackground() ? null : quickLevel.createPlan(evaluation);
+      Plan plan = evaluation.getBackground() ? null : quickLevel.createPlan(evaluation);
       if (plan == null) {
         deferred.add(new Request(leaderId, evaluations.getTerm(), evaluation));
         plan = Plan.newBuilder().setEvaluationId(evaluation.getId()).setDeferred(true).build();
       }
       Hop.PLANNED.recordJob(evaluation.getJobName());
-plans.addPlans(plan);
+      plans.addPlans(plan);
     }
     sendPlans(leaderId, plans);
     if (!deferred.isEmpty()) {

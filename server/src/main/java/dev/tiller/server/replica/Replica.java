@@ -136,7 +136,7 @@ final class Replica {
       leadership.handleUnpredictedOutcome(outcome);
     }
     Hop.APPLIED.recordNumbers(applied.getSequence(), index);
-context.environment().recordLatency(Stage.APPLY, context.readNanos() - startNanos);
+    context.environment().recordLatency(Stage.APPLY, context.readNanos() - startNanos);
     switch (outcome) {
       case EntryApplier.Applied success -> publishEntry(success, bytes);
       case EntryApplier.Skipped _ -> context.counters().skippedEntries.increment();

@@ -127,7 +127,7 @@ public final class ServerNode implements ReplicatedLog.Listener {
   /** Never completes exceptionally. A command without an idempotency key gets a random one. */
   public CompletableFuture<CommandResult> submitCommand(Command command) {
     Hop.ACCEPTED.recordCommand(command);
-CommandResult refusal = admitRequest(commandAdmission);
+    CommandResult refusal = admitRequest(commandAdmission);
     long startNanos = context.readNanos();
     if (refusal != null) {
       return CompletableFuture.completedFuture(refusal);

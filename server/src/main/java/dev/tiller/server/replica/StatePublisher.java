@@ -112,7 +112,7 @@ final class StatePublisher {
 
   private void publishState(ClusterState state) {
     Hop.PUBLISHED.recordNumbers(state.getSequence(), 0);
-published = state;
+    published = state;
     onPublished.accept(state);
     forwarder.advanceHead(state.getHead());
   }
