@@ -9,6 +9,7 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.Set;
 import java.util.concurrent.Executors;
+import dev.tiller.server.jvm.PeriodicTasks;
 import org.junit.jupiter.api.Test;
 
 /** The dependency rules of the modules that ship. */
@@ -125,6 +126,19 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .resideInAPackage("io.vertx..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void noPeriodicTaskCanEndUnseen() {
+    noClasses()
+        .that()
+        .doNotBelongToAnyOf(PeriodicTasks.class)
+        .should()
+        .callMethodWhere(
+            DescribedPredicate.describe(
+                "the target hides a failure in a future",
+                call -> call.getName().matches("schedule(WithFixedDelay|AtFixedRate)")))
         .check(CLASSES);
   }
 }

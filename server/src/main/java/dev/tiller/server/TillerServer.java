@@ -58,6 +58,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
+import dev.tiller.server.jvm.PeriodicTasks;
 import org.slf4j.LoggerFactory;
 
 /** One running server: a {@link ServerNode} with its threads, log, network and HTTP API. */
@@ -281,16 +282,7 @@ public final class TillerServer implements AutoCloseable {
   }
 
   private void schedulePeriodically(Runnable task, Duration interval) {
-    Runnable guardedTask =
-        () -> {
-          try {
-            task.run();
-          } catch (RuntimeException | Error e) {
-            handleFailure("timer thread", e);
-          }
-        };
-    long nanos = interval.toNanos();
-    var _ = timer.scheduleWithFixedDelay(guardedTask, nanos, nanos, TimeUnit.NANOSECONDS);
+    PeriodicTasks.scheduleTask(timer, task, interval, e -> handleFailure("timer thread", e));
   }
 
   private void handleFailure(String source, Throwable error) {

@@ -26,6 +26,8 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
+import dev.tiller.server.jvm.PeriodicTasks;
+import java.time.Duration;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -78,16 +80,13 @@ public final class PeerMesh implements AutoCloseable {
         Limits.SERVER,
         connection ->
             connection.getPeer() instanceof Identity.Server ? new Channel(connection, null) : null);
-    var _ =
-        eventLoop.scheduleWithFixedDelay(
+    PeriodicTasks.scheduleTask(eventLoop,
             () -> {
               long nowNanos = System.nanoTime();
               links.values().removeIf(link -> !link.handleTimers(nowNanos));
               tick.run();
             },
-            0,
-            Timeouts.TICK_NANOS,
-            NANOSECONDS);
+Duration.ofNanos(Timeouts.TICK_NANOS), e -> logger.error("the timers of the peer connections failed", e));
   }
 
   /** Returns the event loop. It discards the tasks that come after {@link #close}. */
