@@ -189,13 +189,18 @@ record TaskFeaturesTest(User user) {
     for (int slotIndex : List.of(1000, 1000, 1001)) {
       TaskLaunch.Builder launch =
           createTask("echo $TILLER_SLOT >>data/rows; cat data/rows ../../../volumes/*/*/rows")
-              .setSlotIndex(slotIndex);
+              .setSlotIndex(slotIndex).setVolumeId(slotIndex);
       launch.getTemplateBuilder().addVolumes(VolumeMount.newBuilder().setName("d").setPath("data"));
       gateway.runTask(launch);
     }
 
     assertThat(gateway.readStdout(lastTaskId - 1)).isEqualTo("1000\n1000\n");
     assertThat(gateway.readStdout(lastTaskId)).isEqualTo("1001\n");
+
+    gateway.deleteVolume(1000);
+    Path volumes = worker.dataDirectory.resolve("volumes");
+    waitUntil("the deletion", () -> !Files.exists(volumes.resolve("job.1000")));
+    assertThat(volumes.resolve("job.1001/d/rows")).exists();
   }
 
   @Test

@@ -93,6 +93,11 @@ public final class TestGateway implements AutoCloseable {
     publishAssignment();
   }
 
+  public synchronized void deleteVolume(long volumeId) {
+    assignment.addDeletedVolumeIds(volumeId);
+    publishAssignment();
+  }
+
   public synchronized void stopTask(long taskId) {
     assignment.removeLaunches(
         assignment.getLaunchesList().stream().map(TaskLaunch::getTaskId).toList().indexOf(taskId));

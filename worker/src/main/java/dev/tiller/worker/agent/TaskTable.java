@@ -153,6 +153,9 @@ final class TaskTable {
       }
     }
     removeAbsentTasks();
+    if (assignment.getDeletedVolumeIdsCount() > 0) {
+      driver.deleteVolumes(assignment.getDeletedVolumeIdsList());
+    }
   }
 
   /**

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.function.Consumer;
 
 /** The images and artifacts of one task, which stay in the cache until {@link #close}. */
@@ -26,6 +27,9 @@ final class TaskDownloads implements AutoCloseable {
 
   private static final String ARTIFACT_FILE = "file";
   private static final long MAX_ARTIFACT_BYTES = 16L << 30;
+
+  /** Every report is a write to the cluster's log, so none is sent for a cached item. */
+  private static final long REPORT_DELAY_MS = 200;
 
   private final TaskContext task;
   private final DownloadCache cache;
@@ -56,9 +60,13 @@ final class TaskDownloads implements AutoCloseable {
           (directory, unused) -> downloadArtifact(artifact, directory, unused));
     }
     for (Item item : itemsByKey.values()) {
-      progress.accept(item.activity());
       try {
-        CompletableFuture.anyOf(item.use().whenAvailable(), cancellation).join();
+        CompletableFuture<Object> end =
+            CompletableFuture.anyOf(item.use().whenAvailable(), cancellation);
+        if (end.copy().completeOnTimeout(null, REPORT_DELAY_MS, MILLISECONDS).join() == null) {
+          progress.accept(item.activity());
+        }
+        end.join();
       } catch (CompletionException e) {
         throw new IOException(item.activity() + " failed: " + TaskExecution.describeError(e), e);
       }

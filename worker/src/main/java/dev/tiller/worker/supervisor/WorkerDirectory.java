@@ -98,8 +98,8 @@ public record WorkerDirectory(Path root) {
 
   void deleteTaskDirectory(long taskId) throws IOException {
     Path link = getTaskDirectory(taskId).resolve(LOGS);
-    if (Files.exists(link)) {
-      Directories.deleteTree(link.toRealPath());
+    if (Files.isSymbolicLink(link)) {
+      Directories.deleteTree(link.resolveSibling(Files.readSymbolicLink(link)));
     }
     Directories.deleteTree(getTaskDirectory(taskId));
   }
