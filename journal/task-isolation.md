@@ -33,6 +33,10 @@ too: a health check enters the namespace with privileges, and runs `/usr/bin/set
 
 `/tmp` is a directory on the worker's disk, not a tmpfs, so that it does not count as the task's memory.
 
+The new root costs time. From a job's submission to its running task, the median of 20 was 53 and 65 ms before, and 70 and
+78 ms after; 200 tasks at once took 1.9 and 2.5 s before, and 1.9 and 2.3 s after. A container from a cached image took 91 and 113 ms.
+These ran alternately on a machine with a load of 27 to 38 on 32 cores, so they only indicate the size.
+
 ## The start queue
 
 The event loop created a platform thread for each task, and hundreds of those threads forked at once. Lease extensions

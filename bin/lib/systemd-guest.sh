@@ -69,22 +69,44 @@ check_restarts() {
     "$placement + {resources: {cpu: \"1\", memory: \"32MiB\"}}" '.stop_reason == "out_of_memory"'
 }
 
+# Arguments: WORKER
+check_containers() {
+  local image port
+  image=127.0.0.1:5001/test/tools@$(</srv/registry/tools.digest)
+  local fields="{image: \"$image\", constraints: [{attribute: \"name\", value: \"$1\"}]}"
+  check_batch_job "container-memory-limit-$1" 'dd if=/dev/zero of=/dev/null bs=200M count=1' \
+    "$fields + {resources: {cpu: \"2\", memory: \"64MiB\"}}" '.stop_reason == "out_of_memory"'
+  submit_job "container-$1" 'exec httpd -f -p 80 -h /etc' "$fields + {
+    resources: {cpu: \"2\", ports: [{name: \"http\", to: 80}]},
+    health_check: {type: \"command\", command: [\"true\"], timeout: \"1m\", interval: \"1m\"}}"
+  wait_until matches_response "jobs/container-$1/tasks" '.items[0] | .healthy or .stop_reason'
+  call_api "jobs/container-$1/tasks" | jq --compact-output '.items[0] | {state, detail}'
+  port=$(call_api "jobs/container-$1/tasks" | jq '.items[0].ports.http')
+  [[ $(curl --silent "127.0.0.1:$port/image") == tools ]]
+  echo "ok: a container on $1 answers on its forwarded port"
+}
+
 systemctl start multi-user.target
 systemctl --version | head -1
 [[ $(stat --file-system --format=%T /sys/fs/cgroup) == cgroup2fs ]]
+ip address add 10.0.2.15/24 dev eth0 && ip link set eth0 up && ip route add default via 10.0.2.2
+mkdir -p /srv/registry
+sleep infinity | /root/test-registry.sh /srv/registry 5001 tools &
 
 /opt/tiller/bin/tiller cluster init --dir /root/prod 127.0.0.1 >/dev/null
 useradd --system --home-dir /var/lib/tiller tiller
 mkdir -p /var/lib/tiller && mv /root/prod/server-1 /var/lib/tiller/server
 chown -R tiller: /var/lib/tiller
 install -D -m 600 /root/prod/join-token /etc/tiller/join-token
-printf '%s\n' TILLER_SERVERS=127.0.0.1 'TILLER_WORKER_OPTIONS=--name root' >/etc/tiller/worker.env
+printf '%s\n' TILLER_SERVERS=127.0.0.1 'TILLER_WORKER_OPTIONS=--name root' \
+  REGISTRY_AUTH_FILE=/srv/registry/auth.json >/etc/tiller/worker.env
 cp /opt/tiller/systemd/*.service /etc/systemd/system/
 systemctl enable --now --quiet tiller-server tiller-worker
 wait_until call_api jobs
 echo "ok: the server starts with /tmp mounted noexec"
 
 check_restarts root 0
+check_containers root
 # The unit of the times is 10 ms, so 40 is expected and 400 is unlimited.
 check_batch_job cpu-limit \
   'timeout 4 sh -c "while :; do :; done"; [ "$(cut -d" " -f16 /proc/$$/stat)" -lt 80 ]' \
@@ -105,15 +127,24 @@ wait_until has_agent_starts 0 $((start_count + 1))
 check_batch_job new-supervisor true '{}' '.stop_reason == "completed"'
 
 useradd --create-home --uid 1000 ordinary
-install -o ordinary -m 600 /root/prod/join-token /home/ordinary
+install -o ordinary -m 600 /root/prod/join-token /home/ordinary/key
+install -D -o ordinary -m 600 /root/prod/join-token /opt/app/key
+chown ordinary /opt/tiller/bin/tiller
 mkdir -p /etc/systemd/user
 cat >/etc/systemd/user/tiller-worker.service <<END
 [Service]
+Environment=REGISTRY_AUTH_FILE=/srv/registry/auth.json
 ExecStart=/opt/tiller/bin/tiller worker --servers 127.0.0.1 --name ordinary --ports 30000-30999 \
-  --data-dir %h/worker --join-token-file %h/join-token
+  --data-dir %h/worker --join-token-file /etc/tiller/join-token
 END
+install -m 644 /root/prod/join-token /etc/tiller
 loginctl enable-linger ordinary
 wait_until systemctl --user --machine=ordinary@ start tiller-worker
 check_restarts ordinary 1000 --user --machine=ordinary@
+check_containers ordinary
+check_batch_job private-files \
+  'echo >>/opt/tiller/bin/tiller; [ -z "$(cat /home/ordinary/key /opt/app/key)" ]' \
+  '{constraints: [{attribute: "name", value: "ordinary"}]}' '.stop_reason == "completed"'
+[[ -n $(tail -1 /opt/tiller/bin/tiller) ]]
 
 echo "All checks passed"

@@ -43,8 +43,34 @@ for image; do
   echo "$image" >"$root/etc/image"
   options=(--config.env=FROM_IMAGE=yes)
   case $image in
-    tools*) options+=(--config.entrypoint=cat --config.cmd=/etc/image) ;;
+    tools) options+=(--config.entrypoint=cat --config.cmd=/etc/image) ;;
     app) options+=(--config.user=app --config.workingdir=/srv) ;;
+    # These behave like the public images of the same names.
+    nginx*)
+      copy_programs "$root" "$(command -v nginx)"
+      mkdir -p "$root"/{etc/nginx,var/lib/nginx,run}
+      echo "user app app; daemon off; events {}
+        http { access_log /dev/stdout; server { listen 80; return 200 $image; } }" >"$root/etc/nginx/nginx.conf"
+      options+=(--config.cmd=nginx)
+      ;;
+    haproxy)
+      copy_programs "$root" "$(command -v haproxy)"
+      options+=(--config.user=app --config.workingdir=/srv)
+      ;;
+    postgres)
+      programs=$(printf '%s\n' /usr/lib/postgresql/*/bin | tail -1)
+      copy_programs "$root" "$programs"/{postgres,initdb,pg_isready} "${programs%bin}"lib/{plpgsql,dict_snowball}.so
+      cp --parents --recursive /usr/share/postgresql /usr/share/zoneinfo/Etc "$root"
+      mkdir -p "$root/var/lib/postgresql/data"
+      cat >"$root/start.sh" <<'END'
+chown app "$PGDATA"
+[ -s "$PGDATA/PG_VERSION" ] || su app -c 'echo "$POSTGRES_PASSWORD" >/tmp/password &&
+  initdb --username=postgres --pwfile=/tmp/password --auth=scram-sha-256 --no-locale --no-sync &&
+  echo host all all all scram-sha-256 >>"$PGDATA/pg_hba.conf"'
+exec su app -c 'exec postgres -h 0.0.0.0 -k /tmp'
+END
+      options+=(--config.cmd={sh,-e,/start.sh} --config.env={PGDATA=/var/lib/postgresql/data,"PATH=/bin:$programs"})
+      ;;
   esac
   chmod -R go+rX "$root"
   umoci new --image "layers:$image"

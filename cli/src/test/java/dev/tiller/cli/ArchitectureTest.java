@@ -7,9 +7,9 @@ import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import dev.tiller.server.jvm.PeriodicTasks;
 import java.util.Set;
 import java.util.concurrent.Executors;
-import dev.tiller.server.jvm.PeriodicTasks;
 import org.junit.jupiter.api.Test;
 
 /** The dependency rules of the modules that ship. */

@@ -1,5 +1,8 @@
 package dev.tiller.cli;
 
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,13 +16,13 @@ final class DevCluster implements AutoCloseable {
   final Path dataDirectory;
   private final Cli.Invocation invocation;
 
-  /** Returns once the cluster is ready. */
+  /** Returns once the cluster is ready. It gets the variables of {@code directory}/dev.env. */
   DevCluster(Path directory, Object... options) throws IOException, InterruptedException {
     dataDirectory = directory.resolve("dev cluster");
     Path envFile = dataDirectory.resolve("env");
     cli = new Cli(directory, envFile);
     invocation =
-        new Cli(directory, Path.of("/dev/null"))
+        new Cli(directory, Files.writeString(directory.resolve("dev.env"), "", CREATE, APPEND))
             .startCommand(
                 Stream.concat(Stream.of("dev", "--data-dir", dataDirectory), Stream.of(options))
                     .toArray());

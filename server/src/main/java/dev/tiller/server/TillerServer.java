@@ -27,6 +27,7 @@ import dev.tiller.server.jvm.ComponentThread;
 import dev.tiller.server.jvm.HeapGrowthLimit;
 import dev.tiller.server.jvm.LibraryPreloader;
 import dev.tiller.server.jvm.ParallelListMapper;
+import dev.tiller.server.jvm.PeriodicTasks;
 import dev.tiller.server.jvm.ThreadSlowdown;
 import dev.tiller.server.jvm.WarmUp;
 import dev.tiller.server.metrics.ServerMetrics;
@@ -54,11 +55,9 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import dev.tiller.server.jvm.PeriodicTasks;
 import org.slf4j.LoggerFactory;
 
 /** One running server: a {@link ServerNode} with its threads, log, network and HTTP API. */

@@ -189,7 +189,8 @@ record TaskFeaturesTest(User user) {
     for (int slotIndex : List.of(1000, 1000, 1001)) {
       TaskLaunch.Builder launch =
           createTask("echo $TILLER_SLOT >>data/rows; cat data/rows ../../../volumes/*/*/rows")
-              .setSlotIndex(slotIndex).setVolumeId(slotIndex);
+              .setSlotIndex(slotIndex)
+              .setVolumeId(slotIndex);
       launch.getTemplateBuilder().addVolumes(VolumeMount.newBuilder().setName("d").setPath("data"));
       gateway.runTask(launch);
     }

@@ -1,7 +1,5 @@
 package dev.tiller.server.network;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import dev.tiller.core.model.Member;
 import dev.tiller.protocol.tls.Identity;
 import dev.tiller.protocol.tls.TlsContext;
@@ -14,9 +12,11 @@ import dev.tiller.raft.model.Peer;
 import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.consensus.Peers;
 import dev.tiller.server.consensus.model.PeerFrame;
+import dev.tiller.server.jvm.PeriodicTasks;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -26,8 +26,6 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import dev.tiller.server.jvm.PeriodicTasks;
-import java.time.Duration;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -80,13 +78,15 @@ public final class PeerMesh implements AutoCloseable {
         Limits.SERVER,
         connection ->
             connection.getPeer() instanceof Identity.Server ? new Channel(connection, null) : null);
-    PeriodicTasks.scheduleTask(eventLoop,
-            () -> {
-              long nowNanos = System.nanoTime();
-              links.values().removeIf(link -> !link.handleTimers(nowNanos));
-              tick.run();
-            },
-Duration.ofNanos(Timeouts.TICK_NANOS), e -> logger.error("the timers of the peer connections failed", e));
+    PeriodicTasks.scheduleTask(
+        eventLoop,
+        () -> {
+          long nowNanos = System.nanoTime();
+          links.values().removeIf(link -> !link.handleTimers(nowNanos));
+          tick.run();
+        },
+        Duration.ofNanos(Timeouts.TICK_NANOS),
+        e -> logger.error("the timers of the peer connections failed", e));
   }
 
   /** Returns the event loop. It discards the tasks that come after {@link #close}. */

@@ -1,5 +1,7 @@
 package dev.tiller.worker.supervisor;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import dev.tiller.core.model.Artifact;
@@ -18,7 +20,6 @@ import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.function.Consumer;
 
 /** The images and artifacts of one task, which stay in the cache until {@link #close}. */
