@@ -105,12 +105,15 @@ final class FaultFigures {
     LongStream.Builder durationsUs = LongStream.builder();
     LongStream.Builder excessesUs = LongStream.builder();
     for (FaultRecord drain : drains) {
+      // System tasks return while the requests that cancel the drain are still being answered.
+      Long durationMs = drain.event.durationMs();
+      long cancelUs = durationMs == null ? drain.endUs : drain.startUs + 1_000 * durationMs;
       long lastStopUs =
           tasks.stream()
-              .filter(task -> drain.workers.get(task.worker.index()) && task.startUs < drain.endUs)
+              .filter(task -> drain.workers.get(task.worker.index()) && task.startUs < cancelUs)
               .mapToLong(task -> task.stopUs)
               .reduce(drain.startUs, Math::max);
-      long doneUs = lastStopUs < drain.endUs ? lastStopUs : History.NEVER;
+      long doneUs = lastStopUs < cancelUs ? lastStopUs : History.NEVER;
       long maxMoveCount =
           tasks.stream()
               .filter(task -> !task.system && task.stopUs >= drain.startUs && task.stopUs <= doneUs)
