@@ -2,7 +2,9 @@ package dev.tiller.cli;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tiller.cli.admin.AuditCommand;
 import dev.tiller.cli.admin.ClusterCommands;
+import dev.tiller.cli.admin.NamespaceCommands;
 import dev.tiller.cli.admin.SecretCommands;
 import dev.tiller.cli.admin.ServerCommand;
 import dev.tiller.cli.admin.TokenCommands;
@@ -43,6 +45,8 @@ public final class TillerCommand {
           JobCommands.class,
           TaskCommands.class,
           EventsCommand.class,
+          AuditCommand.class,
+          NamespaceCommands.class,
           WorkerCommands.class,
           ClusterCommands.class,
           SecretCommands.class,

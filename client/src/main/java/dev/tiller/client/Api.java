@@ -5,6 +5,7 @@ import static dev.tiller.client.ApiRequest.encodeComponent;
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.model.Acknowledgement;
 import dev.tiller.client.model.AddServerRequest;
+import dev.tiller.client.model.AuditPage;
 import dev.tiller.client.model.BatchDeleteRequest;
 import dev.tiller.client.model.BatchResponse;
 import dev.tiller.client.model.BatchSubmitRequest;
@@ -14,6 +15,8 @@ import dev.tiller.client.model.CreatedToken;
 import dev.tiller.client.model.DispatchRequest;
 import dev.tiller.client.model.DrainRequest;
 import dev.tiller.client.model.EventPage;
+import dev.tiller.client.model.ExecRequest;
+import dev.tiller.client.model.ExecResponse;
 import dev.tiller.client.model.JobChange;
 import dev.tiller.client.model.JobDefinition;
 import dev.tiller.client.model.JobDetail;
@@ -23,6 +26,8 @@ import dev.tiller.client.model.JobStatus;
 import dev.tiller.client.model.JobSummary;
 import dev.tiller.client.model.JobType;
 import dev.tiller.client.model.LogData;
+import dev.tiller.client.model.NamespaceDefinition;
+import dev.tiller.client.model.NamespaceInfo;
 import dev.tiller.client.model.Page;
 import dev.tiller.client.model.PrometheusTargetGroup;
 import dev.tiller.client.model.Repair;
@@ -67,10 +72,26 @@ public final class Api {
 
   private static final Duration ADMINISTRATION_TIME = Duration.ofSeconds(60);
 
+  private static final List<String> NAMESPACED_PATHS =
+      List.of(
+          "/v1/jobs",
+          "/v1/batch",
+          "/v1/tasks",
+          "/v1/discovery",
+          "/v1/events",
+          "/v1/audit",
+          "/v1/secrets",
+          "/metrics");
+
   private Api() {}
 
+  /** Returns whether the requests for {@code path} take the parameter "namespace". */
+  public static boolean isNamespaced(String path) {
+    return NAMESPACED_PATHS.stream().anyMatch(path::startsWith);
+  }
+
   public static ApiRequest<JobChange> putJob(JobDefinition job) {
-    return createJobChange("PUT", getName(job), "", job);
+    return createJobChange("PUT", getName(job), "", job).withNamespace(job.namespace());
   }
 
   public static ApiRequest<JobPlan> planJob(JobDefinition job) {
@@ -80,7 +101,8 @@ public final class Api {
             ApiJson.MAPPER.writeValueAsBytes(job),
             createDecoder(JobPlan.class),
             false)
-        .withServerTime(SCAN_TIME);
+        .withServerTime(SCAN_TIME)
+        .withNamespace(job.namespace());
   }
 
   public static ApiRequest<JobDetail> getJob(String name) {
@@ -113,6 +135,11 @@ public final class Api {
 
   public static ApiRequest<JobChange> revertJob(String name, long version) {
     return createJobChange("POST", name, "/revert", new RevertRequest(version));
+  }
+
+  /** Replaces every task of a job, by a rollout of its current definition. */
+  public static ApiRequest<JobChange> restartJob(String name) {
+    return createJobChange("POST", name, "/restart", null);
   }
 
   public static ApiRequest<JobChange> promoteJob(String name) {
@@ -163,6 +190,18 @@ public final class Api {
 
   public static ApiRequest<TaskInfo> getTask(long id) {
     return createRead("/v1/tasks/" + id, createDecoder(TaskInfo.class));
+  }
+
+  /** Starts or continues a command in a running task. It waits up to a second for output. */
+  public static ApiRequest<ExecResponse> execInTask(long id, ExecRequest request) {
+    return createWrite("POST", "/v1/tasks/" + id + "/exec", request, ExecResponse.class)
+        .withServerTime(Duration.ofSeconds(2));
+  }
+
+  /** Stops a task, which its job then replaces. One that has stopped already is UNCHANGED. */
+  public static ApiRequest<Acknowledgement> stopTask(long id) {
+    return createWrite("POST", "/v1/tasks/" + id + "/stop", null, Acknowledgement.class)
+        .withServerTime(SCAN_TIME);
   }
 
   /**
@@ -284,10 +323,16 @@ public final class Api {
   /** Generates the secret here, so that every attempt creates the same token. */
   public static ApiRequest<CreatedToken> createToken(
       String name, TokenRole role, @Nullable Instant expiresAt) {
+    return createToken(name, role, expiresAt, null);
+  }
+
+  /** Creates a token that is limited to {@code namespaces}, unless that is null. */
+  public static ApiRequest<CreatedToken> createToken(
+      String name, TokenRole role, @Nullable Instant expiresAt, @Nullable List<String> namespaces) {
     return createWrite(
         "POST",
         "/v1/tokens",
-        new TokenRequest(name, role, expiresAt, TokenSecrets.generateSecret()),
+        new TokenRequest(name, role, expiresAt, TokenSecrets.generateSecret(), namespaces),
         CreatedToken.class);
   }
 
@@ -317,6 +362,39 @@ public final class Api {
         "DELETE", "/v1/tokens/" + encodeComponent(name), null, Acknowledgement.class);
   }
 
+  /** Creates a namespace, or replaces all its limits. */
+  public static ApiRequest<Acknowledgement> putNamespace(String name, NamespaceDefinition limits) {
+    return createWrite("PUT", getNamespacePath(name), limits, Acknowledgement.class);
+  }
+
+  public static ApiRequest<NamespaceInfo> getNamespace(String name) {
+    return createRead(getNamespacePath(name), createDecoder(NamespaceInfo.class));
+  }
+
+  /** Lists the namespaces that the token may read, by name. */
+  public static ApiRequest<Page<NamespaceInfo>> listNamespaces() {
+    return createList("/v1/namespaces", NamespaceInfo.class);
+  }
+
+  /** Deletes a namespace that has no job. */
+  public static ApiRequest<Acknowledgement> deleteNamespace(String name) {
+    return createWrite("DELETE", getNamespacePath(name), null, Acknowledgement.class);
+  }
+
+  /** Lists changes, newest first. Continue with {@link ApiRequest#withPage}. */
+  public static ApiRequest<AuditPage> listAuditEntries(
+      @Nullable String job,
+      @Nullable String token,
+      @Nullable Instant since,
+      @Nullable Instant until) {
+    return createRead("/v1/audit", createDecoder(AuditPage.class))
+        .withParameter("job", job)
+        .withParameter("token", token)
+        .withParameter("since", since)
+        .withParameter("until", until)
+        .withServerTime(SCAN_TIME);
+  }
+
   /**
    * Reads the events after {@code cursor}, waiting up to {@code wait} (at most 30 s) for the first.
    * A null cursor returns the latest events. Fails with status 410 if the cursor has expired.
@@ -343,6 +421,10 @@ public final class Api {
 
   private static String getJobPath(String name) {
     return "/v1/jobs/" + encodeComponent(name);
+  }
+
+  private static String getNamespacePath(String name) {
+    return "/v1/namespaces/" + encodeComponent(name);
   }
 
   private static String getWorkerPath(String name) {

@@ -15,7 +15,8 @@ public final class ApiRequest<T> {
       Duration serverTime,
       @Nullable String idempotencyKey,
       @Nullable String predecessorKey,
-      @Nullable String changedJob) {}
+      @Nullable String changedJob,
+      @Nullable String namespace) {}
 
   final String method;
   final String target;
@@ -30,7 +31,7 @@ public final class ApiRequest<T> {
       byte @Nullable [] body,
       Function<HttpReply, T> decoder,
       boolean write) {
-    this(method, target, body, decoder, write, new Options(Duration.ZERO, null, null, null));
+    this(method, target, body, decoder, write, new Options(Duration.ZERO, null, null, null, null));
   }
 
   private ApiRequest(
@@ -56,7 +57,12 @@ public final class ApiRequest<T> {
   /** Replaces the random key, so that a write whose outcome is unknown can be repeated safely. */
   public ApiRequest<T> withIdempotencyKey(String key) {
     return withOptions(
-        new Options(options.serverTime, key, options.predecessorKey, options.changedJob));
+        new Options(
+            options.serverTime,
+            key,
+            options.predecessorKey,
+            options.changedJob,
+            options.namespace));
   }
 
   /**
@@ -65,7 +71,39 @@ public final class ApiRequest<T> {
    */
   public ApiRequest<T> withPredecessor(String key) {
     return withOptions(
-        new Options(options.serverTime, options.idempotencyKey, key, options.changedJob));
+        new Options(
+            options.serverTime,
+            options.idempotencyKey,
+            key,
+            options.changedJob,
+            options.namespace));
+  }
+
+  /**
+   * Selects the namespace, in place of the client's. In a list, "*" stands for all that the token
+   * may read. Null changes nothing.
+   */
+  public ApiRequest<T> withNamespace(@Nullable String namespace) {
+    return namespace == null
+        ? this
+        : withOptions(
+            new Options(
+                options.serverTime,
+                options.idempotencyKey,
+                options.predecessorKey,
+                options.changedJob,
+                namespace));
+  }
+
+  ApiRequest<T> withDefaultNamespace(@Nullable String namespace) {
+    return namespace != null && options.namespace == null && Api.isNamespaced(target)
+        ? withNamespace(namespace)
+        : this;
+  }
+
+  /** Returns the path and the whole query. */
+  String formatTarget() {
+    return withParameter("namespace", options.namespace).target;
   }
 
   /** Selects a page of a list. A null {@code pageToken} selects the first. */
@@ -90,12 +128,22 @@ public final class ApiRequest<T> {
 
   ApiRequest<T> withServerTime(Duration time) {
     return withOptions(
-        new Options(time, options.idempotencyKey, options.predecessorKey, options.changedJob));
+        new Options(
+            time,
+            options.idempotencyKey,
+            options.predecessorKey,
+            options.changedJob,
+            options.namespace));
   }
 
   ApiRequest<T> withChangedJob(String name) {
     return withOptions(
-        new Options(options.serverTime, options.idempotencyKey, options.predecessorKey, name));
+        new Options(
+            options.serverTime,
+            options.idempotencyKey,
+            options.predecessorKey,
+            name,
+            options.namespace));
   }
 
   /** Returns how long the server may take by design. It delays hedging and extends the timeout. */
@@ -113,7 +161,11 @@ public final class ApiRequest<T> {
 
   /** Requests with equal results take effect in the order of their submission. */
   @Nullable String getOrderingKey() {
-    return options.changedJob;
+    return options.changedJob == null
+            || options.namespace == null
+            || options.namespace.equals("default")
+        ? options.changedJob
+        : options.namespace + "/" + options.changedJob;
   }
 
   private ApiRequest<T> withOptions(Options changed) {
@@ -126,6 +178,6 @@ public final class ApiRequest<T> {
 
   @Override
   public String toString() {
-    return method + " " + target;
+    return method + " " + formatTarget();
   }
 }

@@ -15,13 +15,15 @@ import org.jspecify.annotations.Nullable;
  * @param caFile the PEM certificate of the cluster's CA; null trusts the JDK's authorities
  * @param timeout the limit for one request, retries included
  * @param minHedgeDelay the least time until an unanswered request is sent to a second server
+ * @param namespace for the requests that select none; null is "default"
  */
 public record ClientConfig(
     List<URI> servers,
     String token,
     @Nullable Path caFile,
     Duration timeout,
-    Duration minHedgeDelay) {
+    Duration minHedgeDelay,
+    @Nullable String namespace) {
   public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(15);
 
   private static final Duration DEFAULT_MIN_HEDGE_DELAY = Duration.ofMillis(15);
@@ -40,7 +42,16 @@ public record ClientConfig(
   }
 
   public ClientConfig(List<URI> servers, String token, @Nullable Path caFile, Duration timeout) {
-    this(servers, token, caFile, timeout, DEFAULT_MIN_HEDGE_DELAY);
+    this(servers, token, caFile, timeout, DEFAULT_MIN_HEDGE_DELAY, null);
+  }
+
+  public ClientConfig(
+      List<URI> servers,
+      String token,
+      @Nullable Path caFile,
+      Duration timeout,
+      Duration minHedgeDelay) {
+    this(servers, token, caFile, timeout, minHedgeDelay, null);
   }
 
   /** {@code addresses} is a comma-separated list of URLs, as in TILLER_ADDR. */
@@ -55,11 +66,15 @@ public record ClientConfig(
   }
 
   public ClientConfig withTimeout(Duration newTimeout) {
-    return new ClientConfig(servers, token, caFile, newTimeout, minHedgeDelay);
+    return new ClientConfig(servers, token, caFile, newTimeout, minHedgeDelay, namespace);
   }
 
   public ClientConfig withMinHedgeDelay(Duration delay) {
-    return new ClientConfig(servers, token, caFile, timeout, delay);
+    return new ClientConfig(servers, token, caFile, timeout, delay, namespace);
+  }
+
+  public ClientConfig withNamespace(@Nullable String name) {
+    return new ClientConfig(servers, token, caFile, timeout, minHedgeDelay, name);
   }
 
   private static URI parseServer(String address) {

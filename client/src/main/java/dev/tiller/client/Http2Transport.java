@@ -128,7 +128,7 @@ final class Http2Transport implements Transport {
             .method(request.method)
             .scheme(server.getScheme())
             .authority(authority)
-            .path(request.target);
+            .path(request.formatTarget());
     headers.add(HttpHeaderNames.AUTHORIZATION, authorization);
     if (request.body != null) {
       headers.add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);

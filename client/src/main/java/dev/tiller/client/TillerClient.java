@@ -50,6 +50,7 @@ public final class TillerClient implements AutoCloseable {
   private final EventLoopGroup group;
   private final EventLoop eventLoop;
   private final Dispatcher dispatcher;
+  private final @Nullable String namespace;
   private final String keyPrefix = UUID.randomUUID() + "-";
   private final AtomicLong keyCounter = new AtomicLong();
   private boolean tickScheduled;
@@ -57,6 +58,7 @@ public final class TillerClient implements AutoCloseable {
 
   /** Connects to each server when it is first used. */
   public TillerClient(ClientConfig config) {
+    namespace = config.namespace();
     SslContext sslContext =
         config.servers().stream().anyMatch(TillerClient::usesTls)
             ? createSslContext(config.caFile())
@@ -94,7 +96,8 @@ public final class TillerClient implements AutoCloseable {
             : request.getIdempotencyKey();
     var result = new CompletableFuture<HttpReply>();
     try {
-      eventLoop.execute(() -> startCall(request, idempotencyKey, result));
+      eventLoop.execute(
+          () -> startCall(request.withDefaultNamespace(namespace), idempotencyKey, result));
     } catch (RejectedExecutionException _) {
       failAsClosed(result);
     }

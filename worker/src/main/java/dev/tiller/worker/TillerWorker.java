@@ -137,7 +137,7 @@ public final class TillerWorker implements AutoCloseable {
             new SplittableRandom(),
             connector,
             driver,
-            new FileLogReader(directory, loop));
+            driver.addExecSupport(new FileLogReader(directory, loop)));
     logger.info(
         "worker started: name={} incarnation={} cpu_millis={} memory_mib={} address={}",
         info.getName(),

@@ -74,6 +74,7 @@ public final class SecretCommands {
     output.printRows(
         client.listAll(Api.listSecrets()),
         new Table<SecretInfo>()
+            .addColumnIf(client.hasAllNamespaces(), "Namespace", SecretInfo::namespace)
             .addColumn("Name", SecretInfo::name)
             .addColumn("Version", SecretInfo::version)
             .addColumn("Updated", SecretInfo::updatedAt));

@@ -2,6 +2,7 @@ package dev.tiller.cli.admin;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Splitter;
 import dev.tiller.cli.support.ClientOptions;
 import dev.tiller.cli.support.CommandException;
 import dev.tiller.cli.support.Output;
@@ -35,7 +36,10 @@ public final class TokenCommands {
 
   @Command(
       name = "create",
-      description = "Create a token and print its secret, which is shown only once.")
+      description = {
+        "Create a token and print its secret, which is shown only once.",
+        "--namespace A,B limits a read or deploy token to those namespaces."
+      })
   void createToken(
       @Parameters(paramLabel = "NAME") String name,
       @Option(
@@ -52,11 +56,21 @@ public final class TokenCommands {
       @Mixin ClientOptions client,
       @Mixin Output output)
       throws IOException {
+    String namespaces = client.findExplicitNamespace();
+    if (namespaces != null && role == TokenRole.JOIN) {
+      throw new CommandException("--namespace does not apply to a join token");
+    }
     CreatedToken token =
         role == TokenRole.JOIN
             ? createJoinToken(client, name, requireNonNullElse(ttl, DEFAULT_JOIN_TOKEN_TTL))
             : client.execute(
-                Api.createToken(name, role, ttl == null ? null : Instant.now().plus(ttl)));
+                Api.createToken(
+                    name,
+                    role,
+                    ttl == null ? null : Instant.now().plus(ttl),
+                    namespaces == null
+                        ? null
+                        : Splitter.on(',').trimResults().splitToList(namespaces)));
     output.printMessage(token, token.secret());
   }
 
@@ -67,6 +81,7 @@ public final class TokenCommands {
         new Table<TokenInfo>()
             .addColumn("Name", TokenInfo::name)
             .addColumn("Role", TokenInfo::role)
+            .addColumn("Namespaces", token -> String.join(",", token.namespaces()))
             .addColumn("Created", TokenInfo::createdAt)
             .addColumn("Expires", TokenInfo::expiresAt));
   }

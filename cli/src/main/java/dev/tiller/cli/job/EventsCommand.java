@@ -1,5 +1,7 @@
 package dev.tiller.cli.job;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tiller.cli.support.ClientOptions;
 import dev.tiller.cli.support.Formats;
 import dev.tiller.cli.support.Output;
@@ -7,6 +9,7 @@ import dev.tiller.client.Api;
 import dev.tiller.client.ApiRequest;
 import dev.tiller.client.model.Event;
 import dev.tiller.client.model.EventPage;
+import dev.tiller.core.model.Namespaces;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -58,7 +61,11 @@ public final class EventsCommand implements Runnable {
         .formatted(
             Formats.formatValue(event.time()),
             event.type(),
-            event.job() == null ? "" : "job=" + event.job() + " ",
+            event.job() == null
+                ? ""
+                : "job="
+                    + Namespaces.qualifyName(requireNonNull(event.namespace()), event.job())
+                    + " ",
             event.taskId() == null ? "" : "task=" + event.taskId() + " ",
             event.worker() == null ? "" : "worker=" + event.worker() + " ",
             event.message());

@@ -24,7 +24,6 @@ import dev.tiller.client.model.Page;
 import dev.tiller.client.model.TaskAddress;
 import dev.tiller.client.model.TaskInfo;
 import dev.tiller.client.model.TaskState;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -58,21 +57,18 @@ public final class JobCommands {
       @Mixin WaitOptions wait,
       @Mixin ClientOptions client,
       @Mixin Output output)
-      throws IOException, InterruptedException {
-    List<JobFileEntry> entries = JobFiles.readJobs(files);
-    if (entries.size() > 1) {
-      if (expectedVersion.value != null && expectedVersion.value != 0) {
-        throw new CommandException(
-            "--expected-version=%d applies to one job, but the files hold %d"
-                .formatted(expectedVersion.value, entries.size()));
-      }
-      JobFiles.validateJobs(entries);
+      throws InterruptedException {
+    List<JobFileEntry> entries = JobFiles.readValidJobs(files, client);
+    if (entries.size() > 1 && expectedVersion.value != null && expectedVersion.value != 0) {
+      throw new CommandException(
+          "--expected-version=%d applies to one job, but the files hold %d"
+              .formatted(expectedVersion.value, entries.size()));
     }
-    var submitter = new JobSubmitter(client, expectedVersion.value);
-    int exitCode = submitter.submitJobs(entries);
-    List<JobChange> changes = submitter.getChanges();
+    var summary = new DeploySummary(entries.size());
+    List<JobChange> changes =
+        new JobSubmitter(client, expectedVersion.value, summary).submitJobs(entries);
     output.printResult(changes, () -> JobViews.renderChanges(changes));
-    return exitCode == ExitCodes.SUCCESS ? wait.waitForChanges(client, changes) : exitCode;
+    return wait.waitForChanges(client, changes, summary);
   }
 
   @Command(name = "plan", description = "Show what `job run` would change and place.")
@@ -80,9 +76,8 @@ public final class JobCommands {
       @Parameters(paramLabel = "FILE", arity = "1..*", description = FILE_DESCRIPTION)
           List<Path> files,
       @Mixin ClientOptions client,
-      @Mixin Output output)
-      throws IOException {
-    List<JobPlan> plans = JobFiles.planJobs(client, JobFiles.readJobs(files));
+      @Mixin Output output) {
+    List<JobPlan> plans = JobFiles.planJobs(client, JobFiles.readValidJobs(files, client));
     output.printResult(
         plans, () -> plans.stream().map(JobViews::renderPlan).collect(Collectors.joining("\n")));
   }
@@ -101,7 +96,11 @@ public final class JobCommands {
       @Mixin ClientOptions client,
       @Mixin ListOptions list,
       @Mixin Output output) {
-    list.printList(Api.listJobs(prefix, type, status), JobViews.createJobTable(), client, output);
+    list.printList(
+        Api.listJobs(prefix, type, status),
+        JobViews.createJobTable(client.hasAllNamespaces()),
+        client,
+        output);
   }
 
   @Command(name = "status", description = "Show a job, why it waits, and its tasks.")
@@ -165,7 +164,9 @@ public final class JobCommands {
       return exitCode;
     }
     return new JobWatcher(client, Goal.STOPPED)
-        .waitForChanges(changes.stream().filter(change -> change.version() > 0).toList());
+        .waitForChanges(
+            changes.stream().filter(change -> change.version() > 0).toList(),
+            new DeploySummary(names.size()));
   }
 
   @Command(name = "delete", description = "Stop and delete jobs, like `job stop --purge`.")
@@ -200,6 +201,18 @@ public final class JobCommands {
         wait,
         client,
         output);
+  }
+
+  @Command(name = "restart", description = "Replace a job's tasks by a rollout, without a change.")
+  int restartJob(
+      @Parameters(paramLabel = "JOB") String name,
+      @Mixin VersionOption expectedVersion,
+      @Mixin WaitOptions wait,
+      @Mixin ClientOptions client,
+      @Mixin Output output)
+      throws InterruptedException {
+    return changeJob(
+        Api.restartJob(name).withExpectedVersion(expectedVersion.value), wait, client, output);
   }
 
   @Command(name = "promote", description = "Continue a rollout beyond its canaries.")
@@ -269,7 +282,7 @@ public final class JobCommands {
       throws InterruptedException {
     JobChange change = client.execute(request);
     output.printResult(change, () -> JobViews.renderChanges(List.of(change)));
-    return wait.waitForChanges(client, List.of(change));
+    return wait.waitForChanges(client, List.of(change), new DeploySummary(1));
   }
 
   private static String describeStop(JobChange change, boolean purge) {

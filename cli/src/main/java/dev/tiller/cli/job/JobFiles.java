@@ -2,14 +2,17 @@ package dev.tiller.cli.job;
 
 import dev.tiller.cli.support.ClientOptions;
 import dev.tiller.cli.support.CommandException;
+import dev.tiller.cli.support.Failures;
 import dev.tiller.cli.support.Output;
 import dev.tiller.client.Api;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.jobfile.JobFileEntry;
+import dev.tiller.client.jobfile.JobFileException;
 import dev.tiller.client.jobfile.JobFileReader;
 import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.client.model.JobPlan;
 import dev.tiller.client.model.Problem;
+import dev.tiller.core.model.Namespaces;
 import dev.tiller.server.jobspec.JobSpecParser;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +20,8 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -24,55 +29,100 @@ import org.jspecify.annotations.Nullable;
 final class JobFiles {
   private JobFiles() {}
 
-  /** Reads {@code files}, where "-" is standard input. No two jobs may have the same name. */
-  static List<JobFileEntry> readJobs(List<Path> files) throws IOException {
+  /**
+   * Reads {@code files}, where "-" is standard input. Reports every invalid file and job, and then
+   * throws if there is one. It needs no server.
+   */
+  static List<JobFileEntry> readValidJobs(List<Path> files, ClientOptions client) {
     Map<String, JobFileEntry> entriesByName = new LinkedHashMap<>();
+    int invalidFileCount = 0;
+    int invalidJobCount = 0;
+    int jobCount = 0;
     for (Path file : files) {
-      if (Files.isDirectory(file)) {
-        throw new CommandException(file + " is a directory; name the job files in it");
-      }
-      List<JobFileEntry> entries =
-          file.toString().equals("-")
-              ? JobFileReader.readJobs(System.in, "stdin")
-              : JobFileReader.readJobs(file);
-      for (JobFileEntry entry : entries) {
-        JobFileEntry previous = entriesByName.put(entry.name(), entry);
-        if (previous != null) {
-          throw new CommandException(
-              "%s: job %s is already defined at %s"
-                  .formatted(
-                      entry.locateField("name"), entry.name(), previous.locateField("name")));
+      try {
+        for (JobFileEntry entry : readFile(file)) {
+          jobCount++;
+          String problem = findProblem(entry, client, entriesByName);
+          if (problem != null) {
+            Output.printProgress(problem);
+            invalidJobCount++;
+          }
         }
+      } catch (IOException | JobFileException | CommandException failure) {
+        Failures.reportFailure(failure);
+        invalidFileCount++;
       }
+    }
+    var counts = new StringJoiner(", and ", "", "; nothing was changed");
+    if (invalidFileCount > 0) {
+      counts.add("%d of %d files are invalid".formatted(invalidFileCount, files.size()));
+    }
+    if (invalidJobCount > 0) {
+      counts.add("%d of %d jobs are invalid".formatted(invalidJobCount, jobCount));
+    }
+    if (invalidFileCount + invalidJobCount > 0) {
+      throw new CommandException(counts.toString());
     }
     return List.copyOf(entriesByName.values());
   }
 
-  /** Reports every invalid job, and throws if there is one. It needs no server. */
-  static void validateJobs(List<JobFileEntry> entries) {
-    int invalidCount = 0;
-    for (JobFileEntry entry : entries) {
-      try {
-        var _ = JobSpecParser.parseJob(entry.name(), entry.definition());
-      } catch (InvalidFieldException invalid) {
-        Output.printProgress(describeFailure(entry, invalid.getField(), invalid));
-        invalidCount++;
-      }
+  /** A job's own namespace takes precedence over TILLER_NAMESPACE. */
+  static String getNamespace(JobFileEntry entry, ClientOptions client) {
+    String own = entry.definition().namespace();
+    return own != null
+        ? own
+        : Objects.requireNonNullElse(client.findNamespace(), Namespaces.DEFAULT);
+  }
+
+  private static List<JobFileEntry> readFile(Path file) throws IOException {
+    if (Files.isDirectory(file)) {
+      throw new CommandException(file + " is a directory; name the job files in it");
     }
-    if (invalidCount > 0) {
-      throw new CommandException(
-          "%d of %d jobs are invalid; nothing was changed".formatted(invalidCount, entries.size()));
+    return file.toString().equals("-")
+        ? JobFileReader.readJobs(System.in, "stdin")
+        : JobFileReader.readJobs(file);
+  }
+
+  /** Also adds {@code entry} to {@code entriesByName}. */
+  private static @Nullable String findProblem(
+      JobFileEntry entry, ClientOptions client, Map<String, JobFileEntry> entriesByName) {
+    String namespace = getNamespace(entry, client);
+    JobFileEntry previous =
+        entriesByName.putIfAbsent(Namespaces.qualifyName(namespace, entry.name()), entry);
+    if (previous != null) {
+      return "%s: job %s is already defined at %s"
+          .formatted(entry.locateField("name"), entry.name(), previous.locateField("name"));
+    }
+    String explicit = client.findExplicitNamespace();
+    if (explicit != null && !explicit.equals(namespace)) {
+      return "%s: job %s has namespace=%s, but --namespace=%s"
+          .formatted(entry.locateField("namespace"), entry.name(), namespace, explicit);
+    }
+    try {
+      var _ = JobSpecParser.parseJob(entry.name(), entry.definition());
+      return null;
+    } catch (InvalidFieldException invalid) {
+      return describeFailure(entry, invalid.getField(), invalid);
     }
   }
 
-  /** Returns a plan for each entry, or reports every invalid job and throws. */
+  /** Returns a plan for each entry, or reports every job that the server refuses and throws. */
   static List<JobPlan> planJobs(ClientOptions client, List<JobFileEntry> entries) {
-    validateJobs(entries);
-    return client
-        .executeAll(entries.stream().map(entry -> Api.planJob(entry.definition())).toList())
-        .stream()
-        .map(CompletableFuture::join)
-        .toList();
+    var results =
+        client.executeAll(entries.stream().map(entry -> Api.planJob(entry.definition())).toList());
+    int failureCount = 0;
+    for (int index = 0; index < entries.size(); index++) {
+      TillerException failure = ClientOptions.getFailure(results.get(index));
+      if (failure != null) {
+        Output.printProgress(describeFailure(entries.get(index), failure));
+        failureCount++;
+      }
+    }
+    if (failureCount > 0) {
+      throw new CommandException(
+          "%d of %d jobs have no plan".formatted(failureCount, entries.size()));
+    }
+    return results.stream().map(CompletableFuture::join).toList();
   }
 
   static String describeFailure(JobFileEntry entry, TillerException failure) {
@@ -85,7 +135,7 @@ final class JobFiles {
     return "%sjob %s: %s"
         .formatted(
             field == null ? "" : entry.locateField(field) + ": ",
-            entry.name(),
+            entry.formatQualifiedName(),
             failure.getMessage());
   }
 }

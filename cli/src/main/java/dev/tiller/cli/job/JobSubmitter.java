@@ -1,7 +1,5 @@
 package dev.tiller.cli.job;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tiller.cli.support.ClientOptions;
 import dev.tiller.cli.support.ExitCodes;
 import dev.tiller.cli.support.Failures;
@@ -10,85 +8,99 @@ import dev.tiller.client.Api;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.jobfile.JobFileEntry;
 import dev.tiller.client.model.JobChange;
+import dev.tiller.core.model.Namespaces;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Submits the jobs of job files, and reports each one that fails. */
 final class JobSubmitter {
   private final ClientOptions client;
   private final @Nullable Long expectedVersion;
+  private final DeploySummary summary;
   private final List<JobChange> changes = new ArrayList<>();
+  // Qualified names.
+  private final Set<String> pendingNames = new HashSet<>();
+  private final Set<String> failedNames = new HashSet<>();
 
-  JobSubmitter(ClientOptions client, @Nullable Long expectedVersion) {
+  JobSubmitter(ClientOptions client, @Nullable Long expectedVersion, DeploySummary summary) {
     this.client = client;
     this.expectedVersion = expectedVersion;
+    this.summary = summary;
   }
 
   /**
    * Submits each job only after the jobs that it depends on, because it would otherwise accept the
-   * result of their previous run. Returns the command's exit status.
+   * result of their previous run. Returns the acknowledged changes.
    */
-  int submitJobs(List<JobFileEntry> entries) {
-    List<JobFileEntry> remaining = entries;
+  List<JobChange> submitJobs(List<JobFileEntry> entries) {
+    List<JobFileEntry> remaining = new ArrayList<>(entries);
+    entries.forEach(entry -> pendingNames.add(qualifyName(entry, entry.name())));
     while (!remaining.isEmpty()) {
-      Set<String> names = remaining.stream().map(JobFileEntry::name).collect(Collectors.toSet());
-      Map<Boolean, List<JobFileEntry>> entriesByReadiness =
-          remaining.stream()
-              .collect(Collectors.partitioningBy(entry -> isIndependent(entry, names)));
-      List<JobFileEntry> ready = requireNonNull(entriesByReadiness.get(true));
-      remaining = requireNonNull(entriesByReadiness.get(false));
+      List<JobFileEntry> ready =
+          remaining.stream().filter(entry -> findDependency(entry, pendingNames) == null).toList();
       if (ready.isEmpty()) {
-        Output.printProgress(
-            "not submitted, because depends_on has a cycle: " + joinNames(remaining));
-        return ExitCodes.FAILURE;
+        remaining.forEach(entry -> skipJob(entry, "depends_on has a cycle"));
+        break;
       }
-      int exitCode = submitConcurrently(ready);
-      if (exitCode != ExitCodes.SUCCESS) {
-        if (!remaining.isEmpty()) {
-          Output.printProgress("not submitted: " + joinNames(remaining));
-        }
-        return exitCode;
-      }
+      submitConcurrently(ready);
+      ready.forEach(entry -> pendingNames.remove(qualifyName(entry, entry.name())));
+      remaining.removeIf(entry -> !pendingNames.contains(qualifyName(entry, entry.name())));
     }
-    return ExitCodes.SUCCESS;
-  }
-
-  /** Returns the acknowledged changes. */
-  List<JobChange> getChanges() {
     return changes;
   }
 
-  private int submitConcurrently(List<JobFileEntry> entries) {
+  private void submitConcurrently(List<JobFileEntry> ready) {
+    List<JobFileEntry> entries = new ArrayList<>();
+    for (JobFileEntry entry : ready) {
+      String failedDependency = findDependency(entry, failedNames);
+      if (failedDependency == null) {
+        entries.add(entry);
+      } else {
+        skipJob(entry, "it depends on " + failedDependency);
+      }
+    }
     var results =
         client.executeAll(
             entries.stream()
                 .map(entry -> Api.putJob(entry.definition()).withExpectedVersion(expectedVersion))
                 .toList());
-    int exitCode = ExitCodes.SUCCESS;
     for (int index = 0; index < entries.size(); index++) {
+      JobFileEntry entry = entries.get(index);
       TillerException failure = ClientOptions.getFailure(results.get(index));
       if (failure == null) {
         changes.add(results.get(index).join());
       } else {
-        Output.printProgress(JobFiles.describeFailure(entries.get(index), failure));
-        exitCode = Math.max(exitCode, Failures.getExitCode(failure));
+        reportFailure(
+            entry, JobFiles.describeFailure(entry, failure), Failures.getExitCode(failure));
       }
     }
-    return exitCode;
   }
 
-  private static boolean isIndependent(JobFileEntry entry, Set<String> names) {
-    List<String> dependencies = entry.definition().dependsOn();
-    return dependencies == null
-        || dependencies.stream()
-            .noneMatch(name -> names.contains(name) && !name.equals(entry.name()));
+  private void skipJob(JobFileEntry entry, String reason) {
+    reportFailure(
+        entry,
+        "job %s: not submitted, because %s".formatted(entry.formatQualifiedName(), reason),
+        ExitCodes.FAILURE);
   }
 
-  private static String joinNames(List<JobFileEntry> entries) {
-    return entries.stream().map(JobFileEntry::name).collect(Collectors.joining(", "));
+  private void reportFailure(JobFileEntry entry, String description, int exitCode) {
+    failedNames.add(qualifyName(entry, entry.name()));
+    Output.printProgress(description);
+    summary.addFailure(description, exitCode);
+  }
+
+  private @Nullable String findDependency(JobFileEntry entry, Set<String> qualifiedNames) {
+    return Objects.requireNonNullElse(entry.definition().dependsOn(), List.<String>of()).stream()
+        .filter(name -> qualifiedNames.contains(qualifyName(entry, name)))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private String qualifyName(JobFileEntry entry, String localName) {
+    return Namespaces.qualifyName(JobFiles.getNamespace(entry, client), localName);
   }
 }

@@ -9,6 +9,7 @@ import dev.tiller.client.model.JobRevision;
 import dev.tiller.client.model.JobStatus;
 import dev.tiller.client.model.JobSummary;
 import dev.tiller.client.model.RolloutProgress;
+import dev.tiller.core.model.Namespaces;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +20,9 @@ final class JobViews {
 
   private JobViews() {}
 
-  static Table<JobSummary> createJobTable() {
+  static Table<JobSummary> createJobTable(boolean withNamespace) {
     return new Table<JobSummary>()
+        .addColumnIf(withNamespace, "Namespace", JobSummary::namespace)
         .addColumn("Name", JobSummary::name)
         .addColumn("Type", JobSummary::type)
         .addColumn("Status", JobSummary::status)
@@ -45,6 +47,7 @@ final class JobViews {
   static String renderJob(JobDetail detail) {
     return new Table<JobSummary>()
         .addColumn("Name", JobSummary::name)
+        .addColumn("Namespace", JobSummary::namespace)
         .addColumn("Type", JobSummary::type)
         .addColumn("Status", JobSummary::status)
         .addColumn("Reason", JobViews::findReason)
@@ -70,11 +73,16 @@ final class JobViews {
         .renderFields(detail.summary());
   }
 
+  static String formatName(JobChange change) {
+    return Namespaces.qualifyName(change.namespace(), change.name());
+  }
+
   static String renderChanges(List<JobChange> changes) {
     return changes.stream()
         .map(change ->
             "%s: %s, version %d\n"
-                .formatted(change.name(), Formats.formatValue(change.outcome()), change.version()))
+                .formatted(
+                    formatName(change), Formats.formatValue(change.outcome()), change.version()))
         .collect(Collectors.joining());
   }
 
@@ -84,6 +92,12 @@ final class JobViews {
       text.append(
           "Version %d, %s"
               .formatted(revision.version(), Formats.formatValue(revision.createdAt())));
+      if (revision.token() != null) {
+        text.append(", by ").append(revision.token());
+      }
+      if (revision.restart()) {
+        text.append(", restart");
+      }
       if (revision.stable()) {
         text.append(", stable");
       }
@@ -96,7 +110,7 @@ final class JobViews {
   }
 
   static String renderPlan(JobPlan plan) {
-    var text = new StringBuilder(plan.name());
+    var text = new StringBuilder(Namespaces.qualifyName(plan.namespace(), plan.name()));
     text.append(
         plan.currentVersion() == 0 ? ": new job" : ": current version " + plan.currentVersion());
     text.append('\n').append(Diffs.renderDiff(plan.changes()));

@@ -17,7 +17,6 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Follows acknowledged job changes to their end, and reports each step on standard error. */
@@ -46,8 +45,8 @@ final class JobWatcher {
     }
   }
 
-  /** Waits for every change and returns the command's exit status. */
-  int waitForChanges(List<JobChange> changes) throws InterruptedException {
+  /** Waits for every change, prints {@code summary}, and returns the command's exit status. */
+  int waitForChanges(List<JobChange> changes, DeploySummary summary) throws InterruptedException {
     List<Watch> watches = changes.stream().map(Watch::new).toList();
     var timer = new PollTimer();
     for (List<Watch> active = watches;
@@ -56,16 +55,17 @@ final class JobWatcher {
       timer.sleepUntilNextPoll();
       pollJobs(active);
     }
-    Set<Phase> phases =
-        watches.stream().map(watch -> watch.progress.phase()).collect(Collectors.toSet());
-    if (phases.contains(Phase.FAILED)) {
-      return ExitCodes.FAILURE;
-    }
-    if (phases.contains(Phase.BLOCKED)) {
+    if (watches.stream().anyMatch(watch -> watch.progress.phase() == Phase.BLOCKED)) {
       Output.printProgress("A blocked job stays saved, and its tasks start as soon as they fit.");
-      return ExitCodes.BLOCKED;
     }
-    return ExitCodes.SUCCESS;
+    for (Watch watch : watches) {
+      if (watch.progress.phase() != Phase.SUCCEEDED) {
+        summary.addFailure(
+            JobViews.formatName(watch.change) + ": " + watch.progress.description(),
+            watch.progress.phase() == Phase.BLOCKED ? ExitCodes.BLOCKED : ExitCodes.FAILURE);
+      }
+    }
+    return summary.printSummary();
   }
 
   private boolean isActive(Watch watch) {
@@ -80,7 +80,11 @@ final class JobWatcher {
 
   private void pollJobs(List<Watch> watches) {
     var results =
-        client.executeAll(watches.stream().map(watch -> Api.getJob(watch.change.name())).toList());
+        client.executeAll(
+            watches.stream()
+                .map(watch ->
+                    Api.getJob(watch.change.name()).withNamespace(watch.change.namespace()))
+                .toList());
     for (int index = 0; index < watches.size(); index++) {
       TillerException failure = ClientOptions.getFailure(results.get(index));
       if (failure != null && failure.getStatus() != 404) {
@@ -104,7 +108,8 @@ final class JobWatcher {
       reportTaskFailures(watch);
     }
     String suffix = progress.phase() == Phase.SUCCEEDED ? " [done]" : "";
-    Output.printProgress("%s: %s%s".formatted(watch.change.name(), progress.description(), suffix));
+    Output.printProgress(
+        "%s: %s%s".formatted(JobViews.formatName(watch.change), progress.description(), suffix));
   }
 
   private void reportTaskFailures(Watch watch) {
@@ -112,7 +117,9 @@ final class JobWatcher {
       return;
     }
     for (TaskInfo task :
-        client.listAll(Api.listTasks(watch.change.name(), null, TaskState.STOPPED))) {
+        client.listAll(
+            Api.listJobTasks(watch.change.name(), TaskState.STOPPED)
+                .withNamespace(watch.change.namespace()))) {
       if (task.jobVersion() == watch.change.version()
           && task.failureCount() > 0
           && watch.reportedTaskIds.size() < MAX_REPORTED_TASK_FAILURES

@@ -4,11 +4,17 @@ import dev.tiller.cli.support.ClientOptions;
 import dev.tiller.cli.support.CommandException;
 import dev.tiller.cli.support.ListOptions;
 import dev.tiller.cli.support.Output;
+import dev.tiller.cli.support.PollTimer;
 import dev.tiller.client.Api;
+import dev.tiller.client.TillerException;
+import dev.tiller.client.model.Acknowledgement;
+import dev.tiller.client.model.ChangeOutcome;
 import dev.tiller.client.model.LogData;
 import dev.tiller.client.model.TaskInfo;
 import dev.tiller.client.model.TaskState;
 import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -18,7 +24,7 @@ import picocli.CommandLine.Parameters;
 /** {@code tiller task}. */
 @Command(
     name = "task",
-    description = "Inspect tasks and their output.",
+    description = "Inspect and stop tasks, and run commands in them.",
     synopsisSubcommandLabel = "COMMAND",
     addMethodSubcommands = false)
 public final class TaskCommands {
@@ -41,7 +47,12 @@ public final class TaskCommands {
       @Mixin ClientOptions client,
       @Mixin ListOptions list,
       @Mixin Output output) {
-    list.printList(Api.listTasks(job, worker, state), TaskViews.createTaskTable(), client, output);
+    list.printList(
+        Api.listTasks(job, worker, state),
+        TaskViews.createTaskTable()
+            .addColumnIf(client.hasAllNamespaces(), "Namespace", TaskInfo::namespace),
+        client,
+        output);
   }
 
   @Command(name = "status", description = "Show a task and why it stopped.")
@@ -51,6 +62,68 @@ public final class TaskCommands {
       @Mixin Output output) {
     TaskInfo task = client.execute(Api.getTask(id));
     output.printResult(task, () -> TaskViews.renderTask(task));
+  }
+
+  @Command(
+      name = "stop",
+      description = "Stop a task and wait until it has exited. Its job replaces it.")
+  void stopTask(
+      @Parameters(paramLabel = "TASK_ID") long id,
+      @Option(
+              names = {"-d", "--detach"},
+              description = "Return as soon as the change is saved.")
+          boolean detach,
+      @Mixin ClientOptions client,
+      @Mixin Output output)
+      throws InterruptedException {
+    Acknowledgement result = client.execute(Api.stopTask(id));
+    output.printMessage(
+        result,
+        "task "
+            + id
+            + (result.outcome() == ChangeOutcome.UNCHANGED
+                ? ": already stopping or stopped"
+                : ": stopping"));
+    var timer = new PollTimer();
+    while (!detach && !hasEnded(client, id)) {
+      timer.sleepUntilNextPoll();
+    }
+  }
+
+  @Command(
+      name = "exec",
+      description =
+          "Run a command in a running task, and exit with its status. There is no terminal.")
+  int execCommand(
+      @Parameters(
+              index = "0",
+              paramLabel = "TASK",
+              description = "A task id, or a job name for its newest running task.")
+          String task,
+      @Parameters(
+              index = "1..*",
+              arity = "1..*",
+              paramLabel = "COMMAND",
+              description = "Put -- before a command with options.")
+          List<String> command,
+      @Option(
+              names = {"-i", "--stdin"},
+              description = "Pass standard input to the command.")
+          boolean forwardInput,
+      @Mixin ClientOptions client) {
+    long id = resolveTaskId(client, task, "running", info -> info.state() == TaskState.RUNNING);
+    return new ExecClient(client, id).runCommand(command, forwardInput);
+  }
+
+  private static boolean hasEnded(ClientOptions client, long id) {
+    try {
+      return client.execute(Api.getTask(id)).state() == TaskState.STOPPED;
+    } catch (TillerException failure) {
+      if (failure.getStatus() != 404) {
+        throw failure;
+      }
+      return true;
+    }
   }
 
   @Command(name = "logs", description = "Print a task's output.")
@@ -76,7 +149,7 @@ public final class TaskCommands {
     if (tailBytes != null && tailBytes <= 0) {
       throw new CommandException("--tail-bytes=%d must be positive".formatted(tailBytes));
     }
-    long id = resolveTaskId(client, task);
+    long id = resolveTaskId(client, task, "started", info -> info.state() != TaskState.STARTING);
     long offset = tailBytes == null ? 0 : -tailBytes;
     var decoder = new ChunkDecoder();
     while (true) {
@@ -100,18 +173,15 @@ public final class TaskCommands {
     }
   }
 
-  private static long resolveTaskId(ClientOptions client, String task) {
+  private static long resolveTaskId(
+      ClientOptions client, String task, String adjective, Predicate<TaskInfo> condition) {
     if (task.matches("[0-9]{1,18}")) {
       return Long.parseLong(task);
     }
-    return NewestTasks.readUntil(client, task, 1, TaskCommands::isStarted).items().stream()
-        .filter(TaskCommands::isStarted)
+    return NewestTasks.readUntil(client, task, 1, condition).items().stream()
+        .filter(condition)
         .findFirst()
-        .orElseThrow(() -> new CommandException("job %s has no started task".formatted(task)))
+        .orElseThrow(() -> new CommandException("job %s has no %s task".formatted(task, adjective)))
         .id();
-  }
-
-  private static boolean isStarted(TaskInfo task) {
-    return task.state() != TaskState.STARTING;
   }
 }

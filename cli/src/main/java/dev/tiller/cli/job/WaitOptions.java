@@ -2,7 +2,6 @@ package dev.tiller.cli.job;
 
 import dev.tiller.cli.job.JobProgress.Goal;
 import dev.tiller.cli.support.ClientOptions;
-import dev.tiller.cli.support.ExitCodes;
 import dev.tiller.client.model.JobChange;
 import java.util.List;
 import picocli.CommandLine.Option;
@@ -17,12 +16,12 @@ final class WaitOptions {
   @Option(names = "--wait", description = "Follow a batch job until it has finished.")
   boolean untilFinished;
 
-  /** Returns the command's exit status. */
-  int waitForChanges(ClientOptions client, List<JobChange> changes) throws InterruptedException {
-    if (detach && !untilFinished) {
-      return ExitCodes.SUCCESS;
-    }
-    return new JobWatcher(client, untilFinished ? Goal.FINISHED : Goal.DEPLOYED)
-        .waitForChanges(changes);
+  /** Prints {@code summary} at the end, and returns the command's exit status. */
+  int waitForChanges(ClientOptions client, List<JobChange> changes, DeploySummary summary)
+      throws InterruptedException {
+    return detach && !untilFinished
+        ? summary.printSummary()
+        : new JobWatcher(client, untilFinished ? Goal.FINISHED : Goal.DEPLOYED)
+            .waitForChanges(changes, summary);
   }
 }

@@ -8,6 +8,7 @@ import dev.tiller.client.ClientConfig;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.model.Page;
+import dev.tiller.core.model.Namespaces;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -44,6 +45,12 @@ public final class ClientOptions {
       paramLabel = "FILE",
       description = "The cluster's CA certificate. Default: TILLER_CA_FILE.")
   @Nullable Path caFile;
+
+  @Option(
+      names = {"-n", "--namespace"},
+      paramLabel = "NAME",
+      description = "The namespace of jobs; '*' lists all. Default: TILLER_NAMESPACE, or default.")
+  @Nullable String namespace;
 
   @Option(
       names = "--request-timeout",
@@ -88,14 +95,31 @@ public final class ClientOptions {
     return caFile != null || variable == null ? caFile : Path.of(variable);
   }
 
+  /** Returns the value of --namespace, without that of the environment. */
+  public @Nullable String findExplicitNamespace() {
+    return namespace;
+  }
+
+  public @Nullable String findNamespace() {
+    return namespace != null ? namespace : Strings.emptyToNull(System.getenv("TILLER_NAMESPACE"));
+  }
+
+  /** Returns whether lists cover several namespaces, so that their rows must name one. */
+  public boolean hasAllNamespaces() {
+    return Namespaces.ALL.equals(findNamespace());
+  }
+
+  public ClientConfig createConfig() {
+    String servers = addresses != null ? addresses : requireVariable("TILLER_ADDR", "--address");
+    return ClientConfig.of(servers, readToken(), getCaFile())
+        .withTimeout(requestTimeout)
+        .withNamespace(findNamespace())
+        .withMinHedgeDelay(MIN_HEDGE_DELAY);
+  }
+
   TillerClient getClient() {
     if (client == null) {
-      String servers = addresses != null ? addresses : requireVariable("TILLER_ADDR", "--address");
-      client =
-          new TillerClient(
-              ClientConfig.of(servers, readToken(), getCaFile())
-                  .withTimeout(requestTimeout)
-                  .withMinHedgeDelay(MIN_HEDGE_DELAY));
+      client = new TillerClient(createConfig());
       // The JVM delays its exit by 300 ms while a thread is in a system call, as the client's is.
       ShutdownHooks.closeOnShutdown(client);
     }

@@ -22,6 +22,11 @@ public final class Table<T> {
     return this;
   }
 
+  public Table<T> addColumnIf(
+      boolean shown, String header, Function<T, @Nullable Object> accessor) {
+    return shown ? addColumn(header, accessor) : this;
+  }
+
   /** Returns a header line and one line for each item. */
   public String renderRows(List<T> items) {
     List<List<String>> rows = new ArrayList<>();

@@ -59,6 +59,7 @@ class JobProgressTest {
         null,
         Instant.EPOCH,
         null,
-        null);
+        null,
+        "default");
   }
 }

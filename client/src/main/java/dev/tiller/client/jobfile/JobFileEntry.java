@@ -8,6 +8,11 @@ import org.jspecify.annotations.Nullable;
 public record JobFileEntry(
     String name, JobDefinition definition, String sourceName, Map<String, Integer> fieldLines) {
 
+  /** Returns "NAMESPACE/NAME", or the name alone if the job selects no namespace. */
+  public String formatQualifiedName() {
+    return definition.namespace() == null ? name : definition.namespace() + "/" + name;
+  }
+
   /** Returns "SOURCE:LINE" for the {@code field} of a problem that the server reported. */
   public String locateField(@Nullable String field) {
     return sourceName + ":" + findLine(fieldLines, field == null ? "" : field);

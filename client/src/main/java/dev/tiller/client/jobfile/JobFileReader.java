@@ -59,7 +59,7 @@ public final class JobFileReader {
     Map<String, JobFileEntry> entries = new LinkedHashMap<>();
     for (SourceDocument document : documents) {
       JobFileEntry entry = bindJob(document, sourceName);
-      JobFileEntry earlier = entries.putIfAbsent(entry.name(), entry);
+      JobFileEntry earlier = entries.putIfAbsent(entry.formatQualifiedName(), entry);
       if (earlier != null) {
         throw new JobFileException(
             sourceName,

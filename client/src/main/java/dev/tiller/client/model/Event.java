@@ -16,4 +16,5 @@ public record Event(
     @Nullable String job,
     @Nullable Long taskId,
     @Nullable String worker,
-    String message) {}
+    String message,
+    @Nullable String namespace) {}

@@ -43,7 +43,8 @@ public record JobDefinition(
     @Nullable List<Artifact> artifacts,
     @Nullable List<Volume> volumes,
     @Nullable List<Command> init,
-    @Nullable List<Command> sidecars) {
+    @Nullable List<Command> sidecars,
+    @Nullable String namespace) {
 
   public static JobDefinitionBuilder builder(String name) {
     return new JobDefinitionBuilder(name);

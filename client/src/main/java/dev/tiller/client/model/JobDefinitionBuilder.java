@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class JobDefinitionBuilder {
   private final String name;
+  private @Nullable String namespace;
   private @Nullable JobType type;
   private @Nullable Integer count;
   private @Nullable List<String> command;
@@ -52,6 +53,11 @@ public final class JobDefinitionBuilder {
 
   JobDefinitionBuilder(String name) {
     this.name = name;
+  }
+
+  public JobDefinitionBuilder namespace(@Nullable String namespace) {
+    this.namespace = namespace;
+    return this;
   }
 
   public JobDefinitionBuilder type(@Nullable JobType type) {
@@ -230,6 +236,7 @@ public final class JobDefinitionBuilder {
         artifacts,
         volumes,
         init,
-        sidecars);
+        sidecars,
+        namespace);
   }
 }

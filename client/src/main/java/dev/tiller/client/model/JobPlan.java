@@ -23,7 +23,8 @@ public record JobPlan(
     int preemptCount,
     int blockedCount,
     @Nullable String blockedReason,
-    List<Placement> placements) {
+    List<Placement> placements,
+    String namespace) {
 
   /** The number of new tasks that one worker would get. */
   public record Placement(String worker, int taskCount) {}

@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One retained version of a job. {@code changes} compares it with the retained version before it.
+ *
+ * @param token the name of the token that created it; absent if the cluster did so itself
+ * @param restart it was created to replace the tasks, with the same definition
  */
 public record JobRevision(
     long version,
@@ -13,4 +16,6 @@ public record JobRevision(
     boolean stable,
     @Nullable Long revertedToVersion,
     JobDefinition definition,
-    List<FieldChange> changes) {}
+    List<FieldChange> changes,
+    @Nullable String token,
+    boolean restart) {}

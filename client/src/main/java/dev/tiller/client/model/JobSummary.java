@@ -17,7 +17,8 @@ public record JobSummary(
     @Nullable String quarantineReason,
     Instant updatedAt,
     @Nullable String crashLoopReason,
-    @Nullable RebalanceProgress rebalance) {
+    @Nullable RebalanceProgress rebalance,
+    String namespace) {
 
   /**
    * Counts of tasks by state. {@code healthy} is a subset of {@code running}. {@code completed} and

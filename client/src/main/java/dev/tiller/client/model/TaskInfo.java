@@ -26,4 +26,5 @@ public record TaskInfo(
     @Nullable String stopReason,
     @Nullable Integer exitCode,
     @Nullable String detail,
-    int failureCount) {}
+    int failureCount,
+    String namespace) {}

@@ -1,6 +1,7 @@
 package dev.tiller.client.model;
 
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,6 +9,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param expiresAt required for a join token
  * @param secret chosen by the caller, which makes a retry return the same token; random if absent
+ * @param namespaces those to which a read or deploy token is limited; absent for all
  */
 public record TokenRequest(
-    String name, TokenRole role, @Nullable Instant expiresAt, @Nullable String secret) {}
+    String name,
+    TokenRole role,
+    @Nullable Instant expiresAt,
+    @Nullable String secret,
+    @Nullable List<String> namespaces) {}

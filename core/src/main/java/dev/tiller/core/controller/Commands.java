@@ -3,11 +3,11 @@ package dev.tiller.core.controller;
 import dev.tiller.core.model.Command;
 
 /** Functions on commands. */
-final class Commands {
+public final class Commands {
   private Commands() {}
 
   /** Returns the qualified name of the job that {@code command} changes, or an empty string. */
-  static String getJobName(Command command) {
+  public static String getJobName(Command command) {
     return switch (command.getKindCase()) {
       case PUT_JOB -> command.getPutJob().getSpec().getName();
       case SCALE_JOB -> command.getScaleJob().getName();

@@ -5,6 +5,7 @@ import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.Namespaces;
+import dev.tiller.core.model.Secret;
 import dev.tiller.core.model.Token;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.ClusterState;
@@ -51,6 +52,15 @@ final class NamespaceCommands {
             Namespaces.getLocalName(job.name()));
       }
     }
+    for (Secret secret : state.getSecrets()) {
+      if (secret.getName().startsWith(prefix)) {
+        return Results.createError(
+            Code.CONFLICT,
+            "namespace=%s still has secret=%s; delete its secrets first",
+            name,
+            Namespaces.getLocalName(secret.getName()));
+      }
+    }
     tip.commitTransaction(Transaction.newBuilder().addDeletedNamespaces(name).build());
     return Results.APPLIED;
   }
@@ -59,7 +69,11 @@ final class NamespaceCommands {
   static CommandResult decideWithinLimits(
       Tip tip, Command command, Function<Command, CommandResult> decide) {
     String jobName = Commands.getJobName(command);
-    if (jobName.isEmpty()) {
+    String secretNamespace = Namespaces.getNamespace(command.getPutSecret().getName());
+    if (command.hasPutSecret()
+        && tip.getState().getNamespaces().findNamespace(secretNamespace) == null) {
+      return createNotFound(secretNamespace);
+    } else if (jobName.isEmpty()) {
       return decide.apply(command);
     }
     String name = Namespaces.getNamespace(jobName);
@@ -87,10 +101,7 @@ final class NamespaceCommands {
     JobState job = after.findVisibleJob(jobName);
     if (job != null && (command.hasPutJob() || command.hasRevertJob())) {
       if (namespace == null) {
-        return Results.createError(
-            Code.NOT_FOUND,
-            "namespace=%s does not exist; an admin creates it with `tiller namespace put`",
-            name);
+        return createNotFound(name);
       } else if (namespace.hasMaxPriority()
           && job.getSpec().getPriority() > namespace.getMaxPriority()) {
         return Results.createError(
@@ -132,6 +143,13 @@ final class NamespaceCommands {
           name, "memory", "MiB", oldMemory, memory, namespace.getQuotaMemoryMib());
     }
     return null;
+  }
+
+  private static CommandResult createNotFound(String name) {
+    return Results.createError(
+        Code.NOT_FOUND,
+        "namespace=%s does not exist; an admin creates it with `tiller namespace put`",
+        name);
   }
 
   private static String describeExcess(

@@ -16,6 +16,7 @@ public final class Capabilities {
   public static final String AUXILIARY_COMMANDS = "init_and_sidecars";
   public static final String CONTAINERS = "containers";
   public static final String DISK_LIMIT = "disk_limit";
+  public static final String EXEC = "exec";
   public static final String INPUTS = "inputs";
   public static final String PORT_MAPPING = "port_mapping";
   public static final String PROCESS_LIMIT = "process_limit";
@@ -33,6 +34,7 @@ public final class Capabilities {
           AUXILIARY_COMMANDS,
           CONTAINERS,
           DISK_LIMIT,
+          EXEC,
           HOST_VOLUME,
           INPUTS,
           PORT_MAPPING,

@@ -3,12 +3,15 @@ package dev.tiller.server.http;
 import dev.tiller.protocol.tls.Credentials;
 import dev.tiller.protocol.tls.Pem;
 import dev.tiller.server.http.endpoints.ActivitySampler;
+import dev.tiller.server.http.endpoints.AuditEndpoints;
 import dev.tiller.server.http.endpoints.ClusterEndpoints;
 import dev.tiller.server.http.endpoints.DiscoveryEndpoints;
 import dev.tiller.server.http.endpoints.EventEndpoints;
+import dev.tiller.server.http.endpoints.ExecEndpoints;
 import dev.tiller.server.http.endpoints.JobReadEndpoints;
 import dev.tiller.server.http.endpoints.JobWriteEndpoints;
 import dev.tiller.server.http.endpoints.MonitoringEndpoints;
+import dev.tiller.server.http.endpoints.NamespaceEndpoints;
 import dev.tiller.server.http.endpoints.SecretEndpoints;
 import dev.tiller.server.http.endpoints.TaskEndpoints;
 import dev.tiller.server.http.endpoints.TokenEndpoints;
@@ -127,15 +130,23 @@ public final class HttpApiServer implements AutoCloseable {
     samplerTimerId =
         vertx.setPeriodic(
             ActivitySampler.INTERVAL_MILLIS,
-            _ -> vertx.executeBlocking(Executors.callable(sampler::takeSample)));
+            _ ->
+                vertx
+                    .executeBlocking(Executors.callable(sampler::takeSample))
+                    .onFailure(
+                        failure -> logger.error("cannot sample the cluster's activity", failure)));
     List<Route> routes = new ArrayList<>(JobWriteEndpoints.createRoutes());
     routes.addAll(JobReadEndpoints.createRoutes());
-    routes.addAll(new TaskEndpoints(node, logs).createRoutes());
+    var tasks = new TaskEndpoints(node, logs);
+    routes.addAll(tasks.createRoutes());
+    routes.addAll(new ExecEndpoints(tasks, logs).createRoutes());
     routes.addAll(DiscoveryEndpoints.createRoutes());
     routes.addAll(WorkerEndpoints.createRoutes());
     routes.addAll(new ClusterEndpoints(node, sampler).createRoutes());
     routes.addAll(new SecretEndpoints(keyFile).createRoutes());
     routes.addAll(TokenEndpoints.createRoutes());
+    routes.addAll(NamespaceEndpoints.createRoutes());
+    routes.addAll(AuditEndpoints.createRoutes());
     routes.addAll(events.createRoutes());
     routes.addAll(
         MonitoringEndpoints.createRoutes(

@@ -103,7 +103,7 @@ public final class Fields {
   }
 
   /** Like {@link #parseList}, but sorted and without duplicates, so that equal sets are equal. */
-  static List<String> parseSet(
+  public static List<String> parseSet(
       String field,
       @Nullable List<String> elements,
       int maxSize,

@@ -5,6 +5,7 @@ import static dev.tiller.client.json.InvalidFieldException.appendField;
 import static dev.tiller.client.json.InvalidFieldException.appendIndex;
 import static dev.tiller.server.jobspec.Units.formatDuration;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.model.FieldChange;
@@ -15,6 +16,7 @@ import dev.tiller.core.model.Capabilities;
 import dev.tiller.core.model.Constraint;
 import dev.tiller.core.model.HealthCheck;
 import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Parameters;
 import dev.tiller.core.model.RestartPolicy;
 import dev.tiller.core.model.Schedule;
@@ -36,7 +38,10 @@ public final class JobSpecFormatter {
   public static JobDefinition formatJob(JobSpec spec) {
     TaskTemplate task = spec.getTask();
     JobType type = formatType(spec);
-    JobDefinitionBuilder job = JobDefinition.builder(spec.getName());
+    String namespace = Namespaces.getNamespace(spec.getName());
+    JobDefinitionBuilder job =
+        JobDefinition.builder(Namespaces.getLocalName(spec.getName()))
+            .namespace(namespace.equals(Namespaces.DEFAULT) ? null : namespace);
     RuntimeFields.formatFields(task, job);
     return job.type(type)
         .count(type == JobType.SYSTEM ? null : spec.getCount())
@@ -72,7 +77,7 @@ public final class JobSpecFormatter {
             spec.getShutdownDelayMs() == 0 ? null : formatDuration(spec.getShutdownDelayMs()))
         .schedule(spec.hasSchedule() ? formatSchedule(spec.getSchedule()) : null)
         .parameters(spec.hasParameters() ? formatParameters(spec.getParameters()) : null)
-        .dependsOn(omitEmpty(spec.getDependsOnList()))
+        .dependsOn(omitEmpty(Lists.transform(spec.getDependsOnList(), Namespaces::getLocalName)))
         .build();
   }
 

@@ -39,7 +39,7 @@ public final class JobSpecParser {
   private JobSpecParser() {}
 
   /**
-   * Returns the canonical spec of {@code job}.
+   * Returns the canonical spec of {@code job}, whose names lack their namespace.
    *
    * @param name the name to use; the definition may omit its own, but not contradict it
    * @throws InvalidFieldException for the first invalid field
@@ -50,6 +50,9 @@ public final class JobSpecParser {
           "name",
           "is %s in the body but %s in the URL"
               .formatted(quoteValue(job.name()), quoteValue(name)));
+    }
+    if (job.namespace() != null) {
+      Fields.parseName("namespace", job.namespace());
     }
     JobType type = job.type() == null ? JobType.SERVICE : JobType.valueOf(job.type().name());
     TaskTemplate task = TaskTemplateParser.parseTask(job);

@@ -20,7 +20,7 @@ public final class Units {
   public static final long DAY = 24 * HOUR;
 
   private static final int MAX_CORES = 4096;
-  private static final int MAX_MEMORY_MIB = 64 << 20;
+  private static final int MAX_MEMORY_TIB = 64;
   private static final Pattern QUANTITY =
       Pattern.compile(" *(\\d{1,15}(?:\\.\\d{1,9})?|\\.\\d{1,9}) ?([A-Za-z]{0,3}) *");
   private static final Map<String, Long> DURATION_UNITS =
@@ -81,25 +81,35 @@ public final class Units {
 
   /** Parses cores such as "0.5", or millicores such as "500m", into millicores. */
   public static int parseCpu(String field, String text) {
+    return (int) parseCpu(field, text, 1, MAX_CORES);
+  }
+
+  public static long parseCpu(String field, String text, long minMillicores, long maxCores) {
     Matcher matcher = QUANTITY.matcher(text);
     if (!matcher.matches() || !(matcher.group(2).isEmpty() || matcher.group(2).equals("m"))) {
       throw new InvalidFieldException(
           field, "expected cores such as 2 or millicores such as 500m, found " + quoteValue(text));
     }
     BigDecimal millicores = multiplyQuantity(matcher, matcher.group(2).isEmpty() ? 1000 : 1);
-    if (!isWithin(millicores, 1, MAX_CORES * 1000L)) {
+    if (!isWithin(millicores, minMillicores, maxCores * 1000)) {
       throw new InvalidFieldException(
-          field, "must be from 1m to %d cores, found %s".formatted(MAX_CORES, quoteValue(text)));
+          field,
+          "must be from %dm to %d cores, found %s"
+              .formatted(minMillicores, maxCores, quoteValue(text)));
     }
-    return (int) roundUp(millicores);
+    return roundUp(millicores);
   }
 
-  static String formatCpu(int millicores) {
+  public static String formatCpu(long millicores) {
     return millicores + "m";
   }
 
   /** Parses a size such as "1.5GiB" into MiB, rounding up. A number without a unit is ambiguous. */
   public static int parseMemory(String field, String text) {
+    return (int) parseMemory(field, text, 1, MAX_MEMORY_TIB);
+  }
+
+  public static long parseMemory(String field, String text, long minMib, long maxTib) {
     Matcher matcher = QUANTITY.matcher(text);
     Long unit =
         matcher.matches() ? MEMORY_UNITS.get(matcher.group(2).toLowerCase(Locale.ROOT)) : null;
@@ -112,14 +122,15 @@ public final class Units {
     BigDecimal mebibytes =
         multiplyQuantity(matcher, unit)
             .divide(BigDecimal.valueOf(1 << 20), 0, RoundingMode.CEILING);
-    if (!isWithin(mebibytes, 1, MAX_MEMORY_MIB)) {
+    if (!isWithin(mebibytes, minMib, maxTib << 20)) {
       throw new InvalidFieldException(
-          field, "must be from 1MiB to 64TiB, found " + quoteValue(text));
+          field,
+          "must be from %dMiB to %dTiB, found %s".formatted(minMib, maxTib, quoteValue(text)));
     }
-    return mebibytes.intValueExact();
+    return mebibytes.longValueExact();
   }
 
-  static String formatMemory(int mebibytes) {
+  public static String formatMemory(long mebibytes) {
     return mebibytes % 1024 == 0 ? mebibytes / 1024 + "GiB" : mebibytes + "MiB";
   }
 

@@ -31,7 +31,7 @@ final class TaskLogRelay implements TaskLogSource {
   private static final LogChunk NOT_CONNECTED = createError("the task's worker is not connected");
   private static final LogChunk OVERLOADED =
       createError("more than %d log requests are in progress".formatted(MAX_PENDING_REQUESTS));
-  private static final LogChunk TIMED_OUT =
+  static final LogChunk TIMED_OUT =
       createError("the task's worker did not answer within %d s".formatted(TIMEOUT_SECONDS));
 
   /** A request that only the identities in {@code respondents} may answer. */

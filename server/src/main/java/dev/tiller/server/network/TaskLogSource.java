@@ -11,4 +11,9 @@ public interface TaskLogSource {
    * result always completes normally within a timeout, and reports failure in {@code error}.
    */
   CompletableFuture<LogChunk> readLog(LogRequest request);
+
+  /** Returns whether the worker did not answer, so that it may have acted on the request. */
+  static boolean isTimeout(LogChunk chunk) {
+    return chunk.getError().equals(TaskLogRelay.TIMED_OUT.getError());
+  }
 }

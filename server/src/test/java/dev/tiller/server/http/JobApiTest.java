@@ -114,7 +114,7 @@ class JobApiTest {
   void expectedVersionIsACompareAndSet() {
     JobDefinition job = defineJob("guarded").count(0).build();
     assertThat(execute(Api.putJob(job).withExpectedVersion(0L)))
-        .isEqualTo(new JobChange("guarded", 1, ChangeOutcome.CREATED));
+        .isEqualTo(new JobChange("guarded", 1, ChangeOutcome.CREATED, "default"));
     assertThat(execute(Api.putJob(job)).outcome()).isEqualTo(ChangeOutcome.UNCHANGED);
 
     assertThat(catchFailure(Api.putJob(job).withExpectedVersion(0L)).getStatus()).isEqualTo(409);

@@ -114,6 +114,15 @@ class OpenApiContractTest {
             .asString();
     callOperation("getTask", taskId, null, 200);
     callOperation("readTaskLog", taskId, null, 200);
+    callOperation("execInTask", taskId, "{\"command\": [\"true\"]}", 502);
+    callOperation("stopTask", taskId, null, 200);
+    callOperation("restartJob", "web", null, 200);
+    callOperation(
+        "putNamespace", "team", "{\"quota\": {\"cpu\": \"2\"}, \"max_priority\": 60}", 200);
+    for (String id :
+        List.of("getNamespace", "listNamespaces", "deleteNamespace", "listAuditEntries")) {
+      callOperation(id, "team", null, 200);
+    }
     callOperation("drainWorker", "worker-1", "{\"deadline\": \"1h\"}", 200);
     callOperation("getWorker", "worker-1", null, 200);
     callOperation("cancelDrain", "worker-1", null, 200);
@@ -167,9 +176,9 @@ class OpenApiContractTest {
           var client = new ApiClient().setRequestInterceptor(request -> request.header("Authorization", "Bearer " + arguments[1]));
           client.updateBaseUri(arguments[0]);
           var api = new DefaultApi(client);
-          var change = api.putJob("generated", new JobDefinition().command(List.of("run")).count(0), 0L, "key", null);
-          var job = api.listJobs("generated", null, null, 10L, null).getItems().getFirst();
-          IO.println(change.getOutcome() + " " + job.getName() + " " + api.getJob("generated").getDefinition().getLease());
+          var change = api.putJob("generated", new JobDefinition().command(List.of("run")).count(0), 0L, null, "key", null);
+          var job = api.listJobs("generated", null, null, 10L, null, null).getItems().getFirst();
+          IO.println(change.getOutcome() + " " + job.getName() + " " + api.getJob("generated", null).getDefinition().getLease());
         }
         """);
 

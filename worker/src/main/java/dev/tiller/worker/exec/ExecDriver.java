@@ -3,10 +3,13 @@ package dev.tiller.worker.exec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import dev.tiller.core.model.Capabilities;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskReport;
+import dev.tiller.protocol.wire.LogChunk;
 import dev.tiller.protocol.wire.TaskLaunch;
+import dev.tiller.worker.agent.LogReader;
 import dev.tiller.worker.driver.Driver;
 import dev.tiller.worker.supervisor.MessageChannel;
 import dev.tiller.worker.supervisor.SupervisorProcess;
@@ -22,6 +25,8 @@ import dev.tiller.worker.wire.UpdateFiles;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -41,6 +46,7 @@ public final class ExecDriver implements Driver, AutoCloseable {
   private final Attached attached;
   private final ExecSettings settings;
   private final AtomicInteger unansweredExtensionCount = new AtomicInteger();
+  private final Map<Long, Consumer<LogChunk>> execCallbacks = new ConcurrentHashMap<>();
   private volatile long lastEventNanos = System.nanoTime();
   private Consumer<TaskReport> listener = _ -> {};
 
@@ -131,10 +137,31 @@ public final class ExecDriver implements Driver, AutoCloseable {
       if (event.hasReport()) {
         TaskReport report = event.getReport();
         loop.execute(() -> listener.accept(report));
+      } else if (event.hasExec()) {
+        LogChunk reply = event.getExec();
+        Consumer<LogChunk> callback = execCallbacks.remove(reply.getRequestId());
+        if (callback != null) {
+          loop.execute(() -> callback.accept(reply));
+        }
       } else if (event.hasLeasesExtended()) {
         unansweredExtensionCount.decrementAndGet();
       }
     }
+  }
+
+  /** Returns a reader that passes exec requests to the supervisor, and the rest to {@code logs}. */
+  public LogReader addExecSupport(LogReader logs) {
+    return (request, taskEnded, callback) -> {
+      if (!request.hasExec()) {
+        logs.readChunk(request, taskEnded, callback);
+      } else if (getSupervisorFeatures().contains(Capabilities.EXEC)) {
+        // Each server draws its request ids from a random start, so they do not collide.
+        execCallbacks.put(request.getRequestId(), callback);
+        sendRequest(SupervisorRequest.newBuilder().setExec(request));
+      } else {
+        callback.accept(LogChunk.newBuilder().setRequestId(request.getRequestId()).build());
+      }
+    };
   }
 
   /** Ends the supervisor and its tasks, which closes the connection. */

@@ -126,6 +126,16 @@ final class ContainerSandbox implements Sandbox {
     return check;
   }
 
+  @Override
+  public List<String> prepareExec(List<String> arguments, Path input) {
+    List<String> exec =
+        new ArrayList<>(List.of("/bin/sh", "-c", "exec \"$@\" <&3 3<&-", "tiller-exec"));
+    Collections.addAll(exec, "env", "--default-signal", runtime, "--rootless=true", STATE_OPTION);
+    Collections.addAll(exec, "exec", CONTAINER_ID);
+    exec.addAll(arguments);
+    return exec;
+  }
+
   private UserIds findContainerIds() throws IOException {
     if (task.settings().getRootless()) {
       return new UserIds(0, 0);

@@ -7,24 +7,20 @@ import com.google.common.primitives.Bytes;
 import dev.tiller.core.model.HealthCheck;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.math.BigDecimal;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the health check of one task, in the sandbox of its {@code main} command. */
-record HealthProbe(TaskContext task, TaskProcesses.Step main, Sandbox sandbox, TaskCgroup cgroup) {
+/** Runs the health check of one task, in the sandbox of its main command. */
+record HealthProbe(TaskContext task, TaskEntrance entrance) {
   private static final int MAX_OUTPUT_BYTES = 200;
   private static final Duration OUTPUT_POLL_INTERVAL = Duration.ofMillis(20);
 
@@ -63,7 +59,8 @@ record HealthProbe(TaskContext task, TaskProcesses.Step main, Sandbox sandbox, T
     int index = getPortIndex(check);
     // pasta accepts a connection before it tries the task.
     if (task.hasOwnNetwork()
-        && !TaskNetwork.isListening(main.process().getInitPid(), task.getListeningPort(index))) {
+        && !TaskNetwork.isListening(
+            entrance.main().process().getInitPid(), task.getListeningPort(index))) {
       throw new IOException("nothing listens on port " + task.getListeningPort(index));
     }
     new Socket(task.settings().getWorkerAddress(), task.launch().getPorts(index)).close();
@@ -93,22 +90,9 @@ record HealthProbe(TaskContext task, TaskProcesses.Step main, Sandbox sandbox, T
   }
 
   private void checkCommand(HealthCheck check) throws IOException, InterruptedException {
-    List<String> arguments = new ArrayList<>();
-    Collections.addAll(arguments, "/bin/sh", "-c", "read -r _ && exec \"$@\" <\"$0\"");
-    arguments.add(task.getSandboxDirectory(main.command()).resolve("check").toString());
-    Collections.addAll(arguments, "nsenter", "--target=" + main.process().getInitPid());
-    Collections.addAll(arguments, "--pid", "--mount", "--ipc");
-    if (task.hasOwnNetwork()) {
-      arguments.add("--net");
-    }
-    arguments.addAll(
-        sandbox.createCheckCommand(BigDecimal.valueOf(check.getTimeoutMs(), 3).toPlainString()));
-    Process process = new ProcessBuilder(arguments).redirectErrorStream(true).start();
-    try (OutputStream gate = process.getOutputStream()) {
-      CommandProcess.shareOutputPipes(process.pid());
-      cgroup.addProcess(process.pid());
-      gate.write('\n');
-    }
+    Process process =
+        entrance.startCheck(BigDecimal.valueOf(check.getTimeoutMs(), 3).toPlainString());
+    process.getOutputStream().close();
     // A read of a pipe would block this virtual thread's carrier, so the output is polled.
     byte[] head = new byte[0];
     try (InputStream output = process.getInputStream()) {

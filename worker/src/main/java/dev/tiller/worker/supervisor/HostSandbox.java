@@ -46,15 +46,7 @@ final class HostSandbox implements Sandbox {
   @Override
   public Launch prepareLaunch() throws IOException {
     Path directory = Files.createDirectories(task.getSandboxDirectory(command));
-    Map<String, String> defaults =
-        ImmutableMap.of(
-            "PATH",
-            settings.getSearchPath(),
-            "HOME",
-            "" + task.getWorkDirectory(),
-            "LANG",
-            "C.UTF-8");
-    var environment = new TaskEnvironment(task, command, defaults, task.getWorkDirectory());
+    TaskEnvironment environment = createEnvironment();
     Files.writeString(directory.resolve("input"), environment.createScript(command.arguments()));
     List<String> check = task.getTemplate().getHealthCheck().getCommandList();
     if (command.role() == TaskCommand.Role.MAIN && !check.isEmpty()) {
@@ -90,6 +82,24 @@ final class HostSandbox implements Sandbox {
     List<String> check = new ArrayList<>(List.of("timeout", "--signal=KILL", timeoutSeconds));
     check.addAll(createUnprivilegedShell());
     return check;
+  }
+
+  @Override
+  public List<String> prepareExec(List<String> arguments, Path input) throws IOException {
+    Files.writeString(input, createEnvironment().createExecScript(arguments));
+    return createUnprivilegedShell();
+  }
+
+  private TaskEnvironment createEnvironment() {
+    Map<String, String> defaults =
+        ImmutableMap.of(
+            "PATH",
+            settings.getSearchPath(),
+            "HOME",
+            "" + task.getWorkDirectory(),
+            "LANG",
+            "C.UTF-8");
+    return new TaskEnvironment(task, command, defaults, task.getWorkDirectory());
   }
 
   /** An artifact's path is relative, and the absolute paths may be meant for a container. */

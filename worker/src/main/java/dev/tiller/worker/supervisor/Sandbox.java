@@ -26,4 +26,11 @@ interface Sandbox {
    * after {@code timeoutSeconds}. Its standard input is the sandbox's file "check".
    */
   List<String> createCheckCommand(String timeoutSeconds);
+
+  /**
+   * Returns the command that runs {@code arguments}, unexpanded, in the namespaces of task-init.sh.
+   * Its standard input is the file {@code input}, which this may write, and the user's input is its
+   * descriptor 3.
+   */
+  List<String> prepareExec(List<String> arguments, Path input) throws IOException;
 }

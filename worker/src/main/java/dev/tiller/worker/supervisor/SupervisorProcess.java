@@ -160,6 +160,13 @@ public final class SupervisorProcess implements TaskRuntime {
       }
       case DELETE_VOLUMES -> tasks.deleteVolumes(request.getDeleteVolumes().getVolumeIdsList());
       case RELEASE_TASK_ID -> tasks.releaseTask(request.getReleaseTaskId());
+      case EXEC ->
+          services
+              .execSessions()
+              .handleRequest(
+                  request.getExec(),
+                  reply ->
+                      channel.sendMessage(SupervisorEvent.newBuilder().setExec(reply).build()));
       case EXIT -> Runtime.getRuntime().halt(0);
       case KIND_NOT_SET -> logger.warn("ignoring a request of an unknown kind");
     }

@@ -1,6 +1,7 @@
 package dev.tiller.worker.supervisor;
 
 import com.google.common.collect.Iterables;
+import dev.tiller.core.model.Namespaces;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.wire.ExecSettings;
 import java.io.IOException;
@@ -33,7 +34,9 @@ final class TaskEnvironment {
       Iterables.concat(launch.getTemplate().getEnvList(), command.env())
           .forEach(variable -> variables.put(variable.getName(), variable.getValue()));
     }
-    variables.put("TILLER_JOB", launch.getJobName());
+    // The CLI reads this variable too, so a job may set it.
+    variables.putIfAbsent("TILLER_NAMESPACE", Namespaces.getNamespace(launch.getJobName()));
+    variables.put("TILLER_JOB", Namespaces.getLocalName(launch.getJobName()));
     variables.put("TILLER_JOB_VERSION", Long.toString(launch.getJobVersion()));
     variables.put("TILLER_SLOT", Integer.toString(launch.getSlotIndex()));
     variables.put("TILLER_FENCING_TOKEN", Long.toString(launch.getTaskId()));
@@ -58,6 +61,15 @@ final class TaskEnvironment {
    * job's variables and no value appears in a process list.
    */
   String createScript(List<String> command) throws IOException {
+    return createPreamble(expandCommand(command)) + "echo\nexec \"$@\" </dev/null 3<&-\n";
+  }
+
+  /** The same for {@link Sandbox#prepareExec}, without the empty line. */
+  String createExecScript(List<String> command) throws IOException {
+    return createPreamble(command) + "exec \"$@\" <&3 3<&-\n";
+  }
+
+  private String createPreamble(List<String> command) throws IOException {
     if (command.isEmpty()) {
       throw new IOException("command is empty");
     }
@@ -71,7 +83,7 @@ final class TaskEnvironment {
       script.append("export %s=%s\n".formatted(variable.getKey(), quoteWord(variable.getValue())));
     }
     script.append("cd \"$TILLER_TASK_DIR\" || exit\nunset OLDPWD\nset --");
-    for (String argument : expandCommand(command)) {
+    for (String argument : command) {
       script.append(' ').append(quoteWord(argument));
     }
     return script
@@ -80,8 +92,6 @@ final class TaskEnvironment {
 
             case $1 in */*) [ -f "$1" ] && [ -x "$1" ] ;; *) command -v -- "$1" >/dev/null ;; esac ||
               { printf '%s: not found, or not executable by the task user\\n' "$1" >&2; exit 127; }
-            echo
-            exec "$@" </dev/null
             """)
         .toString();
   }

@@ -104,6 +104,7 @@ final class TaskExecution implements TaskProcess {
     } catch (IOException | RuntimeException e) {
       exit = new Exit(StopReason.START_FAILED, 0, describeError(e));
     }
+    services.execSessions().removeTask(task.getId());
     killProcess(exit.reason());
     processes.waitForExits();
     CompletableFuture.runAsync(this::releaseResources, services.blockingExecutor()).join();
@@ -122,7 +123,7 @@ final class TaskExecution implements TaskProcess {
             .startQueue()
             .submitStart(() -> processes.createProcesses(commands, downloads), cancellation)
             .join();
-    healthProbe = prepared.probe();
+    healthProbe = new HealthProbe(task, prepared.entrance());
     diskLimit.startMeasuring();
     var _ =
         diskLimit
@@ -163,6 +164,7 @@ final class TaskExecution implements TaskProcess {
     allowStart(main);
     if (waitForStart(main)) {
       fileUpdates.recordStart(main.process());
+      services.execSessions().addTask(task.getId(), prepared.entrance());
       runOnLoop(listener::onStarted);
     }
     Exit exit = waitForExit(main);

@@ -22,7 +22,7 @@ final class TaskProcesses {
 
   /** {@code steps} are in the order of their starts. {@code network} holds the task's namespace. */
   record Prepared(
-      List<Step> steps, @Nullable CommandProcess network, TaskFiles files, HealthProbe probe) {}
+      List<Step> steps, @Nullable CommandProcess network, TaskFiles files, TaskEntrance entrance) {}
 
   private final TaskContext task;
   private final TaskCgroup cgroup;
@@ -58,7 +58,7 @@ final class TaskProcesses {
       steps.add(createStep(entry.getKey(), entry.getValue(), network));
     }
     return new Prepared(
-        steps, network, files, new HealthProbe(task, steps.getLast(), mainSandbox, cgroup));
+        steps, network, files, new TaskEntrance(task, steps.getLast(), mainSandbox, cgroup));
   }
 
   void killProcesses() {

@@ -13,7 +13,8 @@ record TaskServices(
     Executor blockingExecutor,
     StartQueue startQueue,
     TaskDirectoryCollector collector,
-    DownloadCache downloadCache) {
+    DownloadCache downloadCache,
+    ExecSessions execSessions) {
   static TaskServices create(Executor loop, WorkerDirectory directory) {
     Executor blockingExecutor =
         Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("task-io").factory());
@@ -22,6 +23,7 @@ record TaskServices(
         blockingExecutor,
         new StartQueue(),
         new TaskDirectoryCollector(directory),
-        new DownloadCache(directory.getCacheDirectory(), blockingExecutor));
+        new DownloadCache(directory.getCacheDirectory(), blockingExecutor),
+        new ExecSessions(blockingExecutor));
   }
 }

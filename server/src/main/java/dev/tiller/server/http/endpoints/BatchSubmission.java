@@ -80,11 +80,13 @@ final class BatchSubmission {
     return items
         .get(index)
         .command()
-        .thenCompose(command -> exchange.submitItem(command, index + 1))
-        .handle((result, failure) ->
-            failure == null
-                ? new Item(name, Results.renderJobChange(name, result), null)
-                : new Item(name, null, ProblemException.describeFailure(failure)));
+        .thenCompose(command ->
+            exchange
+                .submitItem(command, index + 1)
+                .thenApply(result -> Results.renderJobChange(command.build(), result)))
+        .handle((change, failure) ->
+            new Item(
+                name, change, failure == null ? null : ProblemException.describeFailure(failure)));
   }
 
   /** A failure that is not the item's own fails the request, which its key makes safe to repeat. */

@@ -4,6 +4,7 @@ import static dev.tiller.core.model.Token.Role.ADMIN;
 import static dev.tiller.core.model.Token.Role.READ;
 
 import com.google.common.primitives.Ints;
+import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.model.Acknowledgement;
 import dev.tiller.client.model.AddServerRequest;
 import dev.tiller.client.model.ClusterActivity;
@@ -12,6 +13,7 @@ import dev.tiller.client.model.Page;
 import dev.tiller.client.model.Repair;
 import dev.tiller.client.model.TransferLeaderRequest;
 import dev.tiller.core.model.AddServer;
+import dev.tiller.core.model.AuditRecord;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.Incident;
 import dev.tiller.core.model.Member;
@@ -130,7 +132,11 @@ public final class ClusterEndpoints {
           long number = 0;
           for (Incident incident : state.getIncidents()) {
             number = Math.max(number + 1, incident.getRecordedAtMs() * 1000);
-            incidents.add(new NumberedIncident(number, incident));
+            String subject = incident.getSubject();
+            if (!subject.startsWith("job:")
+                || exchange.getScope().isJobPermitted(subject.substring(4))) {
+              incidents.add(new NumberedIncident(number, incident));
+            }
           }
           return paging.selectByNumber(
               incidents.stream(),
@@ -175,12 +181,20 @@ public final class ClusterEndpoints {
         Command.newBuilder().setTransferLeader(TransferLeader.newBuilder().setServerId(serverId)));
   }
 
-  /** These commands bypass the controller, so a read checks the token first. */
+  /** These commands bypass the controller, so the audit log records that they were requested. */
   private static CompletableFuture<Acknowledgement> changeMembership(
       Exchange exchange, Command.Builder command) {
-    exchange.refusePredecessor();
+    // Only one of the three is set.
+    int serverId =
+        command.getAddServer().getMember().getId()
+            + command.getRemoveServer().getServerId()
+            + command.getTransferLeader().getServerId();
     return exchange
-        .readState(state -> state)
+        .recordAudit(
+            AuditRecord.newBuilder()
+                .setAction(ApiJson.formatEnum(command.getKindCase()))
+                .setSubject(serverId == 0 ? "" : Integer.toString(serverId))
+                .setDetail("requested"))
         .thenCompose(_ -> Results.submitAndAcknowledge(exchange, command));
   }
 

@@ -7,6 +7,7 @@ import com.google.common.net.HostAndPort;
 import dev.tiller.client.model.Page;
 import dev.tiller.client.model.PrometheusTargetGroup;
 import dev.tiller.client.model.TaskAddress;
+import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.server.http.routing.Exchange;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,10 +58,10 @@ public final class DiscoveryEndpoints {
   private static CompletableFuture<Page<TaskAddress>> listJobAddresses(Exchange exchange) {
     var paging = new Paging(exchange);
     return exchange.readState(
-        state -> countSlots(state, exchange.getPathName()),
+        state -> countSlots(state, exchange.getJobName()),
         state ->
             paging.selectByNumber(
-                Stream.of(JobReadEndpoints.requireJob(state, exchange.getPathName()))
+                Stream.of(JobReadEndpoints.requireJob(state, exchange.getJobName()))
                     .filter(job -> hasTag(job, exchange.findParameter(TAG)))
                     .<TaskEntry.Live>mapMulti(
                         (job, action) -> Discovery.forEachTask(state, job, action)),
@@ -70,7 +72,8 @@ public final class DiscoveryEndpoints {
   /** An absent job gives an empty list, because on an error Prometheus keeps its old targets. */
   private static CompletableFuture<Stream<PrometheusTargetGroup>> listPrometheusTargets(
       Exchange exchange) {
-    String jobName = exchange.findParameter(JOB);
+    String jobName = exchange.findJobName(JOB);
+    Predicate<String> inScope = exchange.getScope().createListFilter();
     String portName = exchange.findParameter(PORT);
     String tag = exchange.findParameter(TAG);
     return exchange.readState(
@@ -79,7 +82,11 @@ public final class DiscoveryEndpoints {
             (jobName == null
                     ? Streams.stream(state.getJobs())
                     : Stream.ofNullable(state.findJob(jobName)))
-                .filter(job -> job.isVisible() && hasPorts(job) && hasTag(job, tag))
+                .filter(job ->
+                    inScope.test(job.name())
+                        && job.isVisible()
+                        && hasPorts(job)
+                        && hasTag(job, tag))
                 .<TaskEntry.Live>mapMulti(
                     (job, action) -> Discovery.forEachTask(state, job, action))
                 .mapMulti((task, action) ->
@@ -122,8 +129,10 @@ public final class DiscoveryEndpoints {
                 new PrometheusTargetGroup(
                     List.of(HostAndPort.fromParts(address.address(), port).toString()),
                     Map.of(
+                        "__meta_tiller_namespace",
+                        Namespaces.getNamespace(jobName),
                         "__meta_tiller_job",
-                        jobName,
+                        Namespaces.getLocalName(jobName),
                         "__meta_tiller_slot",
                         Integer.toString(address.slot()),
                         "__meta_tiller_task_id",

@@ -7,6 +7,7 @@ import dev.tiller.client.Api;
 import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.client.model.Event;
 import dev.tiller.client.model.EventPage;
+import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.server.http.routing.Exchange;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +83,8 @@ public final class EventEndpoints {
       @Nullable String worker,
       int limit,
       long deadlineNanos,
-      Visibility visibility) {
+      Visibility visibility,
+      Predicate<String> inScope) {
 
     /** Returns the matching events of {@code entry}, except for its first {@code skipCount}. */
     List<Event> selectEvents(ClusterState state, EncodedEntry entry, int skipCount) {
@@ -90,9 +93,17 @@ public final class EventEndpoints {
       }
       return EventViews.renderEvents(state, entry.parseEntry(), visibility).stream()
           .skip(skipCount)
-          .filter(event -> job == null || job.equals(event.job()))
+          .filter(this::matchesJob)
           .filter(event -> worker == null || worker.equals(event.worker()))
           .toList();
+    }
+
+    private boolean matchesJob(Event event) {
+      if (event.job() == null || event.namespace() == null) {
+        return job == null;
+      }
+      String name = Namespaces.qualifyName(event.namespace(), event.job());
+      return inScope.test(name) && (job == null || job.equals(name));
     }
 
     /** Spares parsing most of the change log. */
@@ -127,7 +138,7 @@ public final class EventEndpoints {
 
   private CompletableFuture<EventPage> readEvents(Exchange exchange) {
     String after = exchange.findParameter(AFTER);
-    String job = exchange.findParameter(JOB);
+    String job = exchange.findJobName(JOB);
     String worker = exchange.findParameter(WORKER);
     long waitMillis = exchange.getParameter(WAIT, 0L);
     if (waitMillis < 0 || waitMillis > MAX_WAIT_MILLIS) {
@@ -140,14 +151,15 @@ public final class EventEndpoints {
             worker,
             Paging.parseLimit(exchange, Api.MAX_BUFFERED_PAGE_SIZE),
             System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMillis),
-            exchange.getVisibility());
+            exchange.getVisibility(),
+            exchange.getScope().createListFilter());
     if (waitMillis > 0 && !waitPermits.tryAcquire()) {
       throw new ProblemException(
           429, "%d requests are already waiting for events".formatted(MAX_WAITING_REQUESTS));
     }
     return exchange
         .readState(
-            _ -> countRecords(query, after),
+            state -> countRecords(state, query, after),
             state -> after == null ? readLatest(state, query) : readAfter(state, query, after))
         .thenCompose(page -> waitWhileEmpty(exchange, query, page))
         .whenComplete((_, _) -> waitPermits.release(waitMillis > 0 ? 1 : 0));
@@ -166,15 +178,21 @@ public final class EventEndpoints {
         .completeOnTimeout(page.cursor(), POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)
         .thenCompose(cursor ->
             exchange.readLocalState(
-                _ -> countRecords(query, cursor), state -> readAfter(state, query, cursor)))
+                state -> countRecords(state, query, cursor),
+                state -> readAfter(state, query, cursor)))
         .thenCompose(next -> waitWhileEmpty(exchange, query, next));
   }
 
-  /** Without a filter, a read ends at its limit. With one, it may search every retained entry. */
-  private long countRecords(Query query, @Nullable String cursor) {
+  /**
+   * Without a filter or namespaces, a read ends at its limit. With one, it may search every
+   * retained entry.
+   */
+  private long countRecords(ClusterState state, Query query, @Nullable String cursor) {
     long afterSequence = cursor == null ? 0 : Cursor.parse(cursor).getLastCompleteSequence();
     long eventCount = node.getChangeLog().countBytesAfter(afterSequence) / BYTES_PER_EVENT;
-    return query.job() == null && query.worker() == null
+    return query.job() == null
+            && query.worker() == null
+            && state.getNamespaces().getRecordCount() == 0
         ? Math.min(eventCount, query.limit() + MAX_EVENTS_PER_ENTRY)
         : eventCount;
   }

@@ -14,6 +14,7 @@ import dev.tiller.client.model.Page;
 import dev.tiller.core.controller.JobPreview;
 import dev.tiller.core.controller.Submissions;
 import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.PutJob;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.state.ClusterState;
@@ -28,6 +29,7 @@ import dev.tiller.server.http.views.Visibility;
 import dev.tiller.server.jobspec.JobSpecFormatter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The routes that read jobs. */
@@ -77,12 +79,14 @@ public final class JobReadEndpoints {
   private static CompletableFuture<Page<JobSummary>> listJobs(Exchange exchange) {
     var paging = new Paging(exchange);
     String prefix = exchange.getParameter(PREFIX, "");
+    Predicate<String> inScope = exchange.getScope().createListFilter();
     JobType type = exchange.findParameter(TYPE);
     JobStatus status = exchange.findParameter(STATUS);
     return exchange.scanState(state -> {
       Stream<JobState> jobs =
           Streams.stream(state.getJobs())
-              .filter(job -> job.name().startsWith(prefix) && job.isVisible())
+              .filter(job -> inScope.test(job.name()) && job.isVisible())
+              .filter(job -> Namespaces.getLocalName(job.name()).startsWith(prefix))
               .filter(job -> type == null || JobSpecFormatter.formatType(job.getSpec()) == type)
               .filter(job -> status == null || JobViews.getStatus(state, job) == status);
       return paging.selectByName(jobs, JobState::name, job -> JobViews.renderSummary(state, job));
@@ -91,9 +95,9 @@ public final class JobReadEndpoints {
 
   private static CompletableFuture<JobDetail> getJob(Exchange exchange) {
     return exchange.readState(
-        state -> JobViews.estimateDetailCost(requireJob(state, exchange.getPathName())),
+        state -> JobViews.estimateDetailCost(requireJob(state, exchange.getJobName())),
         state -> {
-          JobState job = requireJob(state, exchange.getPathName());
+          JobState job = requireJob(state, exchange.getJobName());
           exchange.setJobVersion(job.job().getVersion());
           return JobViews.renderDetail(
               state, job, exchange.getVisibility(), System.currentTimeMillis());
@@ -105,7 +109,7 @@ public final class JobReadEndpoints {
     return exchange.readState(
         _ -> Exchange.MAX_LOOKUP_RECORD_COUNT,
         state -> {
-          JobState job = requireJob(state, exchange.getPathName());
+          JobState job = requireJob(state, exchange.getJobName());
           return paging.selectByNumber(
               job.versions().stream(),
               version -> -version.getVersion(),
@@ -114,9 +118,7 @@ public final class JobReadEndpoints {
   }
 
   private static CompletableFuture<JobPlan> planJob(Exchange exchange) {
-    PutJob.Builder command =
-        JobSubmissions.parseSubmission(
-            exchange, exchange.getPathName(), exchange.parseBody(JobDefinition.class));
+    PutJob.Builder command = JobSubmissions.parseRequest(exchange);
     // A read token must not make the server contact a host of its choice.
     if (exchange.getVisibility() == Visibility.REDACTED) {
       return previewJob(exchange, command.build());

@@ -1,10 +1,13 @@
 package dev.tiller.server.http.endpoints;
 
+import static dev.tiller.client.json.InvalidFieldException.quoteValue;
+
 import com.google.common.collect.Iterables;
 import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.client.model.JobDefinition;
 import dev.tiller.core.model.AuxiliaryCommand;
 import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.PutJob;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.Variable;
@@ -29,6 +32,19 @@ final class JobSubmissions {
         .thenApply(resolved -> command.setSpec(command.getSpec().toBuilder().setTask(resolved)));
   }
 
+  /** Parses a request whose path and body describe one job. */
+  static PutJob.Builder parseRequest(Exchange exchange) {
+    JobDefinition job = exchange.parseBody(JobDefinition.class);
+    String requested = exchange.getScope().findRequested();
+    if (job.namespace() != null && requested != null && !job.namespace().equals(requested)) {
+      throw new InvalidFieldException(
+          "namespace",
+          "is %s in the body but %s in the URL"
+              .formatted(quoteValue(job.namespace()), quoteValue(requested)));
+    }
+    return parseSubmission(exchange, exchange.getPathName(), job);
+  }
+
   static PutJob.Builder parseSubmission(
       Exchange exchange, @Nullable String name, JobDefinition job) {
     JobSpec spec = JobSpecParser.parseJob(name, job);
@@ -50,7 +66,18 @@ final class JobSubmissions {
     for (int index = 0; index < spec.getTask().getFilesCount(); index++) {
       checkNotRedacted("files[" + index + "].content", spec.getTask().getFiles(index).getContent());
     }
-    return PutJob.newBuilder().setSpec(spec).setKeepCount(job.count() == null);
+    String namespace =
+        job.namespace() == null
+            ? exchange.getScope().getNamespace()
+            : exchange.getScope().checkNamespace(job.namespace());
+    JobSpec.Builder qualified =
+        spec.toBuilder()
+            .setName(Namespaces.qualifyName(namespace, spec.getName()))
+            .clearDependsOn();
+    spec.getDependsOnList()
+        .forEach(
+            dependency -> qualified.addDependsOn(Namespaces.qualifyName(namespace, dependency)));
+    return PutJob.newBuilder().setSpec(qualified).setKeepCount(job.count() == null);
   }
 
   private static void checkNotRedacted(String field, String value) {

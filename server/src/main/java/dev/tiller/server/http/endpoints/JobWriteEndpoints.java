@@ -16,6 +16,7 @@ import dev.tiller.core.model.DispatchJob;
 import dev.tiller.core.model.PromoteJob;
 import dev.tiller.core.model.PutJob;
 import dev.tiller.core.model.RebalanceJob;
+import dev.tiller.core.model.RestartJob;
 import dev.tiller.core.model.RevertJob;
 import dev.tiller.core.model.ScaleJob;
 import dev.tiller.core.model.StopJob;
@@ -66,6 +67,14 @@ public final class JobWriteEndpoints {
             .buildJson(JobChange.class, JobWriteEndpoints::revertJob),
         Route.defineRoute(
                 "POST",
+                "/v1/jobs/{name}/restart",
+                DEPLOY,
+                "restartJob",
+                "Replace a job's tasks by a rollout")
+            .withParameters(EXPECTED_VERSION)
+            .buildJson(JobChange.class, JobWriteEndpoints::restartJob),
+        Route.defineRoute(
+                "POST",
                 "/v1/jobs/{name}/promote",
                 DEPLOY,
                 "promoteJob",
@@ -105,9 +114,7 @@ public final class JobWriteEndpoints {
   }
 
   private static CompletableFuture<JobChange> putJob(Exchange exchange) {
-    PutJob.Builder command =
-        JobSubmissions.parseSubmission(
-            exchange, exchange.getPathName(), exchange.parseBody(JobDefinition.class));
+    PutJob.Builder command = JobSubmissions.parseRequest(exchange);
     copyExpectedVersion(exchange, command::setExpectedVersion);
     return JobSubmissions.resolveImages(command)
         .thenCompose(resolved -> submitChange(exchange, Command.newBuilder().setPutJob(resolved)));
@@ -116,7 +123,7 @@ public final class JobWriteEndpoints {
   private static CompletableFuture<JobChange> stopJob(Exchange exchange) {
     StopJob.Builder command =
         StopJob.newBuilder()
-            .setName(exchange.getPathName())
+            .setName(exchange.getJobName())
             .setPurge(exchange.getParameter(PURGE, false));
     copyExpectedVersion(exchange, command::setExpectedVersion);
     return submitChange(exchange, Command.newBuilder().setStopJob(command));
@@ -129,8 +136,7 @@ public final class JobWriteEndpoints {
             Fields.requirePresent("count", exchange.parseBody(ScaleRequest.class).count()),
             0,
             JobSpecParser.MAX_TASK_COUNT);
-    ScaleJob.Builder command =
-        ScaleJob.newBuilder().setName(exchange.getPathName()).setCount(count);
+    ScaleJob.Builder command = ScaleJob.newBuilder().setName(exchange.getJobName()).setCount(count);
     copyExpectedVersion(exchange, command::setExpectedVersion);
     return submitChange(exchange, Command.newBuilder().setScaleJob(command));
   }
@@ -138,7 +144,7 @@ public final class JobWriteEndpoints {
   private static CompletableFuture<JobChange> revertJob(Exchange exchange) {
     RevertJob.Builder command =
         RevertJob.newBuilder()
-            .setName(exchange.getPathName())
+            .setName(exchange.getJobName())
             .setVersion(
                 Fields.requirePresent(
                     "version", exchange.parseBody(RevertRequest.class).version()));
@@ -146,24 +152,29 @@ public final class JobWriteEndpoints {
     return submitChange(exchange, Command.newBuilder().setRevertJob(command));
   }
 
+  private static CompletableFuture<JobChange> restartJob(Exchange exchange) {
+    RestartJob.Builder command = RestartJob.newBuilder().setName(exchange.getJobName());
+    copyExpectedVersion(exchange, command::setExpectedVersion);
+    return submitChange(exchange, Command.newBuilder().setRestartJob(command));
+  }
+
   private static CompletableFuture<JobChange> promoteJob(Exchange exchange) {
     return submitChange(
         exchange,
-        Command.newBuilder()
-            .setPromoteJob(PromoteJob.newBuilder().setName(exchange.getPathName())));
+        Command.newBuilder().setPromoteJob(PromoteJob.newBuilder().setName(exchange.getJobName())));
   }
 
   private static CompletableFuture<JobChange> rebalanceJob(Exchange exchange) {
     return submitChange(
         exchange,
         Command.newBuilder()
-            .setRebalanceJob(RebalanceJob.newBuilder().setName(exchange.getPathName())));
+            .setRebalanceJob(RebalanceJob.newBuilder().setName(exchange.getJobName())));
   }
 
   private static CompletableFuture<JobChange> dispatchJob(Exchange exchange) {
     DispatchJob command =
         DispatchJob.newBuilder()
-            .setName(exchange.getPathName())
+            .setName(exchange.getJobName())
             .addAllParameters(
                 TaskTemplateParser.parseVariables(
                     "parameters", exchange.parseBody(DispatchRequest.class).parameters()))
@@ -196,7 +207,10 @@ public final class JobWriteEndpoints {
                 Command.newBuilder()
                     .setStopJob(
                         StopJob.newBuilder()
-                            .setName(Fields.parseText("name", name, 256))
+                            .setName(
+                                exchange
+                                    .getScope()
+                                    .qualifyName(Fields.parseText("name", name, 256)))
                             .setPurge(purge))));
   }
 
@@ -204,7 +218,7 @@ public final class JobWriteEndpoints {
       Exchange exchange, Command.Builder command) {
     return exchange
         .submitCommand(command)
-        .thenApply(result -> Results.renderJobChange(exchange.getPathName(), result));
+        .thenApply(result -> Results.renderJobChange(command.build(), result));
   }
 
   private static void copyExpectedVersion(Exchange exchange, LongConsumer setter) {

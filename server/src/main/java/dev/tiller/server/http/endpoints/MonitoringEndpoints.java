@@ -5,17 +5,31 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Suppliers;
+import com.google.common.primitives.Ints;
 import dev.tiller.server.http.routing.Content;
+import dev.tiller.server.http.routing.Exchange;
+import dev.tiller.server.http.routing.Parameter;
 import dev.tiller.server.http.routing.ProblemException;
 import dev.tiller.server.http.routing.Route;
+import dev.tiller.server.http.views.JobMetrics;
+import dev.tiller.server.jobspec.Fields;
 import dev.tiller.server.replica.ServerNode;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** The routes that describe one server, and need no quorum. */
 public final class MonitoringEndpoints {
   private static final Content OK = new Content(Content.TEXT, "ok\n".getBytes(UTF_8));
   private static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
+
+  private static final Parameter<Long> JOB_LIMIT =
+      new Parameter<>(
+          "job_limit",
+          Long.class,
+          "The most jobs that get their own series: 500 by default, and at most 10000.");
+  private static final long DEFAULT_JOB_LIMIT = 500;
+  private static final int MAX_JOB_LIMIT = 10_000;
 
   private MonitoringEndpoints() {}
 
@@ -37,13 +51,25 @@ public final class MonitoringEndpoints {
         Route.defineRoute(
                 "GET", "/metrics", READ, "getMetrics", "Get this server's Prometheus metrics")
             .forMonitoring()
-            .buildContent(
-                Content.TEXT,
-                exchange ->
-                    exchange.runMonitoring(
-                        () -> new Content(PROMETHEUS_TEXT, metrics.get().getBytes(UTF_8)))),
+            .withParameters(JOB_LIMIT)
+            .buildContent(Content.TEXT, exchange -> getMetrics(exchange, node, metrics)),
         Route.defineRoute("GET", "/openapi.json", null, "getOpenApiDocument", "Get this document")
             .buildContent(Content.JSON, exchange -> exchange.runMonitoring(openApi)));
+  }
+
+  private static CompletableFuture<Content> getMetrics(
+      Exchange exchange, ServerNode node, Supplier<String> metrics) {
+    int jobLimit =
+        Fields.requireRange(
+            JOB_LIMIT.name(),
+            Ints.saturatedCast(exchange.getParameter(JOB_LIMIT, DEFAULT_JOB_LIMIT)),
+            0,
+            MAX_JOB_LIMIT);
+    return exchange.runMonitoring(() -> {
+      String jobMetrics =
+          JobMetrics.renderMetrics(node.getLocalState(), exchange.getScope()::isCovered, jobLimit);
+      return new Content(PROMETHEUS_TEXT, (metrics.get() + jobMetrics).getBytes(UTF_8));
+    });
   }
 
   private static Content checkReadiness(ServerNode node) {

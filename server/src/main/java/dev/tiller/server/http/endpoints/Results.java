@@ -3,8 +3,10 @@ package dev.tiller.server.http.endpoints;
 import dev.tiller.client.model.Acknowledgement;
 import dev.tiller.client.model.ChangeOutcome;
 import dev.tiller.client.model.JobChange;
+import dev.tiller.core.controller.Commands;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
+import dev.tiller.core.model.Namespaces;
 import dev.tiller.server.http.routing.Exchange;
 import java.util.concurrent.CompletableFuture;
 
@@ -19,11 +21,14 @@ final class Results {
         .thenApply(result -> new Acknowledgement(getOutcome(result)));
   }
 
-  static JobChange renderJobChange(String name, CommandResult result) {
+  static JobChange renderJobChange(Command command, CommandResult result) {
+    String name =
+        result.getJobName().isEmpty() ? Commands.getJobName(command) : result.getJobName();
     return new JobChange(
-        result.getJobName().isEmpty() ? name : result.getJobName(),
+        Namespaces.getLocalName(name),
         result.getJobVersion(),
-        getOutcome(result));
+        getOutcome(result),
+        Namespaces.getNamespace(name));
   }
 
   private static ChangeOutcome getOutcome(CommandResult result) {

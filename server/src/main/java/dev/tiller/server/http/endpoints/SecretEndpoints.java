@@ -10,6 +10,7 @@ import dev.tiller.client.model.SecretInfo;
 import dev.tiller.client.model.SecretRequest;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.DeleteSecret;
+import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Secret;
 import dev.tiller.server.http.routing.Exchange;
 import dev.tiller.server.http.routing.Paging;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** The routes of secrets. None returns a value. */
 public final class SecretEndpoints {
@@ -50,18 +52,22 @@ public final class SecretEndpoints {
 
   private static CompletableFuture<Page<SecretInfo>> listSecrets(Exchange exchange) {
     var paging = new Paging(exchange);
+    Predicate<String> inScope = exchange.getScope().createListFilter();
     return exchange.readState(
         state -> state.getSecrets().size(),
         state ->
             paging.selectByName(
-                Streams.stream(state.getSecrets()),
+                Streams.stream(state.getSecrets()).filter(secret -> inScope.test(secret.getName())),
                 Secret::getName,
                 SecretEndpoints::renderSecret));
   }
 
   private static SecretInfo renderSecret(Secret secret) {
     return new SecretInfo(
-        secret.getName(), secret.getVersion(), Instant.ofEpochMilli(secret.getUpdatedAtMs()));
+        Namespaces.getLocalName(secret.getName()),
+        secret.getVersion(),
+        Instant.ofEpochMilli(secret.getUpdatedAtMs()),
+        Namespaces.getNamespace(secret.getName()));
   }
 
   private CompletableFuture<Acknowledgement> putSecret(Exchange exchange) {
@@ -88,6 +94,6 @@ public final class SecretEndpoints {
   }
 
   private static String parseName(Exchange exchange) {
-    return Fields.parseName("name", exchange.getPathName());
+    return exchange.getScope().qualifyName(Fields.parseName("name", exchange.getPathName()));
   }
 }

@@ -1,15 +1,20 @@
 package dev.tiller.server.http.endpoints;
 
+import static dev.tiller.core.model.Token.Role.DEPLOY;
 import static dev.tiller.core.model.Token.Role.READ;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Streams;
 import dev.tiller.client.ApiHeaders;
+import dev.tiller.client.model.Acknowledgement;
 import dev.tiller.client.model.Page;
 import dev.tiller.client.model.TaskInfo;
 import dev.tiller.client.model.TaskState;
+import dev.tiller.core.model.Command;
+import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.StopTask;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
@@ -80,7 +85,7 @@ public final class TaskEndpoints {
                 "listJobTasks",
                 "List a job's live and recently stopped tasks, by id")
             .withParameters(STATE, NEWEST_FIRST)
-            .buildPaged(TaskInfo.class, exchange -> listTasks(exchange, exchange.getPathName())),
+            .buildPaged(TaskInfo.class, exchange -> listTasks(exchange, exchange.getJobName())),
         Route.defineRoute(
                 "GET",
                 "/v1/tasks",
@@ -88,10 +93,16 @@ public final class TaskEndpoints {
                 "listTasks",
                 "List live and recently stopped tasks, by id")
             .withParameters(JOB, WORKER, STATE, NEWEST_FIRST)
-            .buildPaged(
-                TaskInfo.class, exchange -> listTasks(exchange, exchange.findParameter(JOB))),
+            .buildPaged(TaskInfo.class, exchange -> listTasks(exchange, exchange.findJobName(JOB))),
         Route.defineRoute("GET", "/v1/tasks/{id}", READ, "getTask", "Get a task")
             .buildJson(TaskInfo.class, this::getTask),
+        Route.defineRoute(
+                "POST",
+                "/v1/tasks/{id}/stop",
+                DEPLOY,
+                "stopTask",
+                "Stop a task, which its job replaces")
+            .buildJson(Acknowledgement.class, this::stopTask),
         Route.defineRoute(
                 "GET", "/v1/tasks/{id}/logs", READ, "readTaskLog", "Read a part of a task's output")
             .withParameters(STREAM, OFFSET)
@@ -104,6 +115,7 @@ public final class TaskEndpoints {
     TaskState taskState = exchange.findParameter(STATE);
     int sign = exchange.getParameter(NEWEST_FIRST, false) ? -1 : 1;
     Visibility visibility = exchange.getVisibility();
+    Predicate<String> inScope = exchange.getScope().createListFilter();
     return exchange.readState(
         state -> countRecords(state, jobName),
         state -> {
@@ -115,7 +127,8 @@ public final class TaskEndpoints {
                   state,
                   job,
                   task ->
-                      (worker == null || task.isOnWorker(worker))
+                      inScope.test(task.jobName())
+                          && (worker == null || task.isOnWorker(worker))
                           && (taskState == null || task.getState() == taskState));
           return paging.selectByNumber(
               tasks, task -> sign * task.getId(), task -> task.renderTask(state, visibility));
@@ -125,7 +138,7 @@ public final class TaskEndpoints {
   private CompletableFuture<TaskInfo> getTask(Exchange exchange) {
     long taskId = exchange.getPathId();
     TaskInfo known = foundTasksById.getIfPresent(taskId);
-    String jobName = known == null ? null : known.job();
+    String jobName = known == null ? null : getJobName(known);
     return exchange.readState(
         state -> countRecords(state, jobName),
         state -> {
@@ -133,7 +146,9 @@ public final class TaskEndpoints {
               streamTasks(
                       state,
                       jobName == null ? null : state.findJob(jobName),
-                      task -> task.getId() == taskId)
+                      task ->
+                          task.getId() == taskId
+                              && exchange.getScope().isJobPermitted(task.jobName()))
                   .findAny()
                   .orElseThrow(() ->
                       new ProblemException(
@@ -159,13 +174,34 @@ public final class TaskEndpoints {
             .setTaskId(taskId)
             .setStderr(exchange.findParameter(STREAM) == OutputStreamName.STDERR)
             .setOffset(exchange.getParameter(OFFSET, 0L));
-    TaskInfo known = foundTasksById.getIfPresent(taskId);
-    return (known == null ? getTask(exchange) : exchange.readState(_ -> known))
-        .thenCompose(task -> {
-          exchange.releasePermit();
-          return logs.readLog(request.setWorkerName(task.worker()).build());
-        })
+    return locateTask(exchange)
+        .thenCompose(task -> logs.readLog(request.setWorkerName(task.worker()).build()))
         .thenApply(TaskEndpoints::renderLog);
+  }
+
+  private CompletableFuture<Acknowledgement> stopTask(Exchange exchange) {
+    return locateTask(exchange)
+        .thenCompose(task ->
+            Results.submitAndAcknowledge(
+                exchange,
+                Command.newBuilder()
+                    .setStopTask(
+                        StopTask.newBuilder()
+                            .setJobName(getJobName(task))
+                            .setSlotIndex(task.slot())
+                            .setTaskId(task.id()))));
+  }
+
+  /** Returns the task of the request's path. Only its job, slot and worker are current. */
+  CompletableFuture<TaskInfo> locateTask(Exchange exchange) {
+    TaskInfo known = foundTasksById.getIfPresent(exchange.getPathId());
+    return known != null && exchange.getScope().isPermitted(known.namespace())
+        ? exchange.readState(_ -> known)
+        : getTask(exchange).whenComplete((_, _) -> exchange.releasePermit());
+  }
+
+  private static String getJobName(TaskInfo task) {
+    return Namespaces.qualifyName(task.namespace(), task.job());
   }
 
   private static Content renderLog(LogChunk chunk) {

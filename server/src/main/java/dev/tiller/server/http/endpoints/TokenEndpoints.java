@@ -12,6 +12,7 @@ import dev.tiller.client.model.TokenInfo;
 import dev.tiller.client.model.TokenRequest;
 import dev.tiller.client.model.TokenRole;
 import dev.tiller.core.model.Command;
+import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.RevokeToken;
 import dev.tiller.core.model.Token;
 import dev.tiller.protocol.tls.Secrets;
@@ -29,6 +30,7 @@ import java.util.regex.Pattern;
 /** The routes of tokens. */
 public final class TokenEndpoints {
   private static final Pattern SECRET = Pattern.compile("[A-Za-z0-9_-]{32,128}");
+  private static final int MAX_NAMESPACE_COUNT = 32;
   private static final Duration MAX_LIFETIME = Duration.ofDays(36_500);
 
   private TokenEndpoints() {}
@@ -58,7 +60,8 @@ public final class TokenEndpoints {
         token.getName(),
         TokenRole.valueOf(token.getRole().name()),
         Instant.ofEpochMilli(token.getCreatedAtMs()),
-        Values.toInstantOrNull(token.getExpiresAtMs()));
+        Values.toInstantOrNull(token.getExpiresAtMs()),
+        listNamespaces(token));
   }
 
   private static CompletableFuture<CreatedToken> createToken(Exchange exchange) {
@@ -75,11 +78,35 @@ public final class TokenEndpoints {
             .setName(Fields.parseName("name", request.name()))
             .setRole(Token.Role.valueOf(Fields.requirePresent("role", request.role()).name()))
             .setExpiresAtMs(parseExpiry(request))
+            .addAllNamespaces(parseNamespaces(request))
             .setHash(Secrets.hashSecret(secret));
     return exchange
         .submitCommand(Command.newBuilder().setPutToken(token))
         .thenApply(
             _ -> new CreatedToken(request.name(), request.role(), request.expiresAt(), secret));
+  }
+
+  private static List<String> listNamespaces(Token token) {
+    if (token.getRole() == Token.Role.JOIN || token.getNamespacesCount() > 0) {
+      return token.getNamespacesList();
+    }
+    return List.of(Namespaces.hasAllNamespaces(token) ? Namespaces.ALL : Namespaces.DEFAULT);
+  }
+
+  private static List<String> parseNamespaces(TokenRequest request) {
+    List<String> names = request.namespaces();
+    boolean all = names == null || names.equals(List.of(Namespaces.ALL));
+    if (request.role() == TokenRole.ADMIN || request.role() == TokenRole.JOIN) {
+      if (!all) {
+        throw new InvalidFieldException("namespaces", "only a read or deploy token can be limited");
+      }
+      return List.of();
+    } else if (names != null && names.isEmpty()) {
+      throw new InvalidFieldException("namespaces", "must not be empty; omit it for all");
+    }
+    return all
+        ? List.of(Namespaces.ALL)
+        : Fields.parseSet("namespaces", names, MAX_NAMESPACE_COUNT, Fields::parseName);
   }
 
   private static long parseExpiry(TokenRequest request) {

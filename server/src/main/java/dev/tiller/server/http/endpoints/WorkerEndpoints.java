@@ -119,7 +119,10 @@ public final class WorkerEndpoints {
         state -> requireWorker(state, exchange.getPathName()).getSlotCount(),
         state ->
             WorkerViews.renderDetail(
-                state, requireWorker(state, exchange.getPathName()), exchange.getVisibility()));
+                state,
+                requireWorker(state, exchange.getPathName()),
+                exchange.getVisibility(),
+                exchange.getScope()::isJobPermitted));
   }
 
   private static CompletableFuture<Acknowledgement> removeWorker(Exchange exchange) {

@@ -3,10 +3,14 @@ package dev.tiller.server.http.routing;
 import static dev.tiller.client.json.InvalidFieldException.findNearestName;
 import static dev.tiller.client.json.InvalidFieldException.quoteValue;
 
+import dev.tiller.client.Api;
 import dev.tiller.client.json.InvalidFieldException;
+import dev.tiller.core.model.AuditRecord;
 import dev.tiller.core.model.BeginBatch;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
+import dev.tiller.core.model.Namespaces;
+import dev.tiller.core.model.RecordAudit;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.server.http.views.Visibility;
 import dev.tiller.server.replica.ServerNode;
@@ -37,6 +41,7 @@ public final class Exchange {
   private final String pathVariable;
   private final MultiMap query;
   private final @Nullable WriteRequest write;
+  private final NamespaceScope scope;
   private final Caller caller;
   private final RequestBody body;
   private final ServerNode node;
@@ -65,11 +70,11 @@ public final class Exchange {
     if (route.role != null) {
       query.names().forEach(this::checkParameterName);
     }
+    scope =
+        new NamespaceScope(
+            caller.token(), route.role == null ? null : findParameter(NamespaceScope.PARAMETER));
     write =
-        route.isWrite()
-            ? new WriteRequest(
-                caller, request.headers(), route.hasJobInPath() ? pathVariable : null)
-            : null;
+        route.isWrite() ? new WriteRequest(caller, request.headers(), route.hasJobInPath()) : null;
     Map<String, String> sortedQuery = new TreeMap<>();
     query.forEach(parameter -> sortedQuery.put(parameter.getKey(), parameter.getValue()));
     addToRequestHash(List.of(route.operationId, pathVariable, sortedQuery));
@@ -78,6 +83,21 @@ public final class Exchange {
   /** Returns the decoded "{name}" of the route's path. */
   public String getPathName() {
     return pathVariable;
+  }
+
+  /** Returns the state's name for the job of the route's path, in the request's namespace. */
+  public String getJobName() {
+    return scope.qualifyName(pathVariable);
+  }
+
+  /** Like {@link #getJobName}, for the job that {@code parameter} names. */
+  public @Nullable String findJobName(Parameter<String> parameter) {
+    String name = findParameter(parameter);
+    return name == null ? null : scope.qualifyName(name);
+  }
+
+  public NamespaceScope getScope() {
+    return scope;
   }
 
   public long getPathId() {
@@ -113,6 +133,11 @@ public final class Exchange {
     if (write != null) {
       write.addToHash(part);
     }
+  }
+
+  /** Returns a name that only a repeat of this write has too. */
+  public String createRequestId() {
+    return Objects.requireNonNull(write).createRequestId();
   }
 
   /** Gives the response an ETag. */
@@ -239,16 +264,28 @@ public final class Exchange {
 
   /** Submits an item of a batch. {@code itemNumber} counts from 1, and gives it its own key. */
   public CompletableFuture<CommandResult> submitItem(Command.Builder command, int itemNumber) {
+    String namespace =
+        Api.isNamespaced(route.path)
+            ? Objects.requireNonNullElse(scope.findRequested(), Namespaces.DEFAULT)
+            : "";
+    command.setAudit(
+        AuditRecords.describeCommand(command.build(), namespace, pathVariable)
+            .setTokenName(caller.token().getName()));
     return node.submitCommand(
             Objects.requireNonNull(write).completeCommand(command, itemNumber).build())
         .thenApplyAsync(ProblemException::requireSuccess, eventLoop);
   }
 
-  /** For a write that the controller does not decide, and so cannot order. */
-  public void refusePredecessor() {
+  /**
+   * For a change that the controller does not decide, and so cannot order: checks the token and
+   * records {@code audit}, before the change is made.
+   */
+  public CompletableFuture<?> recordAudit(AuditRecord.Builder audit) {
     if (Objects.requireNonNull(write).hasPredecessor()) {
       throw new InvalidFieldException("Tiller-After", "does not apply to this request");
     }
+    return submitItem(
+        Command.newBuilder().setRecordAudit(RecordAudit.getDefaultInstance()).setAudit(audit), 1);
   }
 
   private static MultiMap parseQuery(HttpServerRequest request) {

@@ -125,6 +125,8 @@ public final class OpenApiDocument {
     Class<?> raw = type.getRawClass();
     if (raw == String.class) {
       return createSchema("string");
+    } else if (raw == byte[].class) {
+      return createSchema("string").put("format", "byte");
     } else if (raw == Instant.class) {
       return createSchema("string").put("format", "date-time");
     } else if (raw == boolean.class || raw == Boolean.class) {

@@ -21,7 +21,7 @@ public final class Paging {
           "limit",
           Long.class,
           "The most items to return: 1000 by default, and at most 250000, or 10000 events.");
-  static final Parameter<String> PAGE_TOKEN =
+  public static final Parameter<String> PAGE_TOKEN =
       new Parameter<>("page_token", String.class, "The next_page_token of the previous page.");
 
   private static final long DEFAULT_LIMIT = 1000;
@@ -43,6 +43,15 @@ public final class Paging {
     return (int) requested;
   }
 
+  /** Returns the page token of a list whose keys are numbers. */
+  public static @Nullable Long findLastNumber(Exchange exchange) {
+    return parseNumber(exchange.findParameter(PAGE_TOKEN));
+  }
+
+  private static @Nullable Long parseNumber(@Nullable String token) {
+    return token == null ? null : Parameter.parseLong(PAGE_TOKEN.name(), token);
+  }
+
   /** Orders {@code records} by their unique name, and renders only those on the page. */
   public <R, T> Page<T> selectByName(
       Stream<R> records, Function<R, String> getName, Function<R, T> render) {
@@ -51,8 +60,7 @@ public final class Paging {
 
   public <R, T> Page<T> selectByNumber(
       Stream<R> records, ToLongFunction<R> getNumber, Function<R, T> render) {
-    Long lastNumber = pageToken == null ? null : Parameter.parseLong(PAGE_TOKEN.name(), pageToken);
-    return selectPage(records, getNumber::applyAsLong, lastNumber, render);
+    return selectPage(records, getNumber::applyAsLong, parseNumber(pageToken), render);
   }
 
   /** Renders each item only while it is encoded, so a garbage collection has little to copy. */

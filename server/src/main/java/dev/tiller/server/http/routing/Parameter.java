@@ -4,10 +4,12 @@ import static dev.tiller.client.json.InvalidFieldException.quoteValue;
 
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.json.InvalidFieldException;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.Arrays;
 import java.util.List;
 
-/** A query parameter, of type String, Long, Boolean or an enum. */
+/** A query parameter, of type String, Long, Instant, Boolean or an enum. */
 public record Parameter<T>(String name, Class<T> type, String description) {
 
   T parseValue(String text) {
@@ -16,6 +18,9 @@ public record Parameter<T>(String name, Class<T> type, String description) {
     }
     if (type == Long.class) {
       return type.cast(parseLong(name, text));
+    }
+    if (type == Instant.class) {
+      return type.cast(parseTime(text));
     }
     List<?> values =
         type == Boolean.class ? List.of(true, false) : Arrays.asList(type.getEnumConstants());
@@ -28,6 +33,15 @@ public record Parameter<T>(String name, Class<T> type, String description) {
         name,
         "expected one of %s, found %s"
             .formatted(ApiJson.MAPPER.writeValueAsString(values), quoteValue(text)));
+  }
+
+  private Instant parseTime(String text) {
+    try {
+      return Instant.ofEpochMilli(Instant.parse(text).toEpochMilli());
+    } catch (DateTimeParseException | ArithmeticException _) {
+      throw new InvalidFieldException(
+          name, "expected a time such as 2030-01-31T12:00:00Z, found " + quoteValue(text));
+    }
   }
 
   static long parseLong(String name, String text) {

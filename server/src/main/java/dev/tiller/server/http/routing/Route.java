@@ -1,6 +1,7 @@
 package dev.tiller.server.http.routing;
 
 import com.google.common.base.Splitter;
+import dev.tiller.client.Api;
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.model.Page;
 import dev.tiller.core.model.Token;
@@ -35,6 +36,9 @@ public final class Route {
     this.operationId = builder.operationId;
     this.summary = builder.summary;
     this.role = builder.role;
+    if (Api.isNamespaced(path)) {
+      builder.withParameters(NamespaceScope.PARAMETER);
+    }
     this.parameters = List.copyOf(builder.parameters);
     this.bodyReader =
         builder.bodyType == null ? null : ApiJson.createStrictReader(builder.bodyType);

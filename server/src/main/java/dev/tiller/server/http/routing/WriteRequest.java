@@ -9,6 +9,7 @@ import com.google.common.primitives.Longs;
 import dev.tiller.client.ApiHeaders;
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.json.InvalidFieldException;
+import dev.tiller.core.controller.Commands;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.IdempotencyKey;
 import dev.tiller.core.model.Precondition;
@@ -16,6 +17,7 @@ import io.vertx.core.MultiMap;
 import io.vertx.core.http.HttpHeaders;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
 import org.apache.commons.lang3.StringUtils;
@@ -39,20 +41,26 @@ final class WriteRequest {
   private final List<Object> hashedParts = new ArrayList<>();
   private @Nullable Long requestHash;
 
-  /** {@code jobName} is that of the one job that the request changes, or null. */
-  WriteRequest(Caller caller, MultiMap headers, @Nullable String jobName) {
+  WriteRequest(Caller caller, MultiMap headers, boolean changesOneJob) {
     this.caller = caller;
     this.idempotencyKey = parseKey(headers, ApiHeaders.IDEMPOTENCY_KEY, "Idempotency-Key");
     this.predecessorKey = parseKey(headers, ApiHeaders.PREDECESSOR, "Tiller-After");
     if (predecessorKey != null && predecessorKey.equals(idempotencyKey)) {
       throw new InvalidFieldException("Tiller-After", "must differ from Idempotency-Key");
     }
-    this.precondition = parsePrecondition(headers, jobName);
+    this.precondition = parsePrecondition(headers, changesOneJob);
     hashedParts.add(precondition == null ? "" : precondition.toByteArray());
   }
 
   boolean hasKeyOrPredecessor() {
     return idempotencyKey != null || predecessorKey != null;
+  }
+
+  /** Returns a name that only a repeat of this request has too. */
+  String createRequestId() {
+    IdempotencyKey key =
+        hashKey(idempotencyKey == null ? UUID.randomUUID().toString() : idempotencyKey, -1);
+    return HexFormat.of().toHexDigits(key.getHigh()) + HexFormat.of().toHexDigits(key.getLow());
   }
 
   boolean hasPredecessor() {
@@ -74,7 +82,10 @@ final class WriteRequest {
     if (predecessorKey != null && itemNumber == 0) {
       command.setPredecessorKey(hashKey(predecessorKey, 0));
     }
-    return precondition == null ? command : command.setPrecondition(precondition);
+    return precondition == null
+        ? command
+        : command.setPrecondition(
+            precondition.toBuilder().setJobName(Commands.getJobName(command.build())));
   }
 
   /**
@@ -111,17 +122,16 @@ final class WriteRequest {
     return key;
   }
 
-  private static @Nullable Precondition parsePrecondition(
-      MultiMap headers, @Nullable String jobName) {
+  private static @Nullable Precondition parsePrecondition(MultiMap headers, boolean changesOneJob) {
     List<String> ifMatch = headers.getAll(HttpHeaders.IF_MATCH);
     List<String> ifNoneMatch = headers.getAll(HttpHeaders.IF_NONE_MATCH);
     if (ifMatch.isEmpty() && ifNoneMatch.isEmpty()) {
       return null;
-    } else if (jobName == null) {
+    } else if (!changesOneJob) {
       throw new ProblemException(
           412, "If-Match and If-None-Match apply only to a change of one job");
     }
-    Precondition.Builder precondition = Precondition.newBuilder().setJobName(jobName);
+    Precondition.Builder precondition = Precondition.newBuilder();
     if (!ifMatch.isEmpty()) {
       precondition.setIfMatch(parseTags(String.join(",", ifMatch)));
     }

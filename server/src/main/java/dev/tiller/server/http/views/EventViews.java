@@ -11,6 +11,7 @@ import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Member;
+import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
@@ -231,7 +232,16 @@ public final class EventViews {
       @Nullable Long taskId,
       @Nullable String worker,
       String message) {
-    events.add(new Event(sequence + "-" + events.size(), time, type, job, taskId, worker, message));
+    events.add(
+        new Event(
+            sequence + "-" + events.size(),
+            time,
+            type,
+            job == null ? null : Namespaces.getLocalName(job),
+            taskId,
+            worker,
+            message,
+            job == null ? null : Namespaces.getNamespace(job)));
   }
 
   private static @Nullable String removePrefix(String text, String prefix) {

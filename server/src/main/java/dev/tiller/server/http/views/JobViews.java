@@ -21,6 +21,7 @@ import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.JobVersion;
+import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
@@ -72,7 +73,7 @@ public final class JobViews {
     JobStatus status = getStatus(state, job);
     var counts = job.getSummary();
     return new JobSummary(
-        job.name(),
+        Namespaces.getLocalName(job.name()),
         JobSpecFormatter.formatType(spec),
         status,
         job.job().getVersion(),
@@ -94,7 +95,8 @@ public final class JobViews {
         CrashLoops.findReason(job),
         job.job().getRebalanceSequence() != 0 && !job.job().getStopped()
             ? renderRebalance(state, job)
-            : null);
+            : null,
+        Namespaces.getNamespace(job.name()));
   }
 
   /** Returns the cost of {@link #renderDetail}, in rendered records. */
@@ -116,7 +118,7 @@ public final class JobViews {
         JobSpecFormatter.formatJob(visibility.filterSpec(state.unpackSpec(job.getSpec()))),
         zeroToNull(record.getStableVersion()),
         nextLaunchMillis == Long.MAX_VALUE ? null : Instant.ofEpochMilli(nextLaunchMillis),
-        emptyToNull(record.getLastChild()),
+        emptyToNull(Namespaces.getLocalName(record.getLastChild())),
         toInstantOrNull(record.getFinishedAtMs()));
   }
 
@@ -135,7 +137,9 @@ public final class JobViews {
             : JobSpecFormatter.listChanges(
                 state.unpackSpec(job.versions().get(index - 1).getSpec()),
                 spec,
-                visibility::filterSpec));
+                visibility::filterSpec),
+        emptyToNull(version.getTokenName()),
+        spec.getRestartId() == version.getVersion());
   }
 
   public static JobPlan renderPlan(
@@ -143,7 +147,7 @@ public final class JobViews {
     JobState current = state.findVisibleJob(spec.getName());
     int placedCount = preview.createdCount() + preview.replacedCount() + preview.unchangedCount();
     return new JobPlan(
-        spec.getName(),
+        Namespaces.getLocalName(spec.getName()),
         current == null ? 0 : current.job().getVersion(),
         JobSpecFormatter.listChanges(
             current == null ? null : state.unpackSpec(current.getSpec()),
@@ -158,7 +162,8 @@ public final class JobViews {
         emptyToNull(preview.blockedReason()),
         preview.taskCountsByWorker().entrySet().stream()
             .map(entry -> new JobPlan.Placement(entry.getKey(), entry.getValue()))
-            .toList());
+            .toList(),
+        Namespaces.getNamespace(spec.getName()));
   }
 
   private static boolean isHeld(ClusterState state, JobState job) {
@@ -166,7 +171,7 @@ public final class JobViews {
         && (job.getSpec().getType() == JobType.SYSTEM || job.getSpec().getCount() > 0);
   }
 
-  private static int getSlotCount(JobState job) {
+  static int getSlotCount(JobState job) {
     return job.getSpec().getType() == JobType.SYSTEM
         ? job.slots().size()
         : job.getSpec().getCount();

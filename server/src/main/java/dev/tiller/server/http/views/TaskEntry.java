@@ -7,6 +7,7 @@ import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.model.TaskInfo;
 import dev.tiller.client.model.TaskState;
 import dev.tiller.core.model.JobVersion;
+import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
@@ -83,7 +84,7 @@ public sealed interface TaskEntry {
     public TaskInfo renderTask(ClusterState state, Visibility visibility) {
       return new TaskInfo(
           task.getId(),
-          jobName,
+          Namespaces.getLocalName(jobName),
           slot.getIndex(),
           task.getJobVersion(),
           getWorkerName(state, task.getWorkerId(), task.getId()),
@@ -95,7 +96,8 @@ public sealed interface TaskEntry {
           Slots.isStopping(task) ? ApiJson.formatEnum(task.getStopReason()) : null,
           null,
           emptyToNull(task.getActivity()),
-          slot.getFailureCount());
+          slot.getFailureCount(),
+          Namespaces.getNamespace(jobName));
     }
 
     public Map<String, Integer> getPorts(ClusterState state) {
@@ -135,7 +137,7 @@ public sealed interface TaskEntry {
       boolean hasExitCode = end.getExitCode() != 0 || end.getReason() == StopReason.COMPLETED;
       return new TaskInfo(
           end.getTaskId(),
-          jobName,
+          Namespaces.getLocalName(jobName),
           slotIndex,
           end.getJobVersion(),
           getWorkerName(state, end.getWorkerId(), end.getTaskId()),
@@ -147,7 +149,8 @@ public sealed interface TaskEntry {
           ApiJson.formatEnum(end.getReason()),
           hasExitCode ? end.getExitCode() : null,
           emptyToNull(visibility.filterDetail(end)),
-          failureCount);
+          failureCount,
+          Namespaces.getNamespace(jobName));
     }
   }
 }

@@ -7,6 +7,7 @@ import dev.tiller.client.model.WorkerFault;
 import dev.tiller.client.model.WorkerStatus;
 import dev.tiller.client.model.WorkerSummary;
 import dev.tiller.core.controller.WaitReasons;
+import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.model.WorkerInfo;
@@ -20,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Renders workers. */
@@ -52,9 +54,13 @@ public final class WorkerViews {
   }
 
   public static WorkerDetail renderDetail(
-      ClusterState state, WorkerState worker, Visibility visibility) {
+      ClusterState state,
+      WorkerState worker,
+      Visibility visibility,
+      Predicate<String> isJobPermitted) {
     List<TaskEntry.Live> tasks =
         worker.slots().stream()
+            .filter(assigned -> isJobPermitted.test(assigned.jobName()))
             .flatMap(assigned ->
                 Slots.getLiveTasks(assigned.slot()).stream()
                     .map(task -> new TaskEntry.Live(assigned.jobName(), assigned.slot(), task)))
@@ -67,7 +73,7 @@ public final class WorkerViews {
                 .map(task ->
                     new BlockingTask(
                         task.getId(),
-                        task.jobName(),
+                        Namespaces.getLocalName(task.jobName()),
                         task.slot().getIndex(),
                         explainBlocking(state, worker, task, reasonsByJob)))
                 .toList()

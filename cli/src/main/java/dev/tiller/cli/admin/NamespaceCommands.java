@@ -1,0 +1,76 @@
+package dev.tiller.cli.admin;
+
+import dev.tiller.cli.support.ClientOptions;
+import dev.tiller.cli.support.Formats;
+import dev.tiller.cli.support.Output;
+import dev.tiller.cli.support.Table;
+import dev.tiller.client.Api;
+import dev.tiller.client.model.Acknowledgement;
+import dev.tiller.client.model.ChangeOutcome;
+import dev.tiller.client.model.NamespaceDefinition;
+import dev.tiller.client.model.NamespaceDefinition.Amounts;
+import dev.tiller.client.model.NamespaceInfo;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code tiller namespace}. */
+@Command(
+    name = "namespace",
+    description = "Manage namespaces and their limits.",
+    synopsisSubcommandLabel = "COMMAND",
+    addMethodSubcommands = false)
+public final class NamespaceCommands {
+
+  @Command(
+      name = "put",
+      description = "Create a namespace, or replace its limits. An omitted limit is removed.")
+  void putNamespace(
+      @Parameters(paramLabel = "NAME") String name,
+      @Option(names = "--cpu", paramLabel = "CORES", description = "The CPU quota, such as 64.")
+          @Nullable String cpu,
+      @Option(
+              names = "--memory",
+              paramLabel = "SIZE",
+              description = "The memory quota, such as 256GiB.")
+          @Nullable String memory,
+      @Option(
+              names = "--max-priority",
+              paramLabel = "N",
+              description = "The highest priority of a job.")
+          @Nullable Integer maxPriority,
+      @Mixin ClientOptions client,
+      @Mixin Output output) {
+    Acknowledgement result =
+        client.execute(
+            Api.putNamespace(name, new NamespaceDefinition(new Amounts(cpu, memory), maxPriority)));
+    output.printMessage(result, name + ": " + Formats.formatValue(result.outcome()));
+  }
+
+  @Command(name = "list", description = "List namespaces, with their usage and limits.")
+  void listNamespaces(@Mixin ClientOptions client, @Mixin Output output) {
+    output.printRows(
+        client.listAll(Api.listNamespaces()),
+        new Table<NamespaceInfo>()
+            .addColumn("Name", NamespaceInfo::name)
+            .addColumn("Jobs", NamespaceInfo::jobCount)
+            .addColumn("CPU", row -> row.usage().cpu())
+            .addColumn("CPU quota", row -> row.quota() == null ? null : row.quota().cpu())
+            .addColumn("Memory", row -> row.usage().memory())
+            .addColumn("Memory quota", row -> row.quota() == null ? null : row.quota().memory())
+            .addColumn("Max priority", NamespaceInfo::maxPriority));
+  }
+
+  @Command(name = "delete", description = "Delete a namespace that has no job.")
+  void deleteNamespace(
+      @Parameters(paramLabel = "NAME") String name,
+      @Mixin ClientOptions client,
+      @Mixin Output output) {
+    Acknowledgement result = client.execute(Api.deleteNamespace(name));
+    output.printMessage(
+        result,
+        name + (result.outcome() == ChangeOutcome.UNCHANGED ? ": does not exist" : ": deleted"));
+  }
+}

@@ -1,0 +1,41 @@
+package dev.tiller.client.model;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts a command in a task, or continues its {@code session}. Offsets count the bytes of a stream
+ * from its start, so that a repeated request has no further effect.
+ *
+ * @param keepStdinOpen at the start: later requests send input
+ * @param stdinOffset if present, the request only sends {@code stdin}, and returns no output
+ * @param kill ends the command
+ */
+@SuppressWarnings("ArrayRecordComponent") // Only encoded; never compared.
+public record ExecRequest(
+    @Nullable List<String> command,
+    @Nullable Boolean keepStdinOpen,
+    @Nullable String session,
+    @Nullable Long stdoutOffset,
+    @Nullable Long stderrOffset,
+    @Nullable Long stdinOffset,
+    byte @Nullable [] stdin,
+    @Nullable Boolean closeStdin,
+    @Nullable Boolean kill) {
+
+  public static ExecRequest startCommand(List<String> command, boolean keepStdinOpen) {
+    return new ExecRequest(command, keepStdinOpen, null, null, null, null, null, null, null);
+  }
+
+  public static ExecRequest readOutput(String session, long stdoutOffset, long stderrOffset) {
+    return new ExecRequest(null, null, session, stdoutOffset, stderrOffset, null, null, null, null);
+  }
+
+  public static ExecRequest sendInput(String session, long offset, byte[] data, boolean close) {
+    return new ExecRequest(null, null, session, null, null, offset, data, close, null);
+  }
+
+  public static ExecRequest killCommand(String session) {
+    return new ExecRequest(null, null, session, null, null, null, null, null, true);
+  }
+}

@@ -1,0 +1,133 @@
+package dev.tiller.server.http.endpoints;
+
+import static dev.tiller.core.model.Token.Role.DEPLOY;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.client.json.InvalidFieldException;
+import dev.tiller.client.model.ExecRequest;
+import dev.tiller.client.model.ExecResponse;
+import dev.tiller.client.model.TaskInfo;
+import dev.tiller.core.model.AuditRecord;
+import dev.tiller.protocol.wire.ExecInput;
+import dev.tiller.protocol.wire.ExecOutput;
+import dev.tiller.protocol.wire.LogChunk;
+import dev.tiller.protocol.wire.LogRequest;
+import dev.tiller.server.http.routing.Exchange;
+import dev.tiller.server.http.routing.ProblemException;
+import dev.tiller.server.http.routing.Route;
+import dev.tiller.server.jobspec.Fields;
+import dev.tiller.server.network.TaskLogSource;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The route that runs commands in tasks. The worker holds the session, so each of its requests may
+ * go to another server.
+ */
+public final class ExecEndpoints {
+  private static final int MAX_INPUT_BYTES = 128 << 10;
+  private static final int MAX_ARGUMENT_COUNT = 1024;
+
+  private final TaskEndpoints tasks;
+  private final TaskLogSource workers;
+
+  public ExecEndpoints(TaskEndpoints tasks, TaskLogSource workers) {
+    this.tasks = tasks;
+    this.workers = workers;
+  }
+
+  public List<Route> createRoutes() {
+    return List.of(
+        Route.defineRoute(
+                "POST",
+                "/v1/tasks/{id}/exec",
+                DEPLOY,
+                "execInTask",
+                "Start or continue a command in a task")
+            .withBody(ExecRequest.class)
+            .buildJson(ExecResponse.class, this::execInTask));
+  }
+
+  private CompletableFuture<ExecResponse> execInTask(Exchange exchange) {
+    ExecInput input = parseInput(exchange);
+    return tasks
+        .locateTask(exchange)
+        .thenCompose(task -> recordStart(exchange, task, input).thenApply(_ -> task))
+        .thenCompose(task ->
+            workers.readLog(
+                LogRequest.newBuilder()
+                    .setTaskId(task.id())
+                    .setWorkerName(task.worker())
+                    .setExec(input)
+                    .build()))
+        .thenApply(reply -> renderOutput(input, reply));
+  }
+
+  private static ExecInput parseInput(Exchange exchange) {
+    ExecRequest request = exchange.parseBody(ExecRequest.class);
+    List<String> command =
+        Fields.parseList(
+            "command",
+            request.command(),
+            MAX_ARGUMENT_COUNT,
+            (field, argument) -> Fields.parseText(field, argument, MAX_INPUT_BYTES));
+    boolean start = request.session() == null;
+    if (start == command.isEmpty()) {
+      throw new InvalidFieldException("command", "exactly one of command and session is required");
+    }
+    boolean kill = requireNonNullElse(request.kill(), false);
+    ExecInput input =
+        ExecInput.newBuilder()
+            .setSessionId(
+                start ? exchange.createRequestId() : Fields.parseName("session", request.session()))
+            .addAllCommand(command)
+            .setStdinOffset(requireNonNullElse(request.stdinOffset(), 0L))
+            .setStdin(
+                request.stdin() == null ? ByteString.EMPTY : ByteString.copyFrom(request.stdin()))
+            .setCloseStdin(
+                start
+                    ? !requireNonNullElse(request.keepStdinOpen(), false)
+                    : requireNonNullElse(request.closeStdin(), false))
+            .setReadOutput(request.stdinOffset() == null && !kill)
+            .setStdoutOffset(requireNonNullElse(request.stdoutOffset(), 0L))
+            .setStderrOffset(requireNonNullElse(request.stderrOffset(), 0L))
+            .setKill(kill)
+            .build();
+    if (input.getSerializedSize() > MAX_INPUT_BYTES) {
+      throw new InvalidFieldException(
+          "", "command and stdin must not exceed %d bytes".formatted(MAX_INPUT_BYTES));
+    }
+    return input;
+  }
+
+  /** The arguments are not recorded, because a read token sees the audit log. */
+  private static CompletableFuture<?> recordStart(
+      Exchange exchange, TaskInfo task, ExecInput input) {
+    return input.getCommandCount() == 0
+        ? CompletableFuture.completedFuture(true)
+        : exchange.recordAudit(
+            AuditRecord.newBuilder()
+                .setAction("exec_task")
+                .setNamespace(task.namespace())
+                .setSubject(task.job())
+                .setDetail("task=%d program=%s".formatted(task.id(), input.getCommand(0))));
+  }
+
+  private static ExecResponse renderOutput(ExecInput input, LogChunk reply) {
+    if (!reply.getError().isEmpty()) {
+      throw new ProblemException(502, reply.getError(), TaskLogSource.isTimeout(reply));
+    } else if (!reply.hasExec()) {
+      throw new ProblemException(
+          502,
+          "the task's worker cannot run commands: it is simulated, or its supervisor is of an older release");
+    }
+    ExecOutput output = reply.getExec();
+    return new ExecResponse(
+        input.getSessionId(),
+        output.getStdout().toByteArray(),
+        output.getStderr().toByteArray(),
+        output.getStdinOffset(),
+        output.hasExitCode() ? output.getExitCode() : null);
+  }
+}

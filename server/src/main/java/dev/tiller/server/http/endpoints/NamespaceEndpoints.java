@@ -1,0 +1,132 @@
+package dev.tiller.server.http.endpoints;
+
+import static dev.tiller.core.model.Token.Role.ADMIN;
+import static dev.tiller.core.model.Token.Role.READ;
+
+import dev.tiller.client.model.Acknowledgement;
+import dev.tiller.client.model.NamespaceDefinition;
+import dev.tiller.client.model.NamespaceDefinition.Amounts;
+import dev.tiller.client.model.NamespaceInfo;
+import dev.tiller.client.model.Page;
+import dev.tiller.core.model.Command;
+import dev.tiller.core.model.DeleteNamespace;
+import dev.tiller.core.model.Namespace;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.NamespaceUsage;
+import dev.tiller.server.http.routing.Exchange;
+import dev.tiller.server.http.routing.Paging;
+import dev.tiller.server.http.routing.ProblemException;
+import dev.tiller.server.http.routing.Route;
+import dev.tiller.server.jobspec.Fields;
+import dev.tiller.server.jobspec.Units;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The routes of namespaces. */
+public final class NamespaceEndpoints {
+  private static final long MAX_QUOTA_CORES = 1_000_000_000;
+  private static final long MAX_QUOTA_TIB = 1_000_000;
+
+  private NamespaceEndpoints() {}
+
+  public static List<Route> createRoutes() {
+    return List.of(
+        Route.defineRoute(
+                "GET",
+                "/v1/namespaces",
+                READ,
+                "listNamespaces",
+                "List the token's namespaces by name")
+            .buildPaged(NamespaceInfo.class, NamespaceEndpoints::listNamespaces),
+        Route.defineRoute(
+                "GET",
+                "/v1/namespaces/{name}",
+                READ,
+                "getNamespace",
+                "Get a namespace's limits and usage")
+            .buildJson(NamespaceInfo.class, NamespaceEndpoints::getNamespace),
+        Route.defineRoute(
+                "PUT",
+                "/v1/namespaces/{name}",
+                ADMIN,
+                "putNamespace",
+                "Create a namespace, or replace its limits")
+            .withBody(NamespaceDefinition.class)
+            .buildJson(Acknowledgement.class, NamespaceEndpoints::putNamespace),
+        Route.defineRoute(
+                "DELETE",
+                "/v1/namespaces/{name}",
+                ADMIN,
+                "deleteNamespace",
+                "Delete a namespace that has no job")
+            .buildJson(Acknowledgement.class, NamespaceEndpoints::deleteNamespace));
+  }
+
+  private static CompletableFuture<Page<NamespaceInfo>> listNamespaces(Exchange exchange) {
+    var paging = new Paging(exchange);
+    return exchange.readState(
+        state -> state.getNamespaces().getRecordCount(),
+        state ->
+            paging.selectByName(
+                state.getNamespaces().listNamespaces().stream()
+                    .filter(namespace -> exchange.getScope().isPermitted(namespace.getName())),
+                Namespace::getName,
+                namespace -> renderNamespace(state, namespace)));
+  }
+
+  private static CompletableFuture<NamespaceInfo> getNamespace(Exchange exchange) {
+    String name = exchange.getScope().checkNamespace(exchange.getPathName());
+    return exchange.readState(state -> {
+      Namespace namespace = state.getNamespaces().findNamespace(name);
+      if (namespace == null) {
+        throw ProblemException.createNotFound("namespace", name);
+      }
+      return renderNamespace(state, namespace);
+    });
+  }
+
+  private static NamespaceInfo renderNamespace(ClusterState state, Namespace namespace) {
+    NamespaceUsage usage = state.getNamespaces().getUsage(namespace.getName());
+    int workerCount = state.getWorkers().size();
+    var quota =
+        new Amounts(
+            namespace.hasQuotaCpuMillis() ? Units.formatCpu(namespace.getQuotaCpuMillis()) : null,
+            namespace.hasQuotaMemoryMib()
+                ? Units.formatMemory(namespace.getQuotaMemoryMib())
+                : null);
+    return new NamespaceInfo(
+        namespace.getName(),
+        quota.cpu() == null && quota.memory() == null ? null : quota,
+        namespace.hasMaxPriority() ? namespace.getMaxPriority() : null,
+        usage.jobCount(),
+        new Amounts(
+            Units.formatCpu(usage.getTotalCpuMillis(workerCount)),
+            Units.formatMemory(usage.getTotalMemoryMib(workerCount))));
+  }
+
+  private static CompletableFuture<Acknowledgement> putNamespace(Exchange exchange) {
+    NamespaceDefinition definition = exchange.parseBody(NamespaceDefinition.class);
+    Namespace.Builder namespace =
+        Namespace.newBuilder().setName(Fields.parseName("name", exchange.getPathName()));
+    Amounts quota = definition.quota();
+    if (quota != null && quota.cpu() != null) {
+      namespace.setQuotaCpuMillis(Units.parseCpu("quota.cpu", quota.cpu(), 0, MAX_QUOTA_CORES));
+    }
+    if (quota != null && quota.memory() != null) {
+      namespace.setQuotaMemoryMib(
+          Units.parseMemory("quota.memory", quota.memory(), 0, MAX_QUOTA_TIB));
+    }
+    if (definition.maxPriority() != null) {
+      namespace.setMaxPriority(
+          Fields.requireRange("max_priority", definition.maxPriority(), 0, 1000));
+    }
+    return Results.submitAndAcknowledge(exchange, Command.newBuilder().setPutNamespace(namespace));
+  }
+
+  private static CompletableFuture<Acknowledgement> deleteNamespace(Exchange exchange) {
+    return Results.submitAndAcknowledge(
+        exchange,
+        Command.newBuilder()
+            .setDeleteNamespace(DeleteNamespace.newBuilder().setName(exchange.getPathName())));
+  }
+}

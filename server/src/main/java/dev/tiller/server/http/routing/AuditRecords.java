@@ -1,0 +1,73 @@
+package dev.tiller.server.http.routing;
+
+import dev.tiller.client.json.ApiJson;
+import dev.tiller.core.controller.Commands;
+import dev.tiller.core.model.AuditRecord;
+import dev.tiller.core.model.Command;
+import dev.tiller.core.model.Namespace;
+import dev.tiller.core.model.Namespaces;
+import dev.tiller.core.model.Token;
+import dev.tiller.server.jobspec.Units;
+import java.util.StringJoiner;
+import org.apache.commons.lang3.StringUtils;
+
+/** Describes commands for the audit log. No record holds a value of a variable, file or secret. */
+final class AuditRecords {
+  private static final int MAX_TEXT_LENGTH = 512;
+
+  private AuditRecords() {}
+
+  /** {@code namespace} and {@code subject} apply if the command changes no job. */
+  static AuditRecord.Builder describeCommand(Command command, String namespace, String subject) {
+    String jobName = Commands.getJobName(command);
+    AuditRecord.Builder record =
+        AuditRecord.newBuilder()
+            .setAction(ApiJson.formatEnum(command.getKindCase()))
+            .setNamespace(jobName.isEmpty() ? namespace : Namespaces.getNamespace(jobName))
+            .setSubject(jobName.isEmpty() ? subject : Namespaces.getLocalName(jobName))
+            .setDetail(describeArguments(command))
+            .mergeFrom(command.getAudit());
+    if (command.hasPutToken()) {
+      record.setSubject(command.getPutToken().getName());
+    }
+    return record
+        .setSubject(StringUtils.abbreviate(record.getSubject(), MAX_TEXT_LENGTH))
+        .setDetail(StringUtils.abbreviate(record.getDetail(), MAX_TEXT_LENGTH));
+  }
+
+  private static String describeArguments(Command command) {
+    return switch (command.getKindCase()) {
+      case SCALE_JOB -> "count=" + command.getScaleJob().getCount();
+      case STOP_JOB -> command.getStopJob().getPurge() ? "purge=true" : "";
+      case REVERT_JOB -> "version=" + command.getRevertJob().getVersion();
+      case STOP_TASK -> "task=" + command.getStopTask().getTaskId();
+      case DRAIN_WORKER -> "enable=" + command.getDrainWorker().getEnable();
+      case REMOVE_WORKER -> command.getRemoveWorker().getForce() ? "force=true" : "";
+      case PUT_TOKEN -> describeToken(command.getPutToken());
+      case PUT_NAMESPACE -> describeLimits(command.getPutNamespace());
+      default -> "";
+    };
+  }
+
+  private static String describeToken(Token token) {
+    return "role="
+        + ApiJson.formatEnum(token.getRole())
+        + (token.getNamespacesCount() == 0
+            ? ""
+            : " namespaces=" + String.join(",", token.getNamespacesList()));
+  }
+
+  private static String describeLimits(Namespace namespace) {
+    var limits = new StringJoiner(" ");
+    if (namespace.hasQuotaCpuMillis()) {
+      limits.add("cpu=" + Units.formatCpu(namespace.getQuotaCpuMillis()));
+    }
+    if (namespace.hasQuotaMemoryMib()) {
+      limits.add("memory=" + Units.formatMemory(namespace.getQuotaMemoryMib()));
+    }
+    if (namespace.hasMaxPriority()) {
+      limits.add("max_priority=" + namespace.getMaxPriority());
+    }
+    return limits.toString();
+  }
+}
