@@ -36,6 +36,8 @@ public record JobDefinition(
     @Nullable Schedule schedule,
     @Nullable Parameters parameters,
     @Nullable List<String> dependsOn,
+    @Nullable Map<String, String> secrets,
+    @Nullable List<String> tags,
     @Nullable String surgeAfter,
     @Nullable String shutdownDelay,
     @Nullable String image,
@@ -141,9 +143,21 @@ public record JobDefinition(
     }
   }
 
-  /** A file that is written into the task's directory before the task starts. */
+  /**
+   * A file that is written into the task's directory before the task starts. It has either {@code
+   * content}, or a {@code template} and optionally {@code onChange}.
+   */
   public record InlineFile(
-      @Nullable String path, @Nullable String content, @Nullable Boolean executable) {}
+      @Nullable String path,
+      @Nullable String content,
+      @Nullable Boolean executable,
+      @Nullable String template,
+      @Nullable String onChange) {
+    public InlineFile(
+        @Nullable String path, @Nullable String content, @Nullable Boolean executable) {
+      this(path, content, executable, null, null);
+    }
+  }
 
   /** How the worker tests a task. {@code port} names one of {@link Resources#ports}. */
   public record HealthCheck(

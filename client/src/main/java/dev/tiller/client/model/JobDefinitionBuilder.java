@@ -42,6 +42,8 @@ public final class JobDefinitionBuilder {
   private @Nullable Schedule schedule;
   private @Nullable Parameters parameters;
   private @Nullable List<String> dependsOn;
+  private @Nullable Map<String, String> secrets;
+  private @Nullable List<String> tags;
   private @Nullable String surgeAfter;
   private @Nullable String shutdownDelay;
   private @Nullable String image;
@@ -165,6 +167,17 @@ public final class JobDefinitionBuilder {
     return this;
   }
 
+  /** Maps the names of variables to those of secrets. */
+  public JobDefinitionBuilder secrets(@Nullable Map<String, String> secrets) {
+    this.secrets = secrets;
+    return this;
+  }
+
+  public JobDefinitionBuilder tags(@Nullable List<String> tags) {
+    this.tags = tags;
+    return this;
+  }
+
   public JobDefinitionBuilder surgeAfter(@Nullable String surgeAfter) {
     this.surgeAfter = surgeAfter;
     return this;
@@ -229,6 +242,8 @@ public final class JobDefinitionBuilder {
         schedule,
         parameters,
         dependsOn,
+        secrets,
+        tags,
         surgeAfter,
         shutdownDelay,
         image,

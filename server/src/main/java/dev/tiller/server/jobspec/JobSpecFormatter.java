@@ -15,11 +15,13 @@ import dev.tiller.client.model.JobType;
 import dev.tiller.core.model.Capabilities;
 import dev.tiller.core.model.Constraint;
 import dev.tiller.core.model.HealthCheck;
+import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Parameters;
 import dev.tiller.core.model.RestartPolicy;
 import dev.tiller.core.model.Schedule;
+import dev.tiller.core.model.SecretVariable;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.UpdatePolicy;
 import dev.tiller.core.model.Variable;
@@ -59,13 +61,9 @@ public final class JobSpecFormatter {
         .spread(emptyToNull(spec.getPlacement().getSpread()))
         .update(formatUpdate(spec.getUpdate()))
         .lease(formatDuration(task.getLeaseMs()))
-        .files(
-            omitEmpty(
-                task.getFilesList().stream()
-                    .map(file ->
-                        new JobDefinition.InlineFile(
-                            file.getPath(), file.getContent(), file.getExecutable()))
-                    .toList()))
+        .files(omitEmpty(task.getFilesList().stream().map(JobSpecFormatter::formatFile).toList()))
+        .secrets(task.getSecretsCount() == 0 ? null : formatSecrets(task.getSecretsList()))
+        .tags(omitEmpty(spec.getTagsList()))
         .stopSignal(task.getStopSignal())
         .stopTimeout(formatDuration(task.getStopTimeoutMs()))
         .healthCheck(task.hasHealthCheck() ? formatHealthCheck(task.getHealthCheck()) : null)
@@ -126,6 +124,19 @@ public final class JobSpecFormatter {
     } else {
       values.put(path, node.isString() ? node.stringValue() : node.toString());
     }
+  }
+
+  private static JobDefinition.InlineFile formatFile(InlineFile file) {
+    return file.getTemplate()
+        ? new JobDefinition.InlineFile(
+            file.getPath(), null, file.getExecutable(), file.getContent(), file.getOnChange())
+        : new JobDefinition.InlineFile(file.getPath(), file.getContent(), file.getExecutable());
+  }
+
+  private static Map<String, String> formatSecrets(List<SecretVariable> secrets) {
+    Map<String, String> names = new LinkedHashMap<>();
+    secrets.forEach(secret -> names.put(secret.getName(), secret.getSecretName()));
+    return names;
   }
 
   private static JobDefinition.Constraint formatConstraint(Constraint constraint) {

@@ -13,6 +13,7 @@ import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.client.model.JobDefinition;
 import dev.tiller.client.model.JobDefinition.HealthCheckType;
+import dev.tiller.client.model.JobType;
 import dev.tiller.core.model.HealthCheck;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.Leases;
@@ -51,6 +52,7 @@ public final class TaskTemplateParser {
     TaskTemplate.Builder task =
         TaskTemplate.newBuilder()
             .addAllEnv(parseVariables("env", job.env()))
+            .addAllSecrets(InputParser.parseSecrets(job))
             .setResources(resources)
             .setLeaseMs(
                 (int)
@@ -60,7 +62,7 @@ public final class TaskTemplateParser {
                         Leases.DEFAULT_LEASE_MILLIS,
                         Leases.MIN_LEASE_MILLIS,
                         Leases.MAX_LEASE_MILLIS))
-            .addAllFiles(parseFiles(job.files()))
+            .addAllFiles(parseFiles(job.files(), job.type() == JobType.BATCH))
             .setStopSignal(parseStopSignal(job.stopSignal()))
             .setStopTimeoutMs(
                 (int) parseDuration("stop_timeout", job.stopTimeout(), 10 * SECOND, 0, HOUR))
@@ -130,9 +132,10 @@ public final class TaskTemplateParser {
     return signal;
   }
 
-  private static List<InlineFile> parseFiles(@Nullable List<JobDefinition.InlineFile> definitions) {
+  private static List<InlineFile> parseFiles(
+      @Nullable List<JobDefinition.InlineFile> definitions, boolean batch) {
     List<InlineFile> files =
-        Fields.parseList("files", definitions, 64, TaskTemplateParser::parseFile);
+        Fields.parseList("files", definitions, 64, (field, file) -> parseFile(field, file, batch));
     for (int index = 1; index < files.size(); index++) {
       for (InlineFile earlier : files.subList(0, index)) {
         if (arePathsNested(files.get(index).getPath(), earlier.getPath())) {
@@ -161,11 +164,9 @@ public final class TaskTemplateParser {
         "a path inside the task's directory, such as config/app.yaml");
   }
 
-  private static InlineFile parseFile(String field, JobDefinition.InlineFile file) {
-    return InlineFile.newBuilder()
+  private static InlineFile parseFile(String field, JobDefinition.InlineFile file, boolean batch) {
+    return InputParser.parseContent(field, file, batch)
         .setPath(parseRelativePath(field + ".path", file.path()))
-        .setContent(
-            Fields.parseText(field + ".content", file.content(), JobSpecParser.MAX_SPEC_BYTES))
         .setExecutable(requireNonNullElse(file.executable(), false))
         .build();
   }

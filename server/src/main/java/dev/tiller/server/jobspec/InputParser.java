@@ -1,0 +1,82 @@
+package dev.tiller.server.jobspec;
+
+import static dev.tiller.client.json.InvalidFieldException.appendField;
+
+import dev.tiller.client.json.InvalidFieldException;
+import dev.tiller.client.model.JobDefinition;
+import dev.tiller.core.model.InlineFile;
+import dev.tiller.core.model.SecretVariable;
+import dev.tiller.core.model.Variable;
+import dev.tiller.server.templates.FileTemplate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+
+/** Parses a job's {@code secrets}, and the content or template of its {@code files}. */
+final class InputParser {
+  private static final List<String> CHANGE_ACTIONS =
+      List.of("restart", "none", "SIGHUP", "SIGINT", "SIGQUIT", "SIGUSR1", "SIGUSR2", "SIGTERM");
+
+  private InputParser() {}
+
+  static List<SecretVariable> parseSecrets(JobDefinition job) {
+    Map<String, String> env = Objects.requireNonNullElse(job.env(), Map.of());
+    List<SecretVariable> secrets = new ArrayList<>();
+    for (Variable variable : TaskTemplateParser.parseVariables("secrets", job.secrets())) {
+      String field = appendField("secrets", variable.getName());
+      if (env.containsKey(variable.getName())) {
+        throw new InvalidFieldException(field, "is also set in env");
+      }
+      secrets.add(
+          SecretVariable.newBuilder()
+              .setName(variable.getName())
+              .setSecretName(Fields.parseName(field, variable.getValue()))
+              .build());
+    }
+    return secrets;
+  }
+
+  /** Returns the file without its path and mode. */
+  static InlineFile.Builder parseContent(
+      String field, JobDefinition.InlineFile file, boolean batch) {
+    if (file.template() == null) {
+      Fields.requireAbsent(field + ".on_change", file.onChange(), "requires a template");
+      return InlineFile.newBuilder()
+          .setContent(
+              Fields.parseText(field + ".content", file.content(), JobSpecParser.MAX_SPEC_BYTES));
+    }
+    Fields.requireAbsent(field + ".content", file.content(), "cannot be combined with a template");
+    String text =
+        Fields.parseText(field + ".template", file.template(), JobSpecParser.MAX_SPEC_BYTES);
+    try {
+      var template = new FileTemplate(text);
+      template.getSecretNames().forEach(name -> Fields.parseName("secrets", name));
+      template.getServiceNames().forEach(name -> Fields.parseName("services", name));
+    } catch (IllegalArgumentException | InvalidFieldException invalid) {
+      throw new InvalidFieldException(field + ".template", String.valueOf(invalid.getMessage()));
+    }
+    String action =
+        parseAction(
+            field + ".on_change",
+            Objects.requireNonNullElse(file.onChange(), batch ? "none" : "restart"));
+    if (batch && action.equals("restart")) {
+      throw new InvalidFieldException(field + ".on_change", "cannot be restart in a batch job");
+    }
+    return InlineFile.newBuilder().setTemplate(true).setContent(text).setOnChange(action);
+  }
+
+  private static String parseAction(String field, String text) {
+    String name = text.toUpperCase(Locale.ROOT);
+    for (String action : CHANGE_ACTIONS) {
+      if (action.equalsIgnoreCase(name) || action.equals("SIG" + name)) {
+        return action;
+      }
+    }
+    throw new InvalidFieldException(
+        field,
+        "expected one of %s, found %s"
+            .formatted(String.join(", ", CHANGE_ACTIONS), InvalidFieldException.quoteValue(text)));
+  }
+}
