@@ -40,6 +40,13 @@ final class JobModel {
       return specsByVersion.get(version);
     }
 
+    boolean mayHaveDependencies(long number) {
+      JobSpec spec = specsByVersion.get(number);
+      return spec == null
+          ? number > 0 && number <= lastUnknownVersion
+          : spec.getDependsOnCount() > 0;
+    }
+
     void addVersion(JobSpec spec, boolean isStopped) {
       specsByVersion.put(++version, spec);
       stopped = isStopped;
@@ -177,6 +184,7 @@ final class JobModel {
           case CONFLICT -> conflicts || (job != null && job.stopped && command.hasScaleJob());
           case INVALID ->
               put.getSpec().getDependsOnCount() > 0
+                  || (job != null && job.mayHaveDependencies(command.getRevertJob().getVersion()))
                   || (job != null && job.getSpec().getType() == JobType.SYSTEM);
           default -> false;
         };
