@@ -21,6 +21,9 @@ final class AttributeColumn {
   private final List<@Nullable String> values = new ArrayList<>();
   private final List<IntArrayList> workerIdsByValueId = new ArrayList<>();
   private final IntArrayList valueIds = new IntArrayList();
+  // All values in one string, and the offset of each in it.
+  private final StringBuilder joinedValues = new StringBuilder();
+  private final IntArrayList offsets = new IntArrayList();
   private int[] valueIdsByWorkerId = new int[0];
 
   AttributeColumn(String attribute) {
@@ -54,6 +57,8 @@ final class AttributeColumn {
       valueId = values.size();
       idsByValue.put(value, valueId);
       values.add(value);
+      offsets.add(joinedValues.length());
+      joinedValues.append(value == null ? "" : value).append('\n');
       valueIds.add(valueId);
       workerIdsByValueId.add(new IntArrayList(1));
     }
@@ -71,6 +76,20 @@ final class AttributeColumn {
 
   @Nullable String getValue(int valueId) {
     return values.get(valueId);
+  }
+
+  /**
+   * Returns the first value from {@code firstValueId} on that may contain {@code literal}, or {@link
+   * #NO_VALUE_ID}. One search of all values is many times faster than a search of each.
+   */
+  int findValueContaining(String literal, int firstValueId) {
+    int offset =
+        firstValueId < offsets.size() ? joinedValues.indexOf(literal, offsets.getInt(firstValueId)) : -1;
+    if (offset < 0) {
+      return NO_VALUE_ID;
+    }
+    int index = Arrays.binarySearch(offsets.elements(), 0, offsets.size(), offset);
+    return index >= 0 ? index : -index - 2;
   }
 
   /** Includes values that no worker has any more. */

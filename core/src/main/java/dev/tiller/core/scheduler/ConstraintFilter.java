@@ -1,7 +1,10 @@
 package dev.tiller.core.scheduler;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates one rule lazily, at most once for each distinct value of its attribute. */
@@ -9,6 +12,8 @@ final class ConstraintFilter {
   private static final byte UNKNOWN = 0;
   private static final byte ACCEPTED = 1;
   private static final byte REJECTED = 2;
+  private static final int VALUES_PER_UNIT = 4;
+  private static final int MAX_LITERAL_HIT_COUNT = 256;
 
   private final AttributeRule rule;
   private final @Nullable Regexp regexp;
@@ -16,6 +21,7 @@ final class ConstraintFilter {
   private final AttributeColumn column;
   private byte[] resultsByValueId = new byte[0];
   private long rejectionCount;
+  private boolean hasCommonLiteral;
 
   /** The accepted value ids below {@code enumeratedValueCount}. */
   private final IntArrayList acceptedValueIds = new IntArrayList();
@@ -103,6 +109,8 @@ final class ConstraintFilter {
           .filter(valueId -> valueId >= enumeratedValueCount)
           .distinct()
           .forEach(acceptedValueIds::add);
+    } else if (enumerateByLiterals()) {
+      return true;
     } else if (rejectionCount >= valueCount - enumeratedValueCount) {
       // Sampling has by now wasted as many steps as the enumeration takes.
       for (; enumeratedValueCount < valueCount; enumeratedValueCount++) {
@@ -114,6 +122,29 @@ final class ConstraintFilter {
       return false;
     }
     enumeratedValueCount = valueCount;
+    return true;
+  }
+
+  /** Returns false unless the rule is a regexp whose literals only a few new values contain. */
+  private boolean enumerateByLiterals() {
+    List<String> literals = regexp == null || hasCommonLiteral ? null : regexp.findKeyLiterals();
+    if (literals == null) {
+      return false;
+    }
+    IntSet valueIds = new IntLinkedOpenHashSet();
+    for (String literal : literals) {
+      meter.addUnits((column.getValueCount() - enumeratedValueCount) / VALUES_PER_UNIT);
+      for (int valueId = column.findValueContaining(literal, enumeratedValueCount);
+          valueId != AttributeColumn.NO_VALUE_ID;
+          valueId = column.findValueContaining(literal, valueId + 1)) {
+        if (valueIds.add(valueId) && valueIds.size() > MAX_LITERAL_HIT_COUNT) {
+          hasCommonLiteral = true;
+          return false;
+        }
+      }
+    }
+    acceptedValueIds.addAll(IntArrayList.toList(valueIds.intStream().filter(this::acceptsValue)));
+    enumeratedValueCount = column.getValueCount();
     return true;
   }
 }

@@ -7,6 +7,7 @@ import com.google.common.cache.LoadingCache;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,7 @@ final class Regexp {
   /** Null for a malformed expression, which only a damaged record can hold. */
   private final @Nullable Pattern pattern;
 
-  /** A match contains all the literals of at least one top-level alternative. */
+  /** A match contains all the literals of at least one top-level alternative. The longest is first. */
   private final List<List<String>> literalsByAlternative;
 
   private Regexp(String expression) {
@@ -36,6 +37,16 @@ final class Regexp {
 
   static Regexp compileExpression(String expression) {
     return CACHE.getUnchecked(expression);
+  }
+
+  /**
+   * Returns strings of which every match contains one, or null if the expression has no such
+   * literals.
+   */
+  @Nullable List<String> findKeyLiterals() {
+    return literalsByAlternative.stream().anyMatch(List::isEmpty)
+        ? null
+        : literalsByAlternative.stream().map(List::getFirst).toList();
   }
 
   /** If this returns false, so does {@link #matchesValue}. */
@@ -115,6 +126,7 @@ final class Regexp {
       }
     }
     endLiteral(literal, alternatives.getLast());
+    alternatives.forEach(literals -> literals.sort(Comparator.comparingInt(text -> -text.length())));
     return alternatives;
   }
 

@@ -17,7 +17,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.BitSet;
 import java.util.StringJoiner;
 
-/** One pass over all workers, for a task that fits on none. */
+/** One pass over the workers, for a task that fits on none. */
 final class WorkerSurvey {
   /** A worker is counted under the first test that it fails. The constraints come before these. */
   private enum Failure {
@@ -49,7 +49,7 @@ final class WorkerSurvey {
   WorkerSurvey(Candidates candidates) {
     this.candidates = candidates;
     filterFailureCounts = new int[candidates.filters.length];
-    IntArrayList workerIds = candidates.attributes.getWorkerIds();
+    IntArrayList workerIds = excludeBySelectiveFilter();
     candidates.meter.addUnits((long) UNITS_PER_WORKER * workerIds.size());
     for (int i = 0; i < workerIds.size(); i++) {
       int workerId = workerIds.getInt(i);
@@ -60,6 +60,20 @@ final class WorkerSurvey {
         addMatchingWorker(workerId);
       }
     }
+  }
+
+  /** Returns the workers that remain to be visited. Most are counted under a selective filter. */
+  private IntArrayList excludeBySelectiveFilter() {
+    IntArrayList workerIds = candidates.attributes.getWorkerIds();
+    int maxCount = workerIds.size() / Candidates.SELECTIVITY;
+    for (int index = 0; index < filterFailureCounts.length; index++) {
+      IntArrayList acceptedIds = candidates.filters[index].findAcceptedWorkerIds(maxCount);
+      if (acceptedIds != null && acceptedIds.size() <= maxCount) {
+        filterFailureCounts[index] = workerIds.size() - acceptedIds.size();
+        return acceptedIds;
+      }
+    }
+    return workerIds;
   }
 
   private void addMatchingWorker(int workerId) {

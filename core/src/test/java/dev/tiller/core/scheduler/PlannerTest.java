@@ -268,6 +268,24 @@ class PlannerTest {
   }
 
   @Test
+  void quickPlannerExplainsASelectiveConstraintThatNoWorkerPasses() {
+    ClusterState state = createUniformCluster(10_000, 100);
+    Planner quick = new Planner(new Random(1), Effort.QUICK);
+    for (Constraint constraint :
+        List.of(
+            createConstraint("meta.rack", Constraint.Operator.EQUAL, "absent"),
+            createConstraint("name", Constraint.Operator.REGEXP, "^w-[0-9]+gpu$"))) {
+      Placement.Builder placement =
+          Placement.newBuilder().addDatacenters("dc0").addConstraints(constraint);
+
+      Plan plan = quick.createPlan(state, createEvaluation(1, 1).setPlacement(placement).build(), 0);
+
+      assertThat(plan.getShortage().getReason())
+          .startsWith("no fit among 10000 workers: 10000 excluded by " + constraint.getAttribute());
+    }
+  }
+
+  @Test
   void constraintOnAnAbsentAttributeMatchesTheFirstWorkerThatHasIt() {
     ClusterState state = putWorker(ClusterState.EMPTY, createWorker(0, 4000, 4096, "dc0", null));
     Evaluation.Builder evaluation =

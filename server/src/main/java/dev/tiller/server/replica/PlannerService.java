@@ -32,6 +32,9 @@ import org.slf4j.LoggerFactory;
 final class PlannerService {
   private static final Logger LOG = LoggerFactory.getLogger(PlannerService.class);
 
+  private static final int MAX_BATCH_SIZE = 32;
+  private static final long MAX_BATCH_NANOS = 500_000;
+
   private record Request(int leaderId, long term, Evaluation evaluation) {}
 
   /** A job has at most one evaluation of each kind outstanding, so a newer one replaces it. */
@@ -80,12 +83,13 @@ final class PlannerService {
     private final SequencedMap<Key, Request> requests = new LinkedHashMap<>();
     private final SequencedMap<Key, Request> backgroundRequests = new LinkedHashMap<>();
     private long term;
+    private int leaderId;
 
     SearchQueue(Effort effort, Component component, Consumer<Request> onLimitExceeded) {
       this.level = new Level(effort);
       this.executor = context.environment().getExecutor(component);
       this.onLimitExceeded = onLimitExceeded;
-      this.searchTask = new CoalescedTask(executor, this::runNextSearch);
+      this.searchTask = new CoalescedTask(executor, this::runSearches);
     }
 
     /** Thread-safe. */
@@ -99,6 +103,7 @@ final class PlannerService {
     private void enqueueRequest(Request request) {
       if (request.term() != term) {
         term = request.term();
+        leaderId = request.leaderId();
         requests.clear();
         backgroundRequests.clear();
       }
@@ -108,18 +113,30 @@ final class PlannerService {
       (evaluation.getBackground() ? backgroundRequests : requests).put(key, request);
     }
 
-    private void runNextSearch() {
-      var next = (requests.isEmpty() ? backgroundRequests : requests).pollFirstEntry();
-      if (next == null) {
-        return;
+    /** Short searches in the background share one message. */
+    private void runSearches() {
+      long startNanos = context.readNanos();
+      Plans.Builder plans = Plans.newBuilder().setTerm(term);
+      while (!(requests.isEmpty() && backgroundRequests.isEmpty())) {
+        if (plans.getPlansCount() == MAX_BATCH_SIZE
+            || context.readNanos() - startNanos > MAX_BATCH_NANOS) {
+          searchTask.scheduleRun();
+          break;
+        }
+        Request request = (requests.isEmpty() ? backgroundRequests : requests).pollFirstEntry().getValue();
+        Plan plan = level.createPlan(request.evaluation());
+        if (plan == null) {
+          onLimitExceeded.accept(request);
+        } else {
+          plans.addPlans(plan);
+        }
+        if (plan != null && !request.evaluation().getBackground()) {
+          searchTask.scheduleRun();
+          break;
+        }
       }
-      searchTask.scheduleRun();
-      Request request = next.getValue();
-      Plan plan = level.createPlan(request.evaluation());
-      if (plan == null) {
-        onLimitExceeded.accept(request);
-      } else {
-        sendPlans(request.leaderId(), Plans.newBuilder().setTerm(request.term()).addPlans(plan));
+      if (plans.getPlansCount() > 0) {
+        sendPlans(leaderId, plans);
       }
     }
   }
