@@ -8,6 +8,8 @@ import dev.tiller.core.model.Worker;
 import dev.tiller.core.scheduler.Fit;
 import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.WorkerState;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -59,6 +61,8 @@ final class Holds {
   private final NavigableSet<WaitingJob> contenders =
       new TreeSet<>(
           Comparator.<WaitingJob>comparingLong(job -> job.rank).thenComparing(job -> job.name));
+  // Until when each worker whose reservation has expired is left to the other jobs.
+  private final Int2LongMap suspensionEndsByWorker = new Int2LongOpenHashMap();
   private final IntLinkedOpenHashSet uncheckedWorkerIds = new IntLinkedOpenHashSet();
 
   /**
@@ -79,6 +83,7 @@ final class Holds {
     Hold oldHold = findHold(old);
     Hold hold = findHold(worker);
     boolean isSame = hold != null && hold.equals(oldHold);
+    Reservation replaced = reservations.get(workerId);
     if (oldHold != null && !isSame) {
       updateIndexes(workerId, oldHold, false);
       onChanged.accept(oldHold.getJobName());
@@ -92,6 +97,10 @@ final class Holds {
     uncheckedWorkerIds.add(workerId);
     if (!isSame) {
       updateIndexes(workerId, hold, true);
+      // A change of the holder is no progress.
+      if (replaced != null && hold.getAwaitedTaskCount() == 0) {
+        reservations.put(workerId, new Reservation(hold.getRank(), replaced.progressNanos()));
+      }
     } else if (hasFreed && hold.getAwaitedTaskCount() == 0) {
       reservations.put(workerId, new Reservation(hold.getRank(), tip.getNowNanos()));
       onChanged.accept(hold.getJobName());
@@ -286,6 +295,7 @@ final class Holds {
       WorkerState worker = tip.getState().findWorker(workerId);
       if (allowedCount == 0
           || worker == null
+          || suspensionEndsByWorker.getOrDefault(workerId, Long.MIN_VALUE) > tip.getNowNanos()
           || !job.acceptsWorker(tip, worker)
           || !job.request.mayUseWorker().test(workerId)
           || worker.worker().getHold().getAwaitedTaskCount() > 0
@@ -312,6 +322,7 @@ final class Holds {
       if (idleNanos >= Math.max(MIN_RESERVATION_NANOS, job.getWaitedNanos(tip) - idleNanos)
           && expiredCount++ < MAX_RESERVATIONS_PER_PLAN) {
         job.reservationAllowedAtNanos = tip.getNowNanos() + idleNanos;
+        suspensionEndsByWorker.put(workerId, job.reservationAllowedAtNanos);
         writeHold(workerId, null);
       }
     }

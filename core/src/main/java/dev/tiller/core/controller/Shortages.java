@@ -70,8 +70,9 @@ final class Shortages {
       job.unconfirmedSequence = tip.getSequence();
     }
     // A system job's plan does not list the workers whose slots were refused before it was blocked.
-    if (job.isSystemJob && !wasBlocked) {
-      job.needsAnotherSearch |= job.getTaskCount() > 0;
+    if (job.isSystemJob && !wasBlocked && job.getTaskCount() > 0) {
+      job.needsAnotherSearch = true;
+      return;
     }
     int shortCount = job.getTaskCount() - Math.max(0, missedFitCount);
     if (shortCount <= 0 || job.unconfirmedSequence != 0) {

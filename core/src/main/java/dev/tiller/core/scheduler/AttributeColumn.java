@@ -79,12 +79,14 @@ final class AttributeColumn {
   }
 
   /**
-   * Returns the first value from {@code firstValueId} on that may contain {@code literal}, or {@link
-   * #NO_VALUE_ID}. One search of all values is many times faster than a search of each.
+   * Returns the first value from {@code firstValueId} on that may contain {@code literal}, or
+   * {@link #NO_VALUE_ID}. One search of all values is many times faster than a search of each.
    */
   int findValueContaining(String literal, int firstValueId) {
     int offset =
-        firstValueId < offsets.size() ? joinedValues.indexOf(literal, offsets.getInt(firstValueId)) : -1;
+        firstValueId < offsets.size()
+            ? joinedValues.indexOf(literal, offsets.getInt(firstValueId))
+            : -1;
     if (offset < 0) {
       return NO_VALUE_ID;
     }

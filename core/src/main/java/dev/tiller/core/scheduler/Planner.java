@@ -88,7 +88,10 @@ public final class Planner {
         return plan.addAllMisplacedTaskIds(new MoveSearch(candidates).findMisplacedTasks()).build();
       }
       var search = new PlanSearch(candidates, preemptibleCapacities);
-      if (!placesTasks || search.placeTasks() || pendingPlans.isEmpty() || candidates.listWorkers().isEmpty()) {
+      if (!placesTasks
+          || search.placeTasks()
+          || pendingPlans.isEmpty()
+          || candidates.listWorkers().isEmpty()) {
         return search.completePlan(plan).build();
       }
     }

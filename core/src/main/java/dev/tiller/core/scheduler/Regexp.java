@@ -27,7 +27,9 @@ final class Regexp {
   /** Null for a malformed expression, which only a damaged record can hold. */
   private final @Nullable Pattern pattern;
 
-  /** A match contains all the literals of at least one top-level alternative. The longest is first. */
+  /**
+   * A match contains all the literals of at least one top-level alternative. The longest is first.
+   */
   private final List<List<String>> literalsByAlternative;
 
   private Regexp(String expression) {
@@ -126,7 +128,8 @@ final class Regexp {
       }
     }
     endLiteral(literal, alternatives.getLast());
-    alternatives.forEach(literals -> literals.sort(Comparator.comparingInt(text -> -text.length())));
+    alternatives.forEach(
+        literals -> literals.sort(Comparator.comparingInt(text -> -text.length())));
     return alternatives;
   }
 

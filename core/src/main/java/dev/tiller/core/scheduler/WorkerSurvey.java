@@ -148,7 +148,7 @@ final class WorkerSurvey {
    */
   boolean needsFailedWorkers() {
     return hasFailedHost
-        && contendedIds.isEmpty()
+        && !ReservationSearch.expectsCapacity(candidates, contendedIds)
         && !ReservationSearch.expectsCapacity(candidates, hostIds);
   }
 

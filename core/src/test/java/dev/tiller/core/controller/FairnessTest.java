@@ -153,6 +153,24 @@ class FairnessTest {
   }
 
   @Test
+  void twoLargeJobsDoNotKeepAWorkerIdleByTurns() {
+    fleet.addWorkers(1, 4000, "dc1");
+    fleet.runJob(createBatch("endless", 1000));
+    fleet.runJob(createBatch("large", 4000));
+    fleet.runJob(createBatch("other-large", 4000));
+    fixture.advanceBy(1);
+    fleet.runJob(createBatch("small", 1000));
+
+    int heldSeconds = 0;
+    for (int second = 0; second < 600; second++) {
+      advanceSeconds(1);
+      heldSeconds += listHeldWorkers().size();
+    }
+
+    assertThat(heldSeconds).isBetween(100, 450);
+  }
+
+  @Test
   void reservationEndsWithItsJobAlsoUnderANewLeader() {
     reserveWorker();
     fixture.changeLeader();

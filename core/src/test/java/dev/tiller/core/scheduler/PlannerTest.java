@@ -278,7 +278,8 @@ class PlannerTest {
       Placement.Builder placement =
           Placement.newBuilder().addDatacenters("dc0").addConstraints(constraint);
 
-      Plan plan = quick.createPlan(state, createEvaluation(1, 1).setPlacement(placement).build(), 0);
+      Plan plan =
+          quick.createPlan(state, createEvaluation(1, 1).setPlacement(placement).build(), 0);
 
       assertThat(plan.getShortage().getReason())
           .startsWith("no fit among 10000 workers: 10000 excluded by " + constraint.getAttribute());

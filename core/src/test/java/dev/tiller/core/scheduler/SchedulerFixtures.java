@@ -109,7 +109,11 @@ final class SchedulerFixtures {
             case 1 -> createConstraint("meta.rack", Constraint.Operator.NOT_EQUAL, rack);
             case 2 -> createConstraint("meta.rack", Constraint.Operator.IN, rack, "r1", "r99");
             case 3 -> createConstraint("meta.rack", Constraint.Operator.REGEXP, rack + "[01]?$");
-            case 4 -> createConstraint("name", Constraint.Operator.REGEXP, random.nextBoolean() ? "1$" : "-1[0-4]$|77");
+            case 4 ->
+                createConstraint(
+                    "name",
+                    Constraint.Operator.REGEXP,
+                    random.nextBoolean() ? "1$" : "-1[0-4]$|77");
             case 5 ->
                 createConstraint(
                     "meta.x" + random.nextInt(200), Constraint.Operator.NOT_EQUAL, "y");

@@ -123,7 +123,8 @@ final class PlannerService {
           searchTask.scheduleRun();
           break;
         }
-        Request request = (requests.isEmpty() ? backgroundRequests : requests).pollFirstEntry().getValue();
+        Request request =
+            (requests.isEmpty() ? backgroundRequests : requests).pollFirstEntry().getValue();
         Plan plan = level.createPlan(request.evaluation());
         if (plan == null) {
           onLimitExceeded.accept(request);
