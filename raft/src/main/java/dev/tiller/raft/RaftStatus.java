@@ -37,7 +37,7 @@ public record RaftStatus(
     MEMBERSHIP,
     /** Answers from more undamaged voters. */
     ANSWERS,
-    /** Nothing that can happen by itself: it is the only voter, and its disk is damaged. */
+    /** Nothing that can happen by itself: it is the only voter, and its disk is damaged or old. */
     OPERATOR,
     /** A leader that sends it the log. */
     LOG

@@ -71,9 +71,7 @@ final class RecoveryAnswers {
     for (Membership membership : memberships) {
       // The old voters of a joint membership are the voters of the committed one.
       List<Peer> voters = membership.getVotersList();
-      // A sole voter has no one to ask, which is acceptable only if its files show no damage.
-      boolean isExempt = !isDamaged && voters.size() == 1 && node.isSelf(voters.getFirst());
-      int requiredCount = isExempt ? 0 : voters.size() - voters.size() / 2;
+      int requiredCount = isTrustedSoleVoter(voters) ? 0 : voters.size() - voters.size() / 2;
       long count =
           voters.stream().filter(voter -> Memberships.containsServer(senders, voter)).count();
       if (count < requiredCount) {
@@ -84,6 +82,14 @@ final class RecoveryAnswers {
   }
 
   /**
+ * A sole voter has no one to ask. That is acceptable only if its files show no damage, and if they
+ * too name it as the sole voter: otherwise they may be older than what it committed alone.
+ */
+private boolean isTrustedSoleVoter(List<Peer> voters) {
+return !isDamaged && voters.size() == 1 && node.isSelf(voters.getFirst()) && node.listMemberships().stream().anyMatch(own -> own.getVotersList().equals(voters));
+}
+
+/**
    * Returns the newest committed membership that {@code subset} or this server names, and then
    * every later membership.
    */
