@@ -119,7 +119,7 @@ final class LogChecker {
         completionsByJob.computeIfAbsent(write.getName(), _ -> new HashSet<>());
     for (EndedTask ended : write.getEndedTasksList()) {
       TaskEnd end = ended.getEnd();
-      checkEnd(write.getName(), end);
+      checkEnd(end);
       if (end.getReason() == StopReason.COMPLETED
           && job != null
           && job.getSpec().getType() == JobType.BATCH) {
@@ -148,10 +148,10 @@ final class LogChecker {
   /**
    * A survivor's uncommitted entry can give an id of the lost history to a task that never starts.
    */
-  private void checkEnd(String jobName, TaskEnd end) {
+  private void checkEnd(TaskEnd end) {
     endCounts.merge(end.getReason(), 1, Integer::sum);
     TaskChecker.Run run = tasks.findRun(end.getTaskId());
-    if (run != null && run.isRunning() && run.launch.getJobName().equals(jobName)) {
+    if (run != null && run.isRunning() && (end.getStartedAtMs() != 0 || run.startNanos > log.getCutNanos())) {
       throw new Violation("P3: %s is recorded as %s while it runs", run, end.getReason());
     }
   }

@@ -311,7 +311,7 @@ final class GatewayLinks {
   }
 
   private void recordStatus(GatewayLink link, GatewayStatus status) {
-    directory.updateMembers(status.getMembersList());
+    directory.updateMembers(status.getMembersList(), status.getServing());
     link.gateway.serverId = status.getServerId();
     if (link.isServing()) {
       link.gateway.recordSuccess();
