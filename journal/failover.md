@@ -1,5 +1,7 @@
 # Failover
 
+These figures are from SOFAJRaft. [The consensus core](consensus-core.md#failover) keeps the timer's rules.
+
 ## Problem
 
 A task may start at most 1 s late when the leader dies, which leaves well under 700 ms for Raft. But

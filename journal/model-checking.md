@@ -69,6 +69,10 @@ answers at once. The other two checks do.
 - **A deadlock in the first core.** A wiped server answered no one until its log had reached its floor. If the only holder
   of that floor had rebooted, it waited for the wiped server's answer. A test on real sockets showed it, as did reading the
   stalls of the random schedules. A wiped server now answers with its floor.
+- **A lost entry in the core, in 5 of 70,000 random schedules.** A sole voter has no one to ask, so it is exempt from
+  recovery if its files show no damage. A server that had become the sole voter, and returned from an image of two voters,
+  learned of that membership from an answer and took the exemption. It now applies only if the server's own log names it as
+  the sole voter. The model could not find this, because it has no exemption.
 - **A replaced directory is a lost voter** until the replacement commits. 36 of the first 500 random schedules stalled, and
   the two that were read had a reboot in that window. That is the limit which `--trust-disk` ends.
 - **Two mistakes in the model itself.** A candidate went on counting votes after it had accepted another leader's entries,

@@ -1,5 +1,7 @@
 # Recovery from a lost or old disk
 
+This is the design of version 0.1.0. [The consensus core](consensus-core.md#decisions) changed the floor and the confirmation.
+
 ## Problem
 
 Raft assumes that a disk forgets nothing. With JRaft unguarded, a wiped voter and two stale ones elect

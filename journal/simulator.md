@@ -12,7 +12,7 @@ One thread and one seeded generator drive production `ServerNode`s and `Agent`s 
 clocks, executors and senders. Each executor is a queue that interleaves with the others at random, and
 can be paused, slowed or killed. Clocks drift by up to 2% each way.
 
-**The log.** Three options were considered; only the third was built.
+**The log.** Three options were considered at first, and the third was built. [The real log](#the-real-log) has since replaced it.
 
 | Option | Why or why not |
 |---|---|
@@ -149,9 +149,42 @@ where most stale plans would fail, was not measured.
 
 The last product fault appeared once in 660,000 seeds, so 145,000 clean ones do not exclude another as rare.
 
+## The real log
+
+The model of the log hid every violation that an independent check later found, so each simulated server now runs the
+production [core](consensus-core.md), driver and storage. The disk keeps a page cache and a medium for each file. A power
+loss keeps any subset of the unsynced sectors, and a prefix of the unsynced changes of names. A failed sync marks its pages
+clean, as Linux does. A crash can strike before any operation of a write. Segments of 2 KiB and snapshots every few seconds
+make a short run reach compaction.
+
+A seed now takes about 100 ms of CPU on the shared machine, for 23 simulated seconds. The figure above was 25 ms; new
+features and checkers arrived in between, and the log's own share was not measured.
+
+After a forced recovery, the checkers compute from the survivors' files where the history should be cut, and every later
+entry must agree with that. So a recovery that loses more than it must is a violation too.
+
+Three directed tests had depended on the model. A follower with a stalled disk now applies committed entries from memory, so
+tests withhold its entries to make it lag. A failover takes milliseconds instead of 400 ms or more. And terms begin at 2.
+
+| Symptom | How often | Cause | Fix |
+|---|---|---|---|
+| After a forced recovery, a worker never found the only survivor | About 1 in 1,000 seeds, with the next row | Its standby connection to that machine was half-open after a reboot, and nothing was sent on it | An overdue grant probes a standby that is not serving |
+| A worker stayed with two removed servers for ever | 23 in 98,000 | Their member lists replaced each other, and erased the record of which gateway had failed | The list of a server that is not serving only adds addresses |
+
+The random schedules of the core found one more, [with a sole voter](model-checking.md#what-they-found). The remaining
+failures were in placement, reconciliation and the checkers, in code that was being rewritten at the time.
+
+**Wrong guesses.** Six reports of a task that was "recorded as ended while it runs" looked like violations of P3 after a
+forced recovery. In the three that were read, a survivor's uncommitted entry had given a lost task's id to another task,
+which never started. The checker had matched the two by id.
+
+`bin/check-safeguards` ran Maven once for each patch. It now compiles only the patched files and runs the patches in parallel:
+66 took 2.5 minutes on 12 shared cores. One removal, of the floor in a damaged server's answer, was not caught at first,
+because its test struck before that server had a floor.
+
 ## Not covered
 
-- Changes of membership, non-voting servers, restores and tokens.
+- Tokens and certificates.
 - A primary record that changes in memory without the digest, in a field that decisions read. The injected
   corruption changes a field that they do not read. A leader would act on such a record until the scrubber
   finds it; closing that gap needs a hash of the records that each decision has read.

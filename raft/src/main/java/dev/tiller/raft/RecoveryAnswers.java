@@ -82,14 +82,17 @@ final class RecoveryAnswers {
   }
 
   /**
- * A sole voter has no one to ask. That is acceptable only if its files show no damage, and if they
- * too name it as the sole voter: otherwise they may be older than what it committed alone.
- */
-private boolean isTrustedSoleVoter(List<Peer> voters) {
-return !isDamaged && voters.size() == 1 && node.isSelf(voters.getFirst()) && node.listMemberships().stream().anyMatch(own -> own.getVotersList().equals(voters));
-}
+   * A sole voter has no one to ask. That is acceptable only if its files show no damage, and if
+   * they too name it as the sole voter: otherwise they may be older than what it committed alone.
+   */
+  private boolean isTrustedSoleVoter(List<Peer> voters) {
+    return !isDamaged
+        && voters.size() == 1
+        && node.isSelf(voters.getFirst())
+        && node.listMemberships().stream().anyMatch(own -> own.getVotersList().equals(voters));
+  }
 
-/**
+  /**
    * Returns the newest committed membership that {@code subset} or this server names, and then
    * every later membership.
    */

@@ -361,18 +361,18 @@ class RecoveryTest {
   }
 
   @Test
-void serverThatBecameTheSoleVoterDoesNotReturnFromAnEarlierImage() {
-TestCluster cluster = TestCluster.startCluster(2);
-TestDisk image = cluster.getServer(1).disk.copy();
-cluster.executeOperation(new Operation.RemoveServer(2));
-cluster.commitValue("acknowledged");
-TestServer restored = cluster.getServer(1).restoreImage(image).start();
-cluster.runFor(10_000);
+  void serverThatBecameTheSoleVoterDoesNotReturnFromAnEarlierImage() {
+    TestCluster cluster = TestCluster.startCluster(2);
+    TestDisk image = cluster.getServer(1).disk.copy();
+    cluster.executeOperation(new Operation.RemoveServer(2));
+    cluster.commitValue("acknowledged");
+    TestServer restored = cluster.getServer(1).restoreImage(image).start();
+    cluster.runFor(10_000);
 
-assertThat(restored.getStatus().recovery().stage()).isEqualTo(RecoveryStage.OPERATOR);
-}
+    assertThat(restored.getStatus().recovery().stage()).isEqualTo(RecoveryStage.OPERATOR);
+  }
 
-/** Leaves server 2 cut off, with the only other copy of the entry that server 1 committed. */
+  /** Leaves server 2 cut off, with the only other copy of the entry that server 1 committed. */
   private static TestCluster commitOnServers1And2() {
     return commitOnServers1And2(TestCluster.startCluster(3));
   }

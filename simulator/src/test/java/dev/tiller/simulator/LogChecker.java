@@ -151,7 +151,9 @@ final class LogChecker {
   private void checkEnd(TaskEnd end) {
     endCounts.merge(end.getReason(), 1, Integer::sum);
     TaskChecker.Run run = tasks.findRun(end.getTaskId());
-    if (run != null && run.isRunning() && (end.getStartedAtMs() != 0 || run.startNanos > log.getCutNanos())) {
+    if (run != null
+        && run.isRunning()
+        && (end.getStartedAtMs() != 0 || run.startNanos > log.getCutNanos())) {
       throw new Violation("P3: %s is recorded as %s while it runs", run, end.getReason());
     }
   }

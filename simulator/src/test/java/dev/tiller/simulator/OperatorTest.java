@@ -90,22 +90,28 @@ class OperatorTest extends DirectedTest {
   }
 
   @Test
-void workersLeaveRemovedServersThatDisagreeOnTheMembers() {
-startCluster(3, 24);
-cluster.operator.addServer(0, true);
-Server added = cluster.operator.addServer(0, true);
-cluster.runUntilSettled();
-List<Runnable> resumptions = cluster.machines.stream().map(Machine::pauseAgent).toList();
-for (Server server : List.of(cluster.getServer(1), cluster.getServer(3), added)) {
-cluster.operator.removeServer(server);
-cluster.runFor(SECOND);
-}
-resumptions.forEach(Runnable::run);
+  void workersLeaveRemovedServersThatDisagreeOnTheMembers() {
+    startCluster(3, 24);
+    cluster.operator.addServer(0, true);
+    Server added = cluster.operator.addServer(0, true);
+    cluster.runUntilSettled();
+    List<Runnable> resumptions = cluster.machines.stream().map(Machine::pauseAgent).toList();
+    for (Server server : List.of(cluster.getServer(1), cluster.getServer(3), added)) {
+      cluster.operator.removeServer(server);
+      cluster.runFor(SECOND);
+    }
+    resumptions.forEach(Runnable::run);
 
-cluster.runUntil("every worker has a member as its primary", 60 * SECOND, () -> cluster.machines.stream().map(machine -> machine.getAgent().getPrimaryServerId()).allMatch(id -> id == 2 || id == 10));
-}
+    cluster.runUntil(
+        "every worker has a member as its primary",
+        60 * SECOND,
+        () ->
+            cluster.machines.stream()
+                .map(machine -> machine.getAgent().getPrimaryServerId())
+                .allMatch(id -> id == 2 || id == 10));
+  }
 
-@Test
+  @Test
   void newDirectoryBecomesAVoterWithoutAddServer() {
     startCluster(3, 2);
     cluster.operator.replaceDirectory(getFollower());

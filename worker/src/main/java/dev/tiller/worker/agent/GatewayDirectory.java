@@ -80,13 +80,13 @@ final class GatewayDirectory {
   }
 
   /**
- * A server that is not serving may have been removed long ago, so its {@code members} only add to
- * the known gateways. Replacing them would forget which ones have failed.
- */
-void updateMembers(List<Member> members, boolean isServing) {
-if (!isServing && memberCount > 0) {
-addGateways(members);
-} else if (!members.isEmpty() && members.hashCode() != membersHash) {
+   * A server that is not serving may have been removed long ago, so its {@code members} only add to
+   * the known gateways. Replacing them would forget which ones have failed.
+   */
+  void updateMembers(List<Member> members, boolean isServing) {
+    if (!isServing && memberCount > 0) {
+      addGateways(members);
+    } else if (!members.isEmpty() && members.hashCode() != membersHash) {
       membersHash = members.hashCode();
       rankGateways(members);
     }
@@ -129,19 +129,19 @@ addGateways(members);
   }
 
   private void addGateways(List<Member> members) {
-for (Member member : members) {
-var address = new GatewayAddress(member.getHost(), member.getWorkerPort());
-if (gateways.stream().noneMatch(gateway -> gateway.address.equals(address))) {
-var gateway = new Gateway(address);
-gateway.serverId = member.getId();
-gateways.add(gateway);
-// The next serving server's members then replace the list, even if they are unchanged.
-membersHash = 0;
-}
-}
-}
+    for (Member member : members) {
+      var address = new GatewayAddress(member.getHost(), member.getWorkerPort());
+      if (gateways.stream().noneMatch(gateway -> gateway.address.equals(address))) {
+        var gateway = new Gateway(address);
+        gateway.serverId = member.getId();
+        gateways.add(gateway);
+        // The next serving server's members then replace the list, even if they are unchanged.
+        membersHash = 0;
+      }
+    }
+  }
 
-private void rankGateways(List<Member> members) {
+  private void rankGateways(List<Member> members) {
     Map<GatewayAddress, Gateway> known = new LinkedHashMap<>();
     gateways.forEach(gateway -> known.put(gateway.address, gateway));
     Comparator<Gateway> byWeight = Comparator.comparingLong(gateway -> gateway.weight);

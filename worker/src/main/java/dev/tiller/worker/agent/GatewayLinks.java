@@ -176,7 +176,7 @@ final class GatewayLinks {
     }
     if (isStandbyServing()) {
       promoteStandby();
-    } else if (standby != null && !standby.isAwaitingStatus()) {
+    } else if (standby != null) {
       // If its machine has rebooted, only traffic reveals that the connection is gone.
       standby.requestStatus();
     }
