@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Jobs with the same random features, named {@code PREFIX-0} and up. They are written as a user
@@ -63,6 +64,11 @@ final class JobGroup {
   }
 
   List<JobSpec> createSpecs() {
+    if (Stream.of("surge_after", "schedule", "parameters").anyMatch(fields::containsKey)
+        || (fields.get("update") instanceof Map<?, ?> update && update.containsKey("max_surge"))) {
+      // Neither an extra slot nor a template's child may have a volume.
+      fields.remove("volumes");
+    }
     String json = ApiJson.MAPPER.writeValueAsString(fields);
     return IntStream.range(0, jobCount)
         .mapToObj(index -> {
@@ -126,7 +132,10 @@ final class JobGroup {
                       TreeMap::new)));
     }
     setSometimes("sidecars", 8, List.of(Map.of("name", "proxy", "command", List.of("./proxy"))));
-    setSometimes("volumes", 20, List.of(Map.of("host_volume", "data", "path", "data")));
+    setSometimes(
+        "volumes",
+        6,
+        List.of(Map.of(draws.drawOneIn(4) ? "host_volume" : "name", "data", "path", "data")));
     StopReason normalEnd = type.equals("batch") ? StopReason.COMPLETED : StopReason.NONE;
     behavior =
         new TaskBehavior(
@@ -140,10 +149,12 @@ final class JobGroup {
   }
 
   private void drawResources() {
-    List<String> ports =
-        IntStream.range(0, draws.drawOneIn(4) ? draws.drawMagnitude(16) : 0)
-            .mapToObj(index -> "port" + index)
-            .toList();
+    List<Object> ports = new ArrayList<>();
+    IntStream.range(0, draws.drawOneIn(4) ? draws.drawMagnitude(15) : 0)
+        .forEach(index -> ports.add("port" + index));
+    if (draws.drawOneIn(10)) {
+      ports.add(Map.of("name", "fixed", "static", 9_000 + draws.drawIndex(2)));
+    }
     String memory =
         draws.drawOneIn(4)
             ? "1" + INDEX + "MiB"

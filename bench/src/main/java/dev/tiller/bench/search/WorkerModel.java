@@ -19,6 +19,7 @@ import dev.tiller.core.model.WorkerSession;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.IntTrie;
 import dev.tiller.core.state.WorkerState;
+import dev.tiller.server.gateway.BatchWeights;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -139,7 +140,9 @@ final class WorkerModel {
     while (weight < MAX_BATCH_WEIGHT && !renewingNodes.isEmpty()) {
       weight += addRenewal(renewingNodes.removeFirst(), batch);
     }
-    for (; weight < MAX_BATCH_WEIGHT && !disconnectedNodes.isEmpty(); weight++) {
+    for (;
+        weight < MAX_BATCH_WEIGHT && !disconnectedNodes.isEmpty();
+        weight += BatchWeights.STATUS_CHANGE_WEIGHT) {
       WorkerState worker = state.findWorker(disconnectedNodes.removeFirst().info.getName());
       if (worker != null) {
         batch.addDisconnections(createSession(worker.id(), worker.incarnation()));
@@ -176,7 +179,7 @@ final class WorkerModel {
     WorkerState worker = state.findWorker(node.info.getName());
     if (worker != null && node.registered) {
       batch.addRenewals(createSession(worker.id(), node.incarnation));
-      return 1;
+      return BatchWeights.getRenewalWeight(worker);
     }
     node.registered = true;
     batch.addRegistrations(

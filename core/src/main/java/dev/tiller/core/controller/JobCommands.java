@@ -198,6 +198,7 @@ final class JobCommands {
     Slot slot = job == null ? null : job.slots().get(command.getSlotIndex());
     if (job == null
         || slot == null
+        || !slot.hasTask()
         || slot.getTask().getId() != command.getTaskId()
         || Slots.isStopping(slot.getTask())) {
       return Results.UNCHANGED;

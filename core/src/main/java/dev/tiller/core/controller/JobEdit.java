@@ -162,12 +162,7 @@ final class JobEdit {
             || resources.getMemoryMib() > held.memoryMib()
             || resources.getPortNamesCount() > replaced.getTask().getPortsCount();
     WorkerState worker = findWorker(workerId, needsCapacity);
-    boolean readsSlots =
-        resources.getPortNamesCount() > 0 || Fit.requiresDistinctHosts(spec.getPlacement());
-    tip.addWork(
-        Work.PLACEMENT_CHECK
-            + Work.estimateMatch(spec.getPlacement())
-            + (worker != null && readsSlots ? worker.getSlotCount() : 0));
+    tip.addWork(Work.estimatePlacement(spec, worker));
     if (worker == null
         || !Fit.isPlaceable(worker)
         || (goal.isPinned(slot, spec) && !Volumes.isOnWorker(slot, worker.info()))

@@ -35,6 +35,7 @@ final class Placer {
   }
 
   private static final int PLACEMENTS_PER_UNIT = 64;
+  private static final int CHECK_WORK_PER_UNIT = Work.MILLISECOND;
   private static final int MAX_CONFLICT_COUNT = 1024;
 
   /** A plan whose first {@code appliedCount} placements have been offered to its job. */
@@ -247,7 +248,7 @@ final class Placer {
     }
     WaitingJob job = queued.job();
     Plan plan = queued.plan();
-    int endIndex = Math.min(plan.getWorkerIdsCount(), queued.appliedCount() + PLACEMENTS_PER_UNIT);
+    int endIndex = findUnitEnd(job, plan.getWorkerIdsList(), queued.appliedCount());
     if (job.evaluationId != plan.getEvaluationId()) {
       return true;
     }
@@ -277,6 +278,18 @@ final class Placer {
       shortages.retrySoon(job);
     }
     return true;
+  }
+
+  /** Returns the end of the placements from {@code startIndex} that one step may check. */
+  private int findUnitEnd(WaitingJob job, List<Integer> workerIds, int startIndex) {
+    int indexLimit = Math.min(workerIds.size(), startIndex + PLACEMENTS_PER_UNIT);
+    int index = startIndex;
+    for (int work = 0; index < indexLimit && work < CHECK_WORK_PER_UNIT; index++) {
+      work +=
+          Work.estimatePlacement(
+              job.request.spec(), tip.getState().findWorker(workerIds.get(index)));
+    }
+    return index;
   }
 
   /** Returns how many tasks were placed. */
@@ -333,7 +346,8 @@ final class Placer {
     if (offer != null) {
       WaitingJob job = offer.job();
       long lastTaskId = tip.getState().getLastTaskId();
-      List<Integer> workerIds = Collections.nCopies(offer.taskCount(), offer.worker().id());
+      List<Integer> offeredIds = Collections.nCopies(offer.taskCount(), offer.worker().id());
+      List<Integer> workerIds = offeredIds.subList(0, findUnitEnd(job, offeredIds, 0));
       client.runGuarded(job.name, () -> offerWorkers(job, workerIds));
       if (tip.getState().getLastTaskId() == lastTaskId) {
         wakeUps.declineOffer(offer);

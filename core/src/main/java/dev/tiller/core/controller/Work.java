@@ -1,9 +1,13 @@
 package dev.tiller.core.controller;
 
 import dev.tiller.core.model.Constraint;
+import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Placement;
 import dev.tiller.core.model.Transaction;
+import dev.tiller.core.scheduler.Fit;
+import dev.tiller.core.state.WorkerState;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Estimates of the leader's effort, by which steps are bounded and the thread is shared without a
@@ -15,7 +19,7 @@ public final class Work {
 
   static final int STEP = 20;
   static final int SLOT_CLASSIFICATION = 2;
-  static final int PLACEMENT_CHECK = 10;
+  private static final int PLACEMENT_CHECK = 10;
 
   private static final int RECORD_WRITE = 30;
   private static final int RENEWAL = 3;
@@ -34,6 +38,21 @@ public final class Work {
     return recordCount * RECORD_WRITE
         + transaction.getRenewedWorkerIdsCount() * RENEWAL
         + transaction.getSerializedSize() / BYTES_PER_UNIT;
+  }
+
+  /**
+   * Returns the work of checking one task of {@code spec} on {@code worker}, and choosing its
+   * ports.
+   */
+  static int estimatePlacement(JobSpec spec, @Nullable WorkerState worker) {
+    int work = PLACEMENT_CHECK + estimateMatch(spec.getPlacement());
+    if (worker != null && spec.getTask().getResources().getPortNamesCount() > 0) {
+      return work + worker.getSlotCount() + worker.usage().portCount();
+    }
+    return work
+        + (worker != null && Fit.requiresDistinctHosts(spec.getPlacement())
+            ? worker.getSlotCount()
+            : 0);
   }
 
   /** Returns the work of testing one worker against {@code placement}. */

@@ -97,6 +97,18 @@ class RestartTest {
     assertThat(fixture.getTasks("job")).isEqualTo(tasks);
   }
 
+  @Test
+  void stopOfAnEmptySlotChangesNothing() {
+    fixture.putJob(createSpec("job", 1, 100).setType(JobType.BATCH));
+    fixture.reportTask(fixture.getTasks("job").getFirst(), StopReason.COMPLETED);
+
+    CommandResult result =
+        fixture.decideCommand(
+            Command.newBuilder().setStopTask(StopTask.newBuilder().setJobName("job")));
+
+    assertThat(result.getCode()).isEqualTo(Code.UNCHANGED);
+  }
+
   private void restartJob() {
     CommandResult result =
         fixture.decideCommand(

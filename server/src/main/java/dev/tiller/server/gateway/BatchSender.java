@@ -146,7 +146,7 @@ final class BatchSender {
               .toMessage(worker)
               .setRequestId(renewal.requestId())
               .setObservedSequence(renewal.observedSequence()));
-      weight++;
+      weight += BatchWeights.getRenewalWeight(worker);
     } else if (renewal != null && session.connection.checkAuthorization()) {
       renewals.add(renewal);
       batch.addRegistrations(
@@ -162,7 +162,7 @@ final class BatchSender {
               .toMessage(worker)
               .setRequestId(session.lastRequestId)
               .setObservedSequence(session.disconnectedSequence));
-      weight++;
+      weight += BatchWeights.STATUS_CHANGE_WEIGHT;
     }
     session.disconnected = false;
     return weight == 0
