@@ -19,6 +19,10 @@ Only the last was built.
 A record travels in the transaction of its command's idempotency record, so it is exactly as durable as the change, and a retry adds none.
 At 16 KiB the leader compresses the open records into a chunk, which replaces them. Apply runs no policy and no compression.
 
+With 400,000 synthetic records (40,000 job names with a Zipf distribution, 12 tokens), a chunk held 306 records and took 0.3 to 0.4 ms to
+compress, on a busy machine. A record then took 16.6 bytes at a wave's rate, and 18.6 with seconds between changes. So 32 MiB hold 1.8 to 2 million
+changes: 15 minutes of an unbroken wave, or three weeks at one change a second.
+
 The limit is in compressed bytes, because names are the users' choice. All namespaces share it, so one team's flood of changes shortens
 the others' history. A chunk for each namespace would prevent that, but quiet namespaces would then keep their records uncompressed.
 

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.core.model.HealthCheck;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.Leases;
@@ -17,6 +18,9 @@ import dev.tiller.core.model.PortMapping;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskReport;
 import dev.tiller.core.model.VolumeMount;
+import dev.tiller.protocol.wire.ExecInput;
+import dev.tiller.protocol.wire.ExecOutput;
+import dev.tiller.protocol.wire.LogRequest;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.TestWorker.User;
 import java.io.IOException;
@@ -121,6 +125,35 @@ record ContainerTest(User user) {
       assertThat(runSuccessfully(launch)).isEqualTo("file\ntools\nyes a /task a\n");
     }
     waitUntil("the deletion", () -> !Files.exists(getTaskDirectory().resolve("sandboxes")));
+  }
+
+  @Test
+  void execRunsOnceInTheContainerAlthoughItsStartIsRepeated() throws Exception {
+    String script = "echo x >>runs; cat - /etc/image runs; echo $A; exit 3";
+    TaskLaunch.Builder launch =
+        addVariable(
+            createTask("tools", "sh", "-c", "until [ -e end ]; do sleep 0.1; done"), "A", "a");
+    gateway.launchTask(launch);
+    ExecInput.Builder input =
+        ExecInput.newBuilder()
+            .setSessionId("first")
+            .addAllCommand(List.of("sh", "-c", script))
+            .setStdin(ByteString.copyFromUtf8("input\n"))
+            .setCloseStdin(true)
+            .setReadOutput(true);
+    LogRequest.Builder request =
+        LogRequest.newBuilder().setTaskId(launch.getTaskId()).setExec(input);
+
+    waitUntil("the command's exit", () -> gateway.sendLogRequest(request).getExec().hasExitCode());
+
+    ExecOutput output = gateway.sendLogRequest(request).getExec();
+    assertThat(output.getStdout().toStringUtf8()).isEqualTo("input\ntools\nx\na\n");
+    assertThat(output.getExitCode()).isEqualTo(3);
+    gateway.sendLogRequest(
+        request.setExec(
+            input.setSessionId("second").clearCommand().addCommand("touch").addCommand("end")));
+    assertThat(gateway.waitForEnd(launch.getTaskId()).getStopReason())
+        .isEqualTo(StopReason.COMPLETED);
   }
 
   @Test

@@ -122,10 +122,11 @@ public final class TestGateway implements AutoCloseable {
   }
 
   public LogChunk readLog(long taskId, boolean stderr) throws InterruptedException {
-    connection.sendMessage(
-        GatewayMessage.newBuilder()
-            .setLogRequest(LogRequest.newBuilder().setTaskId(taskId).setStderr(stderr))
-            .build());
+    return sendLogRequest(LogRequest.newBuilder().setTaskId(taskId).setStderr(stderr));
+  }
+
+  public LogChunk sendLogRequest(LogRequest.Builder request) throws InterruptedException {
+    connection.sendMessage(GatewayMessage.newBuilder().setLogRequest(request).build());
     return logChunks.poll(TIMEOUT.toSeconds(), SECONDS);
   }
 

@@ -15,11 +15,12 @@ import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -90,16 +91,18 @@ public record JobPreview(
   private static int runScheduler(Tip tip, JobScheduler scheduler, String jobName) {
     int preemptedCount = 0;
     for (int round = 0; round < MAX_ROUND_COUNT; round++) {
-      List<JobWrite> writes = new ArrayList<>();
+      // Retaining the writes would make each garbage collection copy them.
+      Set<String> changedNames = new LinkedHashSet<>();
       boolean moreWork = true;
       while (moreWork) {
         moreWork = scheduler.scheduleJobs() || tip.hasTransactions();
         tip.sealEntry()
             .getTransactionsList()
-            .forEach(transaction -> writes.addAll(transaction.getJobWritesList()));
+            .forEach(transaction ->
+                transaction.getJobWritesList().forEach(write -> changedNames.add(write.getName())));
       }
       int endedCount = 0;
-      for (String name : writes.stream().map(JobWrite::getName).distinct().toList()) {
+      for (String name : changedNames) {
         JobState job = tip.getState().findJob(name);
         List<TaskEnd> ends = job == null ? List.of() : endStoppingTasks(tip, job);
         endedCount += ends.size();
@@ -116,6 +119,11 @@ public record JobPreview(
   }
 
   private static List<TaskEnd> endStoppingTasks(Tip tip, JobState job) {
+    // The write would hold every slot of the job, and applying it would copy them all.
+    if (job.slots().toList().stream()
+        .allMatch(slot -> slot.getPredecessorsCount() == 0 && !Slots.isStopping(slot.getTask()))) {
+      return List.of();
+    }
     JobWrite.Builder write =
         TaskEnds.endTasks(job, Slots::isStopping, Task::getStopReason, tip.getWallMillis());
     tip.commitTransaction(write);

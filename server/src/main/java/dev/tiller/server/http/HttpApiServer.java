@@ -60,6 +60,7 @@ public final class HttpApiServer implements AutoCloseable {
   private static final int THREAD_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 2);
   private static final int IDLE_TIMEOUT_SECONDS = 120;
+  private static final int FIRST_SCRAPE_DELAY_MILLIS = 10_000;
   private static final int SHUTDOWN_TIMEOUT_MILLIS = 2000;
 
   /** Above the router's limit, so that excess requests get a 429 rather than a stream error. */
@@ -135,6 +136,8 @@ public final class HttpApiServer implements AutoCloseable {
                     .executeBlocking(Executors.callable(sampler::takeSample))
                     .onFailure(
                         failure -> logger.error("cannot sample the cluster's activity", failure)));
+    // The first scrape loads many classes, which takes up to a second.
+    vertx.setTimer(FIRST_SCRAPE_DELAY_MILLIS, _ -> vertx.executeBlocking(metrics::get));
     List<Route> routes = new ArrayList<>(JobWriteEndpoints.createRoutes());
     routes.addAll(JobReadEndpoints.createRoutes());
     var tasks = new TaskEndpoints(node, logs);

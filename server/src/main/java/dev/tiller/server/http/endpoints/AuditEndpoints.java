@@ -33,7 +33,7 @@ public final class AuditEndpoints {
   private static final Parameter<Instant> UNTIL =
       new Parameter<>("until", Instant.class, "Only changes before this time.");
 
-  /** About 200,000 records. */
+  /** About 150,000 records. */
   private static final int MAX_CHUNKS_PER_PAGE = 512;
 
   private AuditEndpoints() {}
