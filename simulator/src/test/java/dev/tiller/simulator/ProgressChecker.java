@@ -188,7 +188,9 @@ final class ProgressChecker {
     if (job.getSpec().getType() != JobType.SYSTEM && slot.getIndex() >= job.getSpec().getCount()) {
       return task.getExtra() && lacksTasks(job) ? null : "is beyond the count";
     }
-    return task.getRevision() == job.getCurrentVersion().getRevision() || isRolloutHeld(job)
+    return task.getRevision() == job.getCurrentVersion().getRevision()
+            || isRolloutHeld(job)
+            || isBudgetSpent(job)
         ? null
         : "is outdated";
   }
@@ -196,6 +198,17 @@ final class ProgressChecker {
   /** Returns whether the job needs all its tasks, extra ones included, to reach its count. */
   private static boolean lacksTasks(JobState job) {
     return job.slots().toList().stream().filter(Slot::hasTask).count() <= job.getSpec().getCount();
+  }
+
+  /**
+   * A task whose worker was away when its rollout succeeded is updated later, within the budget
+   * that slots without a task may have used up since.
+   */
+  private static boolean isBudgetSpent(JobState job) {
+    int maxParallel = job.getSpec().getUpdate().getMaxParallel();
+    return job.job().getRollout().getStatus() == Rollout.Status.SUCCEEDED
+        && maxParallel > 0
+        && job.slots().toList().stream().filter(slot -> !slot.hasTask()).count() >= maxParallel;
   }
 
   private static boolean isRolloutHeld(JobState job) {

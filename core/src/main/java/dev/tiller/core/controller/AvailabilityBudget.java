@@ -109,7 +109,8 @@ final class AvailabilityBudget {
     boolean blocked = !goal.job().job().getBlockedReason().isEmpty();
     int startingCount =
         table.getCount(SlotFlag.STARTING) + stoppedCount + (blocked ? 0 : table.countVacancies());
-    return Math.min(countMissingSlots(), startingCount);
+    return Math.clamp(
+        countMissingSlots() - table.getCount(SlotFlag.SURPLUS_EXTRA), 0, startingCount);
   }
 
   /** Says why the rollout stops no further available task; null if it has none to stop, or may. */

@@ -107,9 +107,8 @@ final class JobScheduler implements Placer.Client {
     long startWork = tip.getWork();
     boolean worked = true;
     while (worked && tip.getWork() - startWork < SMALL_WORK_PER_ROUND && !tip.isEntryFull()) {
-      worked =
-          steps.runStep(StepKind.PLACEMENT, () -> placer.runUnit(false))
-              || reconcileJob(queue.pollJob(Lane.CHANGES));
+      worked = steps.runStep(StepKind.PLACEMENT, () -> placer.runUnit(false));
+      worked |= reconcileJob(queue.pollJob(Lane.CHANGES));
     }
     return worked;
   }

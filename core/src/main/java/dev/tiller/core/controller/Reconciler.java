@@ -36,6 +36,7 @@ final class Reconciler {
           SlotFlag.MISPLACED,
           SlotFlag.UNBALANCED,
           SlotFlag.SURPLUS_AVAILABLE,
+          SlotFlag.SURPLUS_EXTRA,
           SlotFlag.UNREACHABLE);
 
   private static final List<SlotFlag> CHANGE_FLAGS =
@@ -43,6 +44,7 @@ final class Reconciler {
           SlotFlag.SIGNAL_DUE,
           SlotFlag.SURPLUS,
           SlotFlag.SURPLUS_AVAILABLE,
+          SlotFlag.SURPLUS_EXTRA,
           SlotFlag.EVICTED,
           SlotFlag.OBSOLETE,
           SlotFlag.OUTDATED_UNAVAILABLE,

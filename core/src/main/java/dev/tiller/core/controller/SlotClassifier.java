@@ -198,8 +198,8 @@ final class SlotClassifier {
             && isReachable(worker, task)
             && !isPastDrainDeadline(worker)
             && job.findRevision(task.getRevision()) != null;
-    return flags
-        | (mayStay ? SURPLUS_AVAILABLE.mask | SURPLUS_EXTRA.maskIf(task.getExtra()) : SURPLUS.mask);
+    SlotFlag keptFlag = task.getExtra() ? SURPLUS_EXTRA : SURPLUS_AVAILABLE;
+    return flags | (mayStay ? keptFlag : SURPLUS).mask;
   }
 
   private long classifyDesiredSlot(int index, @Nullable Slot slot) {

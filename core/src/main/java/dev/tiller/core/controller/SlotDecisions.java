@@ -48,10 +48,9 @@ final class SlotDecisions {
           }
         });
     forEachSlot(SlotFlag.EVICTED, slot -> evictTask(slot, budget));
-    if (table.getCount(SlotFlag.SURPLUS_EXTRA) == 0) {
-      // A scale-down frees its capacity before an update needs it.
-      stopAvailableSurplus(budget.countSlotsKeptByScaleDown(), true);
-    }
+    // A scale-down frees its capacity before an update needs it.
+    stopAvailableSurplus(
+        SlotFlag.SURPLUS_AVAILABLE, budget.countSlotsKeptByScaleDown(), tracked.scaleDown, true);
   }
 
   /**
@@ -59,18 +58,21 @@ final class SlotDecisions {
    * no worker they last only for the progress deadline, because they may hold the only capacity.
    */
   void stopExtraTasks(AvailabilityBudget budget) {
-    if (table.getCount(SlotFlag.SURPLUS_EXTRA) > 0) {
-      stopAvailableSurplus(budget.countMissingSlots(), table.countVacancies() > 0);
-    }
+    stopAvailableSurplus(
+        SlotFlag.SURPLUS_EXTRA,
+        budget.countMissingSlots(),
+        tracked.extraSlots,
+        table.countVacancies() > 0);
   }
 
   /** Stops the highest, and keeps {@code keptCount}: if {@code limited}, until the deadline. */
-  private void stopAvailableSurplus(int keptCount, boolean limited) {
-    int surplusCount = table.getCount(SlotFlag.SURPLUS_AVAILABLE);
+  private void stopAvailableSurplus(
+      SlotFlag flag, int keptCount, TrackedJob.Deadline deadline, boolean limited) {
+    int surplusCount = table.getCount(flag);
     boolean keeps = surplusCount > 0 && keptCount > 0;
-    int stopCount = surplusCount - (isOverdue(tracked.retention, keeps && limited) ? 0 : keptCount);
+    int stopCount = surplusCount - (isOverdue(deadline, keeps && limited) ? 0 : keptCount);
     for (int index = Integer.MAX_VALUE; stopCount > 0 && !edit.isFull(); stopCount--) {
-      index = table.findPrevious(SlotFlag.SURPLUS_AVAILABLE, index - 1);
+      index = table.findPrevious(flag, index - 1);
       if (!edit.hasEdited(index)) {
         edit.stopTask(getSlot(index), StopReason.SCALED_DOWN);
       }

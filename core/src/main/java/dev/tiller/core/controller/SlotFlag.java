@@ -35,9 +35,9 @@ enum SlotFlag {
   EXTRA_SILENT,
   /** Its task is to stop, or its record is to be deleted. */
   SURPLUS,
-  /** It is surplus, but may be kept while a regular slot is unavailable. */
+  /** A scale-down removed it, but it may be kept while a regular slot is starting. */
   SURPLUS_AVAILABLE,
-  /** It is SURPLUS_AVAILABLE, and its task was started in an extra slot. */
+  /** It was an extra slot, and may be kept while a regular slot is unavailable. */
   SURPLUS_EXTRA,
 
   // Regular and extra slots whose task is to stop without regard to the budget.

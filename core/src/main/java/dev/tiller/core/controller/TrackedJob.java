@@ -34,8 +34,11 @@ final class TrackedJob {
   long progressVersion;
   int progressCount;
 
-  /** Since available surplus slots have been kept. */
-  final Deadline retention = new Deadline();
+  /** Since a scale-down has kept available tasks. */
+  final Deadline scaleDown = new Deadline();
+
+  /** Since extra slots have been kept for a slot that has no worker. */
+  final Deadline extraSlots = new Deadline();
 
   /** Since a task last left a worker that violates its constraints, while others wait to. */
   final Deadline misplacement = new Deadline();

@@ -142,6 +142,21 @@ class ExtraSlotTest {
   }
 
   @Test
+  void extraSlotDoesNotProlongAScaleDown() {
+    spec.setCount(3).getUpdateBuilder().setMaxParallel(0);
+    spec.getRestartBuilder().setMaxAttempts(1);
+    fleet.runJob(spec);
+    fleet.drainWorker(fleet.getTask("job", 0).getWorkerId(), HOUR_MILLIS);
+    fleet.reportChanges();
+    fleet.reportChanges();
+    fleet.reportEnds(List.of(fleet.getTask("job", 0), fleet.getTask("job", 1)), StopReason.FAILED);
+
+    fleet.scaleJob("job", 2);
+
+    assertThat(fleet.getHealthyIndexes("job")).containsExactly(3);
+  }
+
+  @Test
   void scaleUpAdoptsAnExtraSlot() {
     fleet.runJob(spec);
     updateJob();
