@@ -64,3 +64,20 @@ The wrong guess was that a list of workers is small. It ran in the second lane, 
 
 So lists of workers became scans, two chunk buffers are reused, a selection grows with its content, and a lane's second permit
 computes only while the lane's average stays below 1.25 cores. The parallel visit of all tasks, with up to four more threads, was removed.
+
+**After those changes**, one full-size run on a quiet machine (fcd5935) had `readers` beside `blocked-jobs`, `regexps` and `chain`. Once those
+three were submitted, the other jobs' p99 was 50 to 70 ms (target 30). The first byte took 616 ms at p50, 1,176 at p99 and 4,364 at most
+(target 1,000), and `/metrics` 124, 961 and 1,051 ms (target 250). **These targets are missed.**
+
+Two later changes have not been timed on a quiet machine. A preview no longer rewrites every slot of its job to end the stopping tasks, or retains its
+writes. And a server scrapes its own metrics once after its start, on the guess that the slow scrapes were each server's first.
+
+A run at a quarter of the size, at a load average near 100, had no violation, and its profile shows what remains. Plans of 100,000 tasks were
+624 of the scan lane's 653 CPU samples and 2,519 of its 2,544 MB. A plan runs the real scheduler on a copy of the state, so:
+
+- it takes seconds, and its answer cannot begin earlier;
+- its copy survives collections, which probably causes the long pauses that the wave sees;
+- a third of its time went into `Candidates.markWorkers`, because each of its evaluations lists the workers of all tasks placed so far.
+
+The next steps would be a preview that counts placements without building their records, and turns that are weighted by processor time, so
+that plans get a fifth of the lane. Neither was built.
