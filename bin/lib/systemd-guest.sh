@@ -30,6 +30,7 @@ check_batch_job() {
   submit_job "$1" "$2" "$3 + {type: \"batch\"}"
   wait_until matches_response "jobs/$1/tasks" '.items[0].stop_reason'
   call_api "jobs/$1/tasks" | jq --compact-output '.items[0] | {stop_reason, exit_code, detail}'
+  cat /var/lib/tiller-worker/tasks/logs/"$1".*/stdout.0 2>/dev/null || true
   matches_response "jobs/$1/tasks" ".items[0] | $4" >/dev/null
   echo "ok: $1"
 }
@@ -107,9 +108,11 @@ echo "ok: the server starts with /tmp mounted noexec"
 
 check_restarts root 0
 check_containers root
-# The unit of the times is 10 ms, so 40 is expected and 400 is unlimited.
+# The unit of the times is 10 ms, so 40 is expected and 400 is unlimited. On an overloaded
+# host, the time for which a virtual processor waits counts too.
 check_batch_job cpu-limit \
-  'timeout 4 sh -c "while :; do :; done"; [ "$(cut -d" " -f16 /proc/$$/stat)" -lt 80 ]' \
+  'timeout 4 sh -c "while :; do :; done"; times=$(cut -d" " -f16 /proc/$$/stat)
+    echo "CPU time: $times"; [ "$times" -lt 80 ]' \
   '{resources: {cpu: "100m"}}' '.stop_reason == "completed"'
 check_batch_job process-limit 'for count in $(seq 20); do sleep 1000 & done' \
   '{resources: {cpu: "1", processes: 10}}' '.detail == "reached its limit of 10 processes"'
