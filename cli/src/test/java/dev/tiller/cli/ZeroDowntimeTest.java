@@ -91,6 +91,10 @@ class ZeroDowntimeTest {
       assertThat(responses)
           .allMatch(response -> response.startsWith("200 "))
           .contains("200 v1 0 " + oldWorker, "200 v2 0 " + oldWorker, "200 v2 1 " + newWorker);
+      assertThat(cli.runSuccessfully("events", "--job=web").lines())
+          .as("one event for each of three regular and two extra tasks")
+          .filteredOn(line -> line.contains("task.placed"))
+          .hasSize(5);
       assertThat(discovery.call()).extracting(TaskAddress::slot).containsExactly(0);
     }
   }

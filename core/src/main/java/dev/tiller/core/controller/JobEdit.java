@@ -85,6 +85,7 @@ final class JobEdit {
             ? task
             : task.toBuilder().clearShutdownDelayMs().clearWithdrawnAtMs().build());
     putSlot(Slots.replaceLiveTasks(slot, tasks).build());
+    write.addUnreportedSlotIndexes(slot.getIndex());
   }
 
   private void putSlot(Slot slot) {

@@ -202,7 +202,11 @@ final class LeaseMonitor {
         && attestations.isSilent(renewalSequence, surgeAfterMillis)) {
       Slot.Builder marked = slot.toBuilder();
       marked.getTaskBuilder().setSilentRenewalSequence(renewalSequence);
-      transaction.addJobWrites(JobWrite.newBuilder().setName(job.name()).addPutSlots(marked));
+      transaction.addJobWrites(
+          JobWrite.newBuilder()
+              .setName(job.name())
+              .addPutSlots(marked)
+              .addUnreportedSlotIndexes(slot.getIndex()));
       queue.markDirty(job.name(), Lane.WORKERS);
     }
   }

@@ -135,6 +135,7 @@ public final class EventViews {
     for (Slot slot : write.getPutSlotsList()) {
       // The end of a predecessor rewrites the slot without changing its waiting task.
       if (slot.hasTask()
+          && !write.getUnreportedSlotIndexesList().contains(slot.getIndex())
           && (Slots.isStarted(slot.getTask()) || !endedSlotIndexes.contains(slot.getIndex()))) {
         addLiveTask(write, slot.getIndex(), slot.getTask());
       }
