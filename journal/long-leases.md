@@ -29,6 +29,13 @@ under 1% and leaves leases of up to 255 s exact.
 The timeline used to be cleared whenever the state was replaced, which includes loading the snapshot at a start. It is
 now cleared only when the server's state has diverged.
 
+## Where max_lease lives
+
+It is configuration, because a restore may lose the entry that raised it. The independent check then found that
+`cluster init-server` wrote the default of five minutes whatever the cluster used, so a replaced server could hold a
+recovered cluster for too short a time. Each leader now also records its value. An added or restored server starts from
+that record, and a hold lasts for the longer of the two.
+
 ## What else changed
 
 - A transaction that records a loss carried every attestation that the leader held. It now carries one for each server and lease.

@@ -55,13 +55,14 @@ class ClusterLifecycleTest {
 
   @Test
   void writesSurviveMembershipChangesAndRecovery() throws Exception {
-    createCluster("init", getAddress(1), getAddress(2), getAddress(3));
+    createCluster("init", "--max-lease=2h", getAddress(1), getAddress(2), getAddress(3));
     startServers(1, 2, 3);
     waitUntilServing(1, 2, 3);
     submitJob("before");
 
     cli.runSuccessfully(
         "cluster", "init-server", "--id=4", "--cluster-dir", clusterDirectory, getAddress(4));
+    assertThat(clusterDirectory.resolve("server-4/server.yaml")).content().contains("2h");
     Cli.Result early = cli.runCommand("cluster", "add-server", "--id=4", getAddress(4));
     assertThat(early.exitCode()).isEqualTo(ExitCodes.FAILURE);
     assertThat(early.stderr())

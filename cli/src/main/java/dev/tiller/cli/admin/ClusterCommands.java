@@ -21,6 +21,7 @@ import dev.tiller.server.admin.ClusterFiles;
 import dev.tiller.server.admin.ClusterInitializer;
 import dev.tiller.server.admin.ClusterRecovery;
 import dev.tiller.server.config.ServerConfig;
+import dev.tiller.server.config.ServerConfigFile;
 import dev.tiller.server.consensus.storage.LocalDisk;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
@@ -88,11 +89,18 @@ public final class ClusterCommands {
       name = "init",
       description = "Write the CA, tokens and server directories of a new cluster.")
   void initializeCluster(
-      @Mixin NewClusterOptions options, @Mixin MaxLeaseOption maxLease, @Mixin Output output)
+      @Mixin NewClusterOptions options,
+      @Option(
+              names = "--max-lease",
+              paramLabel = "DURATION",
+              description = "The longest lease that a job may ask for, up to 7d. Default: 5m.")
+          @Nullable String maxLease,
+      @Mixin Output output)
       throws IOException {
     List<Member> members = options.parseMembers();
     finishNewCluster(
-        ClusterInitializer.initializeCluster(options.directory, members, maxLease.parseMillis()),
+        ClusterInitializer.initializeCluster(
+            options.directory, members, ServerConfigFile.parseMaxLease(maxLease)),
         members,
         output);
   }
@@ -226,14 +234,13 @@ public final class ClusterCommands {
               names = "--non-voter",
               description = "The server plans and serves, but does not vote.")
           boolean nonVoter,
-      @Mixin MaxLeaseOption maxLease,
       @Mixin ClientOptions client,
       @Mixin Output output)
       throws IOException {
     Member server =
         ServerPorts.parseVoter(serverId, address).toBuilder().setVoter(!nonVoter).build();
-    List<Member> members =
-        client.execute(Api.getCluster()).servers().stream().map(ClusterCommands::toMember).toList();
+    ClusterStatus cluster = client.execute(Api.getCluster());
+    List<Member> members = cluster.servers().stream().map(ClusterCommands::toMember).toList();
     for (Member member : members) {
       if (member.getId() == serverId && !member.equals(server)) {
         throw new CommandException(
@@ -245,7 +252,11 @@ public final class ClusterCommands {
         requireNonNullElse(
             directory, new ClusterFiles(clusterDirectory).getServerDirectory(serverId));
     ClusterInitializer.initializeServer(
-        serverDirectory, clusterDirectory, server, members, maxLease.parseMillis());
+        serverDirectory,
+        clusterDirectory,
+        server,
+        members,
+        ServerConfigFile.parseMaxLease(cluster.maxLease()));
     String nextStep =
         members.contains(server)
             ? "; it is already a member"

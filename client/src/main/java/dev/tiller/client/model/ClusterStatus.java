@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *     are null if the server has not reached a quorum since its start
  * @param placementsHeld true after a restore or a forced recovery, until every earlier lease has
  *     ended
+ * @param maxLease the {@code max_lease} of the latest leader, such as "5m"
  */
 public record ClusterStatus(
     int serverId,
@@ -25,4 +26,5 @@ public record ClusterStatus(
     @Nullable Integer workerCount,
     @Nullable Integer readyWorkerCount,
     @Nullable Integer repairCount,
-    boolean placementsHeld) {}
+    boolean placementsHeld,
+    @Nullable String maxLease) {}

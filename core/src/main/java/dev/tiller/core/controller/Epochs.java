@@ -32,6 +32,7 @@ final class Epochs {
     } else if (old.getHoldMs() > 0) {
       info.setHoldMs(Math.max(old.getHoldMs(), maxLeaseMillis));
     }
+    info.setMaxLeaseMs(maxLeaseMillis);
     if (info.getTermMarksCount() == Histories.MAX_TERM_MARK_COUNT) {
       info.removeTermMarks(0);
     }

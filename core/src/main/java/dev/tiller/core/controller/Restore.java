@@ -61,9 +61,9 @@ public final class Restore {
     return new Snapshot(restored.withHead(ChainHead.newBuilder().setSequence(sequence).build()), 0);
   }
 
-  /** Returns the longest lease of any version of any job, or 0. */
+  /** Returns the longest lease that the cluster of {@code state} is known to have allowed. */
   public static int findLongestLeaseMillis(ClusterState state) {
-    int leaseMillis = 0;
+    int leaseMillis = state.getClusterInfo().getMaxLeaseMs();
     for (JobState job : state.getJobs()) {
       for (JobVersion version : job.versions()) {
         leaseMillis = Math.max(leaseMillis, version.getSpec().getTask().getLeaseMs());

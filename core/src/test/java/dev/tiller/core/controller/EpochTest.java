@@ -59,6 +59,16 @@ class EpochTest {
   }
 
   @Test
+  void holdIsNotShortenedByALeaderWithASmallerMaxLease() {
+    fixture.changeLeader();
+
+    fixture.controller.recordHistory(1, 20_000);
+    fixture.runUntilSettled();
+
+    assertThat(fixture.getState().getClusterInfo().getHoldMs()).isEqualTo(60_000);
+  }
+
+  @Test
   void historyContainsItsOwnPastButNotThatOfAFork() {
     ClusterState image = fixture.getState();
     fixture.putJob(createSpec("new", 1, 100));

@@ -13,6 +13,7 @@ import dev.tiller.core.model.Worker;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.protocol.wire.PeerStatus;
+import dev.tiller.server.jobspec.Units;
 import dev.tiller.server.replica.NodeStatus;
 import java.time.Instant;
 import java.util.HexFormat;
@@ -31,6 +32,7 @@ public final class ClusterViews {
             .max()
             .orElse(0);
     List<WorkerState> workers = state.getWorkers().toList();
+    int maxLeaseMillis = state.getClusterInfo().getMaxLeaseMs();
     boolean known = linearizable || node.hasCaughtUp();
     return new ClusterStatus(
         node.serverId(),
@@ -49,7 +51,8 @@ public final class ClusterViews {
                 workers.stream().filter(worker -> worker.status() == Worker.Status.READY).count()
             : null,
         known ? state.getIncidents().size() : null,
-        state.getClusterInfo().getHoldMs() > 0);
+        state.getClusterInfo().getHoldMs() > 0,
+        maxLeaseMillis == 0 ? null : Units.formatDuration(maxLeaseMillis));
   }
 
   public static Repair renderRepair(Incident incident) {
