@@ -14,6 +14,7 @@ import dev.tiller.cli.dev.TrainCommand;
 import dev.tiller.cli.job.EventsCommand;
 import dev.tiller.cli.job.JobCommands;
 import dev.tiller.cli.job.TaskCommands;
+import dev.tiller.cli.job.VolumeCommands;
 import dev.tiller.cli.support.ClientOptions;
 import dev.tiller.cli.support.ExitCodes;
 import dev.tiller.cli.support.Failures;
@@ -44,6 +45,7 @@ public final class TillerCommand {
       List.of(
           JobCommands.class,
           TaskCommands.class,
+          VolumeCommands.class,
           EventsCommand.class,
           AuditCommand.class,
           NamespaceCommands.class,

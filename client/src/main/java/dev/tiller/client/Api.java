@@ -42,6 +42,7 @@ import dev.tiller.client.model.TokenInfo;
 import dev.tiller.client.model.TokenRequest;
 import dev.tiller.client.model.TokenRole;
 import dev.tiller.client.model.TransferLeaderRequest;
+import dev.tiller.client.model.VolumeInfo;
 import dev.tiller.client.model.WorkerDetail;
 import dev.tiller.client.model.WorkerStatus;
 import dev.tiller.client.model.WorkerSummary;
@@ -81,6 +82,7 @@ public final class Api {
           "/v1/events",
           "/v1/audit",
           "/v1/secrets",
+          "/v1/volumes",
           "/metrics");
 
   private Api() {}
@@ -334,6 +336,16 @@ public final class Api {
         "/v1/tokens",
         new TokenRequest(name, role, expiresAt, TokenSecrets.generateSecret(), namespaces),
         CreatedToken.class);
+  }
+
+  /** Lists the slots that have volumes, also those of purged jobs. */
+  public static ApiRequest<Page<VolumeInfo>> listVolumes(@Nullable String job) {
+    return createList("/v1/volumes", VolumeInfo.class).withServerTime(SCAN_TIME).withParameter("job", job);
+  }
+
+  /** Deletes the data of a slot that has no live task. */
+  public static ApiRequest<Acknowledgement> deleteVolume(String job, int slot) {
+    return createWrite("DELETE", getJobPath(job) + "/volumes", null, Acknowledgement.class).withParameter("slot", slot);
   }
 
   public static ApiRequest<Acknowledgement> putSecret(String name, String value) {

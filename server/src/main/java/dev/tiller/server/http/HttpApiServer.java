@@ -15,6 +15,7 @@ import dev.tiller.server.http.endpoints.NamespaceEndpoints;
 import dev.tiller.server.http.endpoints.SecretEndpoints;
 import dev.tiller.server.http.endpoints.TaskEndpoints;
 import dev.tiller.server.http.endpoints.TokenEndpoints;
+import dev.tiller.server.http.endpoints.VolumeEndpoints;
 import dev.tiller.server.http.endpoints.WorkerEndpoints;
 import dev.tiller.server.http.routing.OpenApiDocument;
 import dev.tiller.server.http.routing.RequestExecutors;
@@ -144,6 +145,7 @@ public final class HttpApiServer implements AutoCloseable {
     routes.addAll(tasks.createRoutes());
     routes.addAll(new ExecEndpoints(tasks, logs).createRoutes());
     routes.addAll(DiscoveryEndpoints.createRoutes());
+    routes.addAll(VolumeEndpoints.createRoutes());
     routes.addAll(WorkerEndpoints.createRoutes());
     routes.addAll(new ClusterEndpoints(node, sampler).createRoutes());
     routes.addAll(new SecretEndpoints(keyFile).createRoutes());

@@ -143,6 +143,8 @@ class OpenApiContractTest {
     callOperation("putSecret", "password", "{\"value\": \"text\"}", 200);
     callOperation("listSecrets", "", null, 200);
     callOperation("deleteSecret", "password", null, 200);
+    callOperation("listVolumes", "", null, 200);
+    callOperation("deleteVolume", "web", null, 400);
     callOperation("releaseHold", "", null, 200);
     callOperation("transferLeader", "", "{\"server_id\": 1}", 200);
     callOperation("stopJobs", "", "{\"names\": [\"nightly\"], \"purge\": true}", 200);

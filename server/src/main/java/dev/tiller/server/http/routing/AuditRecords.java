@@ -41,6 +41,7 @@ final class AuditRecords {
       case STOP_JOB -> command.getStopJob().getPurge() ? "purge=true" : "";
       case REVERT_JOB -> "version=" + command.getRevertJob().getVersion();
       case STOP_TASK -> "task=" + command.getStopTask().getTaskId();
+      case DELETE_VOLUME -> "slot=" + command.getDeleteVolume().getSlotIndex();
       case DRAIN_WORKER -> "enable=" + command.getDrainWorker().getEnable();
       case REMOVE_WORKER -> command.getRemoveWorker().getForce() ? "force=true" : "";
       case PUT_TOKEN -> describeToken(command.getPutToken());
