@@ -3,7 +3,8 @@
 **Decision.** Draw random workers until 8 fit and keep their headroom (or 64 fit at all), and take
 the tightest. The headroom of a worker is a third of the cluster's free fraction: 5% of the worker at
 85% allocation, 1.7% at 95%. If no sample is found, the draw continues through every candidate, so a
-task that fits anywhere is placed.
+task that fits anywhere is placed. Two rules come before tightness: the fewest tasks of the same job, and
+[no excess of recent tasks](#replicas-and-bursts).
 
 Commit `1840c10` holds all the alternatives (`PlacementStrategy`) and both measuring programs
 (`PlacementExperiment` and `PlannerTiming`, in the test tree of `core`).
@@ -123,12 +124,52 @@ earlier, and a quarter loses 1,700 hosts at 95%.
 
 **Partitions remove conflicts best, and are not worth it.** If each planner prefers a fifth of the
 workers, conflicts fall a hundredfold. But planners then need to agree on their indexes as servers come
-and go, and hosts stay low. A conflict costs little: the controller plans the task again on its tip in
-the same step, without another message.
+and go, and hosts stay low. A conflict costs little: the leader's own planner searches again, without a
+round trip.
 
 **Other scores gained nothing that mattered.** The exponential score behaves like the sum. A term for
 imbalance fills one point further with small tasks and keeps a fifth less room for large ones. Ending
 the search after 32 draws saves some time and loses a third of that room.
+
+## Replicas and bursts
+
+The tightest fit put all three replicas of a service on one of three idle workers, and 1,304 of 2,000 tiny jobs on one worker.
+On a small cluster the sample is the whole cluster, so the randomness that hid this at 8,000 workers is gone.
+
+- **Replicas.** A worker with more tasks of the job than another that fits is set aside. This is exact, not sampled.
+- **Bursts.** Each planner counts every worker's recent tasks, halving the count every 30 s. A worker is passed over if its
+  count exceeds the sample's mean by more than *k* times the mean's square root, which is *k* standard deviations of a random choice.
+
+Commit `59bcf72` holds the alternatives and `PlacementExperiment`. The model is the one above with a lag of 4, and jobs arrive
+either 1,000 a second (*fast*) or one a second (*slow*). *Burst* is the fullest worker after 2,000 tiny jobs on 3 and on 10 idle
+workers. *Fill* has tasks of up to 16 cores and lists the range of three seeds; the other figures are their means. *Large* is at
+85% allocation, *blocked* at 95%.
+
+| Strategy | Burst | Fill, fast | Large, fast | Large, slow | Blocked, fast | Blocked, slow |
+|---|---|---|---|---|---|---|
+| Neither rule, as before | 1,990; 1,595 | 95.9% to 96.2% | 837 | 726 | 0.42% | 0.16% |
+| Replicas only | 1,990; 1,595 | 90.3% to 96.2% | 659 | 639 | 0.27% | 0.27% |
+| Bursts only, k = 1 | 694; 228 | 95.5% to 95.9% | 457 | 648 | 0.35% | 0.39% |
+| Both, k = 0 | 667; 201 | 21.6% to 27.2% | 60 | 644 | 0.52% | 0.19% |
+| **Both, k = 1 (chosen)** | 694; 228 | 90.3% to 96.0% | 437 | 709 | 0.33% | 0.19% |
+| Both, k = 2 | 720; 250 | 90.3% to 96.1% | 566 | 696 | 0.29% | 0.22% |
+| Both, k = 1, counting all tasks and not recent ones | 694; 228 | 90.3% to 96.1% | 448 | 437 | 0.21% | 0.52% |
+| Replicas, and the emptiest of 8 | 668; 201 | 10.1% to 13.9% | 0 | 0 | 1.43% | 1.62% |
+
+Seeds differ by up to 300 in *large* and by a factor of 20 in *blocked*, so only *burst*, *fill* and the larger differences in
+*large* mean anything.
+
+- **Spreading replicas costs up to 6 points of fill.** In two of three seeds the first 16-core task was blocked at 90% instead of
+  96%. I expected it to be free, since only 3% of tasks had shared a worker with their own job. The likely cause, not isolated:
+  a job of 1,000 tasks late in the fill needs 1,000 different workers, and so takes the idle ones.
+- **Sharing bursts costs about a third of the room for large tasks, and only while jobs arrive fast.** Counting all of a worker's
+  tasks is simpler, but costs the same third always.
+- **k = 0 is a cliff.** It comes close to the emptiest fit, which is the usual default of other schedulers, and blocks the
+  first large task in a cluster that is three quarters empty. k = 2 packs somewhat better than 1, but by the formula lets one
+  of three workers take half of a burst of 30.
+
+An update or `job rebalance` asks a planner which tasks should move. It names a task only if a group with two fewer has
+capacity for it, so an update never gives up its worker for nothing. The leader skips that question if no two tasks share a group.
 
 ## Data structures
 
@@ -144,8 +185,8 @@ the search after 32 draws saves some time and loses a third of that room.
   after sampling has wasted as many steps as the listing takes.
 - Spread takes values without a task in random order, then uses a heap, so a small job does not visit
   every rack.
-- A remote planner holds its own placements for 20 ms. Once the plan has applied they count twice, so
-  all holds are dropped before any task is called blocked.
+- A planner counts its own placements until its snapshot shows them, or for 20 ms. They may never be
+  committed, so all are dropped before any task is called blocked.
 
 Median time per task on a freshly filled cluster at 85%, with warm caches (one run of `PlannerTiming`
 against the final planner, AMD EPYC, shared; other runs differed by up to a factor of 2.5):
@@ -165,9 +206,4 @@ against the final planner, AMD EPYC, shared; other runs differed by up to a fact
 Victims are ranked by their highest priority, then by their number. On one worker the lowest
 sufficient priority is exact, and the number is minimized greedily, with redundant victims removed.
 
-A task does not store its priority, which can change without replacing it, so each examined slot costs
-a job lookup of about 1 µs. One call therefore stops after 4,096 slots: 1.3 to 1.5 ms when it finds
-victims and 3 to 4.5 ms when it finds none. It starts at a worker derived from the log sequence, so
-repeated calls cover the cluster. The limit: with 31 tasks on each of 8,000 workers a call sees 130
-workers, and if only a handful hold preemptible tasks, it takes many retries to find them. A derived
-index of jobs by priority would remove that limit.
+[blocked-jobs.md](blocked-jobs.md) describes how planners find them.

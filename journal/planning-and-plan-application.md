@@ -2,7 +2,7 @@
 
 **Decision.** Any caught-up server chooses workers, from its own snapshot. One thread on the leader
 reconciles jobs, checks each placement against everything it has proposed so far, and commits what
-passes. Whatever is left, it plans itself at once.
+passes. Whatever is left goes to a planner again; the leader itself never searches.
 
 ## The problem
 
@@ -49,7 +49,7 @@ leadership. The log holds the resulting records, not the requests.
 | Nomad | Planners on every server, one serial check on the leader, partial commits, one outstanding evaluation for each job | The leader pushes evaluations, and only to servers that it knows are caught up. A timeout counts against the server, never the job. |
 | Omega | A conflict is a placement that no longer fits, not a worker that changed. Placements commit one by one. | |
 | Borg | Random sampling, and cached feasibility | Results are cached per constraint and attribute value. Scores are not cached, since one is two multiplications. |
-| Kubernetes | A planner counts its own pending placements | They expire by time, and are dropped before a task is called blocked. The sample has a fixed size. |
+| Kubernetes | A planner counts its own pending placements | They expire, and are dropped before a task is called blocked. The sample has a fixed size. |
 | KRaft | Deciding against uncommitted state, and effects in the log | The state is immutable, so the optimistic view, a snapshot and a rollback are each one reference. |
 
 Three choices go further than these.
@@ -60,9 +60,10 @@ its plan is a list of worker ids. Stops, replacements and rollouts are decided o
 planner therefore never waits for the job's own entry to apply, and a stale or repeated plan can at
 worst name workers that fail the check.
 
-**The second attempt is the last.** Returning a conflict to a remote planner costs a round trip and can
-conflict again. The controller has its own planner on the tip, where no conflict is possible. This
-bounds a job's attempts, and means that only the tip can declare a job blocked.
+**The second attempt is local.** Returning a conflict to a remote planner costs a round trip, so it goes
+to the leader's own planner thread, without the workers that were refused. At first the controller made
+that attempt itself, on the tip, where no conflict is possible. That put every expensive search on the one
+thread that all jobs need; [blocked-jobs.md](blocked-jobs.md) describes what replaced it.
 
 **Planner and controller share `Fit`.** If the two disagreed about a worker, it would be chosen and
 rejected for ever. Nomad has an optional tracker that makes such nodes ineligible.

@@ -340,12 +340,15 @@ public final class Api {
 
   /** Lists the slots that have volumes, also those of purged jobs. */
   public static ApiRequest<Page<VolumeInfo>> listVolumes(@Nullable String job) {
-    return createList("/v1/volumes", VolumeInfo.class).withServerTime(SCAN_TIME).withParameter("job", job);
+    return createList("/v1/volumes", VolumeInfo.class)
+        .withServerTime(SCAN_TIME)
+        .withParameter("job", job);
   }
 
   /** Deletes the data of a slot that has no live task. */
   public static ApiRequest<Acknowledgement> deleteVolume(String job, int slot) {
-    return createWrite("DELETE", getJobPath(job) + "/volumes", null, Acknowledgement.class).withParameter("slot", slot);
+    return createWrite("DELETE", getJobPath(job) + "/volumes", null, Acknowledgement.class)
+        .withParameter("slot", slot);
   }
 
   public static ApiRequest<Acknowledgement> putSecret(String name, String value) {

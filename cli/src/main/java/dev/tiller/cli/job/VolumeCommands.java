@@ -59,7 +59,8 @@ public final class VolumeCommands {
       throw new CommandException("job %s has no volumes".formatted(job));
     }
     if (volumes.stream().anyMatch(VolumeInfo::inUse)) {
-      throw new CommandException("job %s has live tasks with volumes; stop it first".formatted(job));
+      throw new CommandException(
+          "job %s has live tasks with volumes; stop it first".formatted(job));
     }
     return volumes.stream().map(VolumeInfo::slot).toList();
   }

@@ -8,7 +8,7 @@ import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.core.scheduler.Fit;
 import dev.tiller.core.state.WorkerState;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses a task's ports. */
@@ -35,9 +35,9 @@ final class Ports {
     if (task.getPortsCount() == portCount) {
       return true;
     }
-    IntSet usedPorts = Fit.listUsedPorts(worker);
+    BitSet usedPorts = Fit.listUsedPorts(worker);
     for (int port : resources.getStaticPortsList()) {
-      if (port != 0 && !usedPorts.add(port)) {
+      if (port != 0 && !claimPort(usedPorts, port)) {
         return false;
       }
     }
@@ -47,7 +47,7 @@ final class Ports {
       int port = resources.getStaticPortsCount() == 0 ? 0 : resources.getStaticPorts(index);
       for (; port == 0 && step < info.getPortCount(); step++) {
         int candidate = info.getFirstPort() + (int) ((task.getId() + step) % info.getPortCount());
-        port = usedPorts.add(candidate) ? candidate : 0;
+        port = claimPort(usedPorts, candidate) ? candidate : 0;
       }
       if (port == 0) {
         return false;
@@ -55,5 +55,11 @@ final class Ports {
       task.addPorts(port);
     }
     return true;
+  }
+
+  private static boolean claimPort(BitSet usedPorts, int port) {
+    boolean isFree = !usedPorts.get(port);
+    usedPorts.set(port);
+    return isFree;
   }
 }

@@ -2,7 +2,7 @@ package dev.tiller.core.controller;
 
 import dev.tiller.core.scheduler.Fit;
 import dev.tiller.core.state.WorkerState;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +12,7 @@ final class WorkerTenants {
   final WorkerState worker;
   private final Tip tip;
   private @Nullable Set<String> jobNames;
-  private @Nullable IntSet ports;
+  private @Nullable BitSet ports;
 
   WorkerTenants(Tip tip, WorkerState worker) {
     this.tip = tip;
@@ -34,6 +34,6 @@ final class WorkerTenants {
       tip.addWork(worker.getSlotCount());
       ports = Fit.listUsedPorts(worker);
     }
-    return ports.contains(port);
+    return ports.get(port);
   }
 }

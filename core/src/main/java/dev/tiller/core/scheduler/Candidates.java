@@ -17,7 +17,6 @@ import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.WorkerUsage;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
@@ -156,8 +155,8 @@ final class Candidates implements AutoCloseable {
 
   private boolean usesStaticPort(WorkerState worker) {
     meter.addUnits((long) UNITS_PER_SLOT * worker.getSlotCount());
-    return !Collections.disjoint(
-        Fit.listUsedPorts(worker), evaluation.getResources().getStaticPortsList());
+    return evaluation.getResources().getStaticPortsList().stream()
+        .anyMatch(Fit.listUsedPorts(worker)::get);
   }
 
   WorkerState getWorker(int workerId) {

@@ -11,14 +11,15 @@ import dev.tiller.core.model.Worker;
 import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.WorkerUsage;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a task fits on a worker, for planners and the controller alike. Thread-safe. */
 public final class Fit {
   /** Bounds the size of a worker's assignment. */
   static final int MAX_SLOT_COUNT = 65_536;
+
+  private static final int MAX_PORT = 0xffff;
 
   private Fit() {}
 
@@ -63,14 +64,14 @@ public final class Fit {
     return resources.getStaticPortsCount() > 0 || requiresDistinctHosts(placement);
   }
 
-  public static IntSet listUsedPorts(WorkerState worker) {
-    IntSet ports = new IntOpenHashSet();
+  public static BitSet listUsedPorts(WorkerState worker) {
+    BitSet ports = new BitSet();
     worker.forEachChangedTask(
         null,
         (taskId, _, _, slot) -> {
           Task task = Slots.findTask(slot, taskId);
-          if (task != null) {
-            ports.addAll(task.getPortsList());
+          for (int index = 0; task != null && index < task.getPortsCount(); index++) {
+            ports.set(task.getPorts(index) & MAX_PORT);
           }
         });
     return ports;

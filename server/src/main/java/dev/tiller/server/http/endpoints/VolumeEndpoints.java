@@ -34,7 +34,11 @@ public final class VolumeEndpoints {
   public static List<Route> createRoutes() {
     return List.of(
         Route.defineRoute(
-                "GET", "/v1/volumes", READ, "listVolumes", "List the slots that have volumes, by id")
+                "GET",
+                "/v1/volumes",
+                READ,
+                "listVolumes",
+                "List the slots that have volumes, by id")
             .withParameters(JOB)
             .buildPaged(VolumeInfo.class, VolumeEndpoints::listVolumes),
         Route.defineRoute(
