@@ -85,6 +85,17 @@ final class ElectionTimer {
     awaitLeader();
   }
 
+  /** Waits only briefly for a candidate that this server has refused. */
+  void expectFailedElection() {
+    enterPhase(Phase.SUSPECTING);
+    nextAttemptMillis = node.getMillis() + timing.getMinElectionTimeoutMillis() / 2;
+  }
+
+  /** Lets the other voters campaign first, even if their first election fails. */
+  void postponeCampaign() {
+    nextAttemptMillis = node.getMillis() + 3 * computeAdaptiveTimeoutMillis();
+  }
+
   /** Gives a leader that may exist the time to contact a server that has just recovered. */
   void restart() {
     enterPhase(Phase.STARTING);

@@ -145,8 +145,8 @@ final class Elections {
     boolean isGranted =
         !Positions.isOlder(request.getLastPosition(), required)
             && (request.getIsPreVote() ? grantPreVote(message) : grantVote(message));
-    if (!request.getIsPreVote()) {
-      observeTerm(message.getTerm());
+    if (!request.getIsPreVote() && message.getTerm() > node.getTerm()) {
+      refuseOlderLog(message.getTerm());
     }
     node.sendMessage(
         node.createMessage(candidate)
@@ -165,8 +165,28 @@ final class Elections {
     }
   }
 
+  /**
+   * A live leader's last entries can outdate a candidate between its pre-vote and its vote. A
+   * follower with those entries then campaigns soon, and the deposed leader long after it.
+   */
+  private void refuseOlderLog(long term) {
+    boolean wasLeader = leader != null;
+    observeTerm(term);
+    if (wasLeader) {
+      timer.postponeCampaign();
+    } else {
+      timer.expectFailedElection();
+    }
+  }
+
   private boolean grantPreVote(RaftMessage message) {
-    if (message.getTerm() < node.getTerm() || leader != null || !timer.mayGrantPreVote()) {
+    boolean outdatesOwnCampaign =
+        campaign != null
+            && Positions.isOlder(
+                node.getLog().getLastPosition(), message.getVoteRequest().getLastPosition());
+    if (message.getTerm() < node.getTerm()
+        || leader != null
+        || !(timer.mayGrantPreVote() || outdatesOwnCampaign)) {
       return false;
     }
     // Of two servers that ask for pre-votes at once, one yields, so that votes are rarely split.

@@ -81,6 +81,24 @@ class ElectionTest {
   }
 
   @Test
+  void deposedLeaderDoesNotReturnIfItsLastEntryDefeatsTheFirstCandidate() {
+    TestCluster cluster = TestCluster.startCluster(3);
+    TestServer deposed = cluster.getServer(1);
+    long term = deposed.leadingTerm;
+    cluster.listServers(2, 3).forEach(server -> server.runInput(core -> core.replaceLeader(term)));
+    // The entry reaches server 3 between server 2's pre-vote and its vote.
+    cluster.runFor(1);
+    cluster.blockLink(deposed, cluster.getServer(2));
+    cluster.proposeValue(deposed, "last");
+    cluster.healNetwork();
+    cluster.runUntil("the deposition", () -> deposed.leadingTerm == 0);
+
+    assertThat(cluster.runUntil("a leader", () -> cluster.findLeader() != null))
+        .isBetween(100L, 200L);
+    assertThat(cluster.findLeader()).isSameAs(cluster.getServer(3));
+  }
+
+  @Test
   void leaderThatReceivesNothingStepsDownAndEveryOtherServerGoesOn() {
     TestCluster cluster = TestCluster.startCluster(5);
     TestServer deaf = cluster.getServer(1);

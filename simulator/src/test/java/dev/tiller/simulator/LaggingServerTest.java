@@ -106,7 +106,7 @@ class LaggingServerTest extends DirectedTest {
   }
 
   @Test
-  void followerWithAStalledDiskGetsNoEvaluations() {
+  void followerThatReceivesNoEntriesGetsNoEvaluations() {
     Server follower = getFollower();
     Runnable endStall = follower.getLog().withholdEntries();
     commitEntries(20);
