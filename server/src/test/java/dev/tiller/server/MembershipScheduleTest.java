@@ -2,15 +2,18 @@ package dev.tiller.server;
 
 import static dev.tiller.server.ClusterScript.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.tiller.client.Api;
 import dev.tiller.client.TillerClient;
+import dev.tiller.client.model.ClusterStatus;
 import dev.tiller.client.model.ServerStatus;
 import dev.tiller.core.model.Member;
 import dev.tiller.server.config.ServerConfig;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
@@ -170,8 +173,13 @@ class MembershipScheduleTest {
             isAdded
                 ? Api.addServer(ClusterScript.toRequest(member))
                 : Api.removeServer(member.getId()));
-        List<Integer> ids =
-            reader.execute(Api.getCluster()).servers().stream().map(ServerStatus::id).toList();
+        // A server that is out of service answers with its own view, and says that it may be stale.
+        ClusterStatus status =
+            await()
+                .pollDelay(Duration.ZERO)
+                .atMost(TestCluster.TIMEOUT)
+                .until(() -> reader.execute(Api.getCluster()), ClusterStatus::linearizable);
+        List<Integer> ids = status.servers().stream().map(ServerStatus::id).toList();
         assertThat(ids.contains(member.getId())).as("round %d: %s", round, ids).isEqualTo(isAdded);
       }
     }

@@ -137,12 +137,16 @@ class RecoveryScheduleTest {
   }
 
   @Test
-  void mistakenRecoveryOfOneServerRaisesAnAlertAndStopsNoOther() throws Exception {
+  void mistakenRecoveryOfOneServerStartsNoEpochAndRaisesAnAlert() throws Exception {
     try (var script = ClusterScript.start(directory, 3)) {
+      script.moveLeadership(1);
       script.killServers(3);
       script.cluster.recoverServer(3, Set.of(3));
       script.startServers(3);
-      script.submitJob(3, "forked");
+      waitUntil(
+          "the reason", () -> script.getStatus(3).unavailableReason().contains("still leads"));
+      script.assertRefusing(3);
+      script.assertRefusing(3);
 
       waitUntil(
           "the alert",
@@ -157,6 +161,24 @@ class RecoveryScheduleTest {
                       .contains(3));
       script.submitJob(1, "acknowledged");
       script.assertJobs(List.of(1, 2), "acknowledged");
+    }
+  }
+
+  @Test
+  void lostServersThatReturnWithAQuorumDoNotStopTheSurvivor() throws Exception {
+    try (var script = ClusterScript.start(directory, 3)) {
+      script.killServers(1, 2, 3);
+      script.cluster.recoverServer(3, Set.of(3));
+      script.startServers(3);
+      script.submitJob(3, "acknowledged");
+
+      script.startServers(1, 2);
+
+      waitUntil(
+          "the alert",
+          () -> !script.cluster.getServer(3).getLog().getStatus().forkedServerIds().isEmpty());
+      script.submitJob(3, "later");
+      script.assertJobs(List.of(3), "acknowledged", "later");
     }
   }
 

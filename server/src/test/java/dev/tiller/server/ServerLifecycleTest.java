@@ -232,6 +232,24 @@ class ServerLifecycleTest {
   }
 
   @Test
+  void exceptionInTheLogsListenerEndsTheServerAndItsEntryAppliesAfterARestart() throws Exception {
+    try (var cluster = TestCluster.start(directory, 1)) {
+      TillerServer server = cluster.getServer(1);
+      submitJob(cluster, "routes");
+      cluster.getFaults().failsApply = true;
+
+      assertThatThrownBy(server::awaitTermination).hasMessageContaining("injected");
+      cluster.stopServer(1);
+      cluster.getFaults().failsApply = false;
+      cluster.startServer(1);
+      cluster.awaitServing();
+
+      assertThat(listJobNames(cluster, cluster.getMember(1))).containsExactly("routes");
+      assertThat(cluster.getServer(1).getNode().getCounters().skippedEntries.sum()).isZero();
+    }
+  }
+
+  @Test
   void portInUseIsNamedAndLeavesTheServerStartable() throws Exception {
     List<Member> members = TestCluster.createMembers(1);
     ClusterFiles files = ClusterInitializer.initializeCluster(directory, members);

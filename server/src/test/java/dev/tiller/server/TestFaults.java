@@ -1,9 +1,11 @@
 package dev.tiller.server;
 
 import com.google.common.io.MoreFiles;
+import com.google.common.reflect.Reflection;
 import dev.tiller.protocol.tls.Identity;
 import dev.tiller.protocol.transport.LinkFilter;
 import dev.tiller.protocol.wire.PeerMessage;
+import dev.tiller.server.consensus.ReplicatedLog.Listener;
 import dev.tiller.server.consensus.storage.DiskHook;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -17,6 +19,8 @@ import java.util.function.BiPredicate;
 final class TestFaults {
   /** Gets the receiver's id and a message of the replica, and returns whether to drop it. */
   volatile BiPredicate<Integer, PeerMessage> dropsMessage = (_, _) -> false;
+
+  volatile boolean failsApply;
 
   private final Path markRoot;
   private final Set<List<Integer>> cutLinks = ConcurrentHashMap.newKeySet();
@@ -75,6 +79,18 @@ final class TestFaults {
                 && receiver instanceof Identity.Server(int receiverId)
                 && cutLinks.contains(
                     List.of(serverId, senderId == serverId ? receiverId : senderId));
+      }
+
+      @Override
+      public Listener wrapListener(Listener listener) {
+        return Reflection.newProxy(
+            Listener.class,
+            (_, method, arguments) -> {
+              if (failsApply && method.getName().equals("onCommitted")) {
+                throw new IllegalStateException("injected");
+              }
+              return method.invoke(listener, arguments);
+            });
       }
 
       @Override

@@ -103,8 +103,8 @@ final class ServerLog implements ReplicatedLog, ReplicatedLog.Listener {
   }
 
   @Override
-  public CompletableFuture<OperationFinished> submitOperation(Operation operation) {
-    return raftLog.submitOperation(operation);
+  public CompletableFuture<OperationFinished> submitOperation(long term, Operation operation) {
+    return raftLog.submitOperation(term, operation);
   }
 
   @Override

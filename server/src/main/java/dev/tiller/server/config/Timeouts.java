@@ -98,6 +98,9 @@ public final class Timeouts {
   /** An ordinary recovery ends sooner, so it never shows advice that can lose data. */
   public static final long RECOVERY_ADVICE_NANOS = 5 * RESPONSIVE_NANOS;
 
+  /** A forced recovery starts once no leader of the former cluster has been heard for this long. */
+  public static final long FORMER_LEADER_NANOS = 3 * RESPONSIVE_NANOS;
+
   static {
     long minElectionNanos = MILLISECONDS.toNanos(RAFT.getMinElectionTimeoutMillis());
     long maxElectionNanos = MILLISECONDS.toNanos(RAFT.getMaxElectionTimeoutMillis());

@@ -54,7 +54,7 @@ public final class RaftAdmin {
       if (storage.getStatus() == DiskStatus.FOUNDING) {
         throw new IOException("the disk cannot be trusted, because the server has never run");
       }
-      if (storage.getStatus() == DiskStatus.UNVERIFIED && isForcedRecoveryPending(storage)) {
+      if (isForcedRecoveryPending(storage.readStoredState())) {
         throw new IOException(
             "the disk cannot be trusted before the survivors of the last recovery have all started");
       }
@@ -91,9 +91,10 @@ public final class RaftAdmin {
     return forced.getEpoch().getNumber() > newest.getEpoch().getNumber() ? forced : newest;
   }
 
-  private static boolean isForcedRecoveryPending(DataDirectory storage) {
-    StoredState stored = storage.readStoredState();
-    return stored.hardState().hasForcedMembership()
+  /** Returns whether the survivors have yet to log the first entry of their epoch. */
+  static boolean isForcedRecoveryPending(StoredState stored) {
+    return stored.status() == DiskStatus.UNVERIFIED
+        && stored.hardState().hasForcedMembership()
         && findNewestMembership(stored).equals(stored.hardState().getForcedMembership());
   }
 }

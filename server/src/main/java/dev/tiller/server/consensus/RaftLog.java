@@ -150,10 +150,10 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
-  public CompletableFuture<OperationFinished> submitOperation(Operation operation) {
+  public CompletableFuture<OperationFinished> submitOperation(long term, Operation operation) {
     var result = new CompletableFuture<OperationFinished>();
     runInSession(
-        current -> current.submitOperation(operation, result),
+        current -> current.submitOperation(term, operation, result),
         () ->
             result.complete(
                 new OperationFinished(0, Operation.Outcome.NOT_LEADER, status.recoveryDetail())));

@@ -8,6 +8,7 @@ import dev.tiller.raft.Operation;
 import dev.tiller.raft.RaftCore;
 import dev.tiller.raft.RaftOptions;
 import dev.tiller.raft.RaftStatus;
+import dev.tiller.raft.StoredState;
 import dev.tiller.raft.model.Entry;
 import dev.tiller.raft.model.Membership;
 import dev.tiller.raft.model.Peer;
@@ -36,6 +37,7 @@ final class RaftSession {
   private final SessionContext context;
   private final Peer self;
   private final RaftCore core;
+  private final FormerLeaderWatch watch;
   private final LogWriter writer;
   private final SnapshotSender sender;
   private final SnapshotScheduler scheduler;
@@ -56,11 +58,12 @@ final class RaftSession {
     startNanos = context.readNanos();
     lastTransferNanos = startNanos;
     appliedNanos = startNanos;
+    StoredState stored = context.storage.readStoredState();
     core =
         new RaftCore(
             new RaftOptions(
                 self, Peers.listPeers(options.contacts()), Timeouts.RAFT, options.limits()),
-            context.storage.readStoredState(),
+            stored,
             options.random(),
             startNanos);
     writer = new LogWriter(context, core::onWriteCompleted);
@@ -68,6 +71,9 @@ final class RaftSession {
     scheduler = new SnapshotScheduler(context, core, sender, options);
     installer = new SnapshotInstaller(context, core, options.random(), scheduler::onSnapshotStored);
     status = core.getStatus();
+    watch =
+        new FormerLeaderWatch(
+            context.environment, status.epoch(), RaftAdmin.isForcedRecoveryPending(stored));
     if (status.membership().getVotersCount() == 0) {
       context.feed.deliverMembership(options.contacts());
     } else {
@@ -83,7 +89,12 @@ final class RaftSession {
     scheduler.requestSnapshot();
   }
 
-  void submitOperation(Operation operation, CompletableFuture<OperationFinished> result) {
+  void submitOperation(
+      long term, Operation operation, CompletableFuture<OperationFinished> result) {
+    if (watch.isWatching() || (term != ReplicatedLog.ANY_TERM && term != core.getStatus().term())) {
+      result.complete(new OperationFinished(0, Operation.Outcome.NOT_LEADER, ""));
+      return;
+    }
     operations.put(++lastOperationId, result);
     core.submitOperation(lastOperationId, operation);
   }
@@ -98,7 +109,11 @@ final class RaftSession {
 
   void handleFrame(Peer peer, PeerFrame frame) {
     if (frame.hasRaft() && frame.getRaft().getFrom().equals(peer)) {
-      core.onMessage(frame.getRaft());
+      if (watch.isWatching()) {
+        watch.observeMessage(frame.getRaft());
+      } else {
+        core.onMessage(frame.getRaft());
+      }
     } else if (frame.hasSnapshotChunk()) {
       installer.handleChunk(frame.getSnapshotChunk());
     } else if (frame.hasSnapshotRequest()) {
@@ -147,6 +162,9 @@ final class RaftSession {
   }
 
   void executeActions() {
+    if (watch.isWatching()) {
+      return;
+    }
     for (Action action :
         core.pollActions(installer.isLoading() ? 0 : context.feed.getFreeBytes())) {
       executeAction(action);
@@ -258,11 +276,15 @@ final class RaftSession {
             || (backlog > SLOW_CANDIDATE_BACKLOG && nowNanos - appliedNanos > Timeouts.STALL_NANOS);
     if ((isDiskBehind || isApplyStuck) && nowNanos - lastTransferNanos > Timeouts.RETRY_NANOS) {
       lastTransferNanos = nowNanos;
-      submitOperation(new Operation.TransferLeadership(0), new CompletableFuture<>());
+      submitOperation(
+          status.term(), new Operation.TransferLeadership(0), new CompletableFuture<>());
     }
   }
 
   private String describeRecovery(long nowNanos) {
+    if (watch.isWatching()) {
+      return watch.describeWait();
+    }
     RaftStatus.RecoveryStatus recovery = status.recovery();
     if (recovery != null) {
       boolean isOverdue =

@@ -24,11 +24,13 @@ final class RecoveryText {
               .formatted(status.silentIds());
       case MEMBERSHIP -> cause + ", and no cluster has contacted this server as its member";
       case ANSWERS ->
-          "%s, so this server needs %d more of the undamaged servers %s to answer%s"
+          "%s, so this server needs %d more of the undamaged voters to answer (%s)%s"
               .formatted(
                   cause,
                   status.missingCount(),
-                  status.silentIds(),
+                  status.silentIds().isEmpty()
+                      ? "another server has a new directory"
+                      : "servers %s have not".formatted(status.silentIds()),
                   isOverdue ? formatAdvice(status) : "");
       case OPERATOR ->
           cause
@@ -46,9 +48,9 @@ final class RecoveryText {
 
   private static String formatAdvice(RecoveryStatus status) {
     return status.diskStatus() == DiskStatus.UNVERIFIED
-        ? "; start the missing servers or, if this disk was not restored from a copy, stop this"
+        ? "; start any server that is down or, if this disk was not restored from a copy, stop this"
             + " server and run `tiller cluster recover --trust-disk`"
-        : "; start the missing servers or, only if they are lost for good, run"
+        : "; start any server that is down or, only if they are lost for good, run"
             + " `tiller cluster recover --survivors`";
   }
 }

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 /** A consensus log of opaque entries. All methods are thread-safe and never block. */
 public interface ReplicatedLog {
   int MAX_ENTRY_BYTES = 4 << 20;
+  long ANY_TERM = 0;
 
   /**
    * Appends {@code entry}, which the caller must not modify afterwards, if this server leads {@code
@@ -19,12 +20,15 @@ public interface ReplicatedLog {
    */
   void proposeEntry(long term, byte[] entry);
 
-  /** Changes the membership or transfers leadership. Never completes exceptionally. */
-  CompletableFuture<OperationFinished> submitOperation(Operation operation);
+  /**
+   * Changes the membership or transfers leadership, if this server leads {@code term}. An operation
+   * of an earlier term could undo what later leaders have done. Never completes exceptionally.
+   */
+  CompletableFuture<OperationFinished> submitOperation(long term, Operation operation);
 
   /** Hands leadership to {@code serverId}, or to the most up-to-date voter if it is 0. */
   default CompletableFuture<OperationFinished> transferLeadership(int serverId) {
-    return submitOperation(new Operation.TransferLeadership(serverId));
+    return submitOperation(ANY_TERM, new Operation.TransferLeadership(serverId));
   }
 
   /**

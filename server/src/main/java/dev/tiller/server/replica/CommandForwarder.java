@@ -124,6 +124,16 @@ final class CommandForwarder {
     }
   }
 
+  /** A server that was removed without learning of it only sees that its peers fall silent. */
+  void abandonMembershipCommands() {
+    for (Pending pending : List.copyOf(pendingById.values())) {
+      if (MembershipChanges.isMembershipCommand(pending.message.getCommand())) {
+        completeCommand(
+            pending, Results.createError(Code.OUTCOME_UNKNOWN, "this server has no quorum"), 0);
+      }
+    }
+  }
+
   void handleDecisions(Decisions decisions) {
     if (decisions.getTerm() != leaderTerm && decisions.getSequence() != 0) {
       return;

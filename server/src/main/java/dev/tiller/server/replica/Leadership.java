@@ -108,7 +108,7 @@ final class Leadership {
             new StepTimer(context.environment()));
     controller.limitBulkOrders(MAX_BULK_ORDER_COUNT);
     recordHistory();
-    this.membershipChanges = new MembershipChanges(context, peers);
+    this.membershipChanges = new MembershipChanges(context, peers, term);
     this.entryPacer = new Pacer(ENTRY_INTERVAL_NANOS, ENTRY_BURST_COUNT, context.readNanos());
     roundTask.scheduleRun();
   }

@@ -33,6 +33,7 @@ final class MembershipChanges {
 
   private final NodeContext context;
   private final PeerTable peers;
+  private final long term;
   private final ArrayDeque<Request> queue = new ArrayDeque<>();
 
   /** A late copy of a command must not undo the commands that followed its first copy. */
@@ -40,7 +41,8 @@ final class MembershipChanges {
 
   private boolean isBusy;
 
-  MembershipChanges(NodeContext context, PeerTable peers) {
+  MembershipChanges(NodeContext context, PeerTable peers, long term) {
+    this.term = term;
     this.context = context;
     this.peers = peers;
   }
@@ -70,7 +72,7 @@ final class MembershipChanges {
         var _ =
             context
                 .getLog()
-                .submitOperation(toOperation(command))
+                .submitOperation(term, toOperation(command))
                 .thenAccept(finished -> context.runOnReplica(() -> handleOutcome(finished)));
       }
     }

@@ -193,6 +193,9 @@ final class PeerProtocol {
     }
     replica.handleTimers(nowNanos);
     forwarder.handleTimers(nowNanos);
+    if (!nodeStatus.hasQuorum()) {
+      forwarder.abandonMembershipCommands();
+    }
     barriers.sendProbeIfDue(nowNanos);
     monitor.updateLag(
         replica.getApplied().appliedIndex(), peers.getMedianAppliedIndex(nowNanos), nowNanos);

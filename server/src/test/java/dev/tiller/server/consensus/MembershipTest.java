@@ -3,6 +3,7 @@ package dev.tiller.server.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.core.model.Member;
+import dev.tiller.raft.Action.OperationFinished;
 import dev.tiller.raft.Operation;
 import dev.tiller.raft.Operation.AddServer;
 import dev.tiller.raft.Operation.Outcome;
@@ -114,21 +115,46 @@ class MembershipTest {
       cluster.commitValues(1);
       Member moved = leader.member.toBuilder().setHttpPort(9).build();
 
-      assertThat(follower.log.submitOperation(new RemoveServer(dead.getId())).join().outcome())
+      assertThat(
+              follower
+                  .log
+                  .submitOperation(leader.listener.leaderTerm, new RemoveServer(dead.getId()))
+                  .join()
+                  .outcome())
           .isEqualTo(Outcome.NOT_LEADER);
-      assertRefused(cluster, new AddServer(leader.getId(), Peers.formatAddress(moved), true));
+      assertRefused(
+          cluster,
+          new AddServer(leader.getId(), Peers.formatAddress(moved), true),
+          "another address");
       cluster.waitUntil(
           "the dead server's silence",
           () -> leader.log.transferLeadership(dead.getId()).join().outcome() == Outcome.REFUSED);
-      assertRefused(cluster, new RemoveServer(follower.getId()));
+      assertRefused(cluster, new RemoveServer(follower.getId()), "quorum");
       assertThat(leader.listener.members).isEqualTo(TestCluster.toMembers(cluster.getServers()));
+    }
+  }
+
+  @Test
+  void operationOfAnEarlierTermIsNotExecutedByTheSameServerInALaterOne() throws Exception {
+    try (var cluster = TestCluster.start(directory, 3)) {
+      cluster.assertConverged();
+      Server leader = cluster.awaitLeader();
+      Server other = cluster.getServersExcept(leader).getFirst();
+      long term = leader.listener.leaderTerm;
+      leader.log.transferLeadership(other.getId()).join();
+      cluster.waitUntil("the transfer", () -> other.listener.leaderTerm != 0);
+      other.log.transferLeadership(leader.getId()).join();
+      cluster.waitUntil("the return", () -> leader.listener.leaderTerm > term);
+
+      assertThat(leader.log.submitOperation(term, new RemoveServer(other.getId())).join().outcome())
+          .isEqualTo(Outcome.NOT_LEADER);
     }
   }
 
   @Test
   void lastVoterIsNotRemoved() throws Exception {
     try (var cluster = TestCluster.start(directory, 1)) {
-      assertRefused(cluster, new RemoveServer(1));
+      assertRefused(cluster, new RemoveServer(1), "voter");
     }
   }
 
@@ -145,7 +171,9 @@ class MembershipTest {
     cluster.assertConverged(group);
   }
 
-  private static void assertRefused(TestCluster cluster, Operation operation) {
-    assertThat(cluster.executeOperation(operation).outcome()).isEqualTo(Outcome.REFUSED);
+  private static void assertRefused(TestCluster cluster, Operation operation, String reason) {
+    OperationFinished finished = cluster.executeOperation(operation);
+    assertThat(finished.outcome()).isEqualTo(Outcome.REFUSED);
+    assertThat(finished.detail()).contains(reason);
   }
 }

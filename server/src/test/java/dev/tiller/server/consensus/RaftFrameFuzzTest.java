@@ -47,14 +47,14 @@ class RaftFrameFuzzTest {
     try (var cluster = TestCluster.start(directory, 1)) {
       Server server = cluster.awaitLeader();
       long term = server.listener.leaderTerm;
-      for (int trial = 0; trial < 50; trial++) {
+      for (int trial = 0; trial < 150; trial++) {
         Connection connection = openConnection(server, new Identity.Server(2));
         if (trial % 10 != 0) {
           connection.sendMessage(createHello(2));
         }
         // Every kind of frame with a random body, and then one that cannot be parsed.
         for (int field : List.of(12, 13, 14, 15, 100)) {
-          byte[] body = new byte[random.nextInt(4)];
+          byte[] body = new byte[random.nextInt(random.nextBoolean() ? 4 : 41)];
           random.nextBytes(body);
           connection.sendMessage(
               UnknownFieldSet.newBuilder()

@@ -323,7 +323,7 @@ final class TestCluster implements AutoCloseable {
   OperationFinished executeOperation(Operation operation) {
     return createCondition(operation.toString())
         .until(
-            () -> awaitLeader().log.submitOperation(operation).get(),
+            () -> awaitLeader().log.submitOperation(ReplicatedLog.ANY_TERM, operation).get(),
             finished -> finished.outcome() != Operation.Outcome.NOT_LEADER);
   }
 
