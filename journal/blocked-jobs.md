@@ -114,6 +114,10 @@ A task does not store its priority, so the search for victims needs a job lookup
 worker, what each priority could free. An entry lasts until the worker changes, or 2 s at 8,000 workers. The search now covers
 the whole cluster, where it used to stop after 4,096 slots.
 
+A job of more than 256 slots is read from the planner's snapshot. At first each of its evaluations listed all its tasks
+again, which is quadratic over a job's placement, and was a third of the CPU time of planning 100,000 tasks. Planners now keep
+such a job's counts by worker and apply the slots that changed.
+
 ## Previews
 
 A preview runs the real scheduler. Once victims were reconciled in it too, it scheduled the whole queue and took up to 39 s.

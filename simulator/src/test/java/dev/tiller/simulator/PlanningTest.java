@@ -13,6 +13,7 @@ import dev.tiller.core.model.StopReason;
 import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.protocol.wire.PeerStatus;
 import dev.tiller.protocol.wire.Plans;
+import dev.tiller.server.replica.ServerEnvironment.Component;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -162,6 +163,27 @@ class PlanningTest extends DirectedTest {
     cluster.runFor(15 * SECOND);
 
     assertThat(cluster.logChecker.getEndCount(StopReason.PREEMPTED)).isZero();
+  }
+
+  @Test
+  void longSearchDelaysNoSmallJobAndMovesToAServerThatAnswers() {
+    startCluster(3, 80);
+    List<Runnable> resumeActions =
+        cluster.servers.stream()
+            .map(server -> server.getThread(Component.SEARCH).pauseThread())
+            .toList();
+    cluster.clients.submitCommand(Jobs.putJob(setCpu(Jobs.createService("large", 1_200), 1)));
+
+    for (int index = 0; index < 6; index++) {
+      cluster.runFor(100 * MILLISECOND);
+      assertThat(measureStartNanos(cluster.findLeader(), "job-" + index))
+          .isLessThan(25 * MILLISECOND);
+    }
+    assertThat(getJob("large").slots().size()).isZero();
+
+    resumeActions.getFirst().run();
+    cluster.runUntil("the job is placed", 2 * SECOND, () -> getJob("large").slots().size() > 0);
+    resumeActions.subList(1, resumeActions.size()).forEach(Runnable::run);
   }
 
   private ControllerCounters getCounters() {

@@ -68,20 +68,24 @@ final class Candidates implements AutoCloseable {
   }
 
   /** Call it once, before any search. */
-  void markWorkers() {
+  void markWorkers(OccupancyCache occupancies) {
     Occupancy occupancy = evaluation.getOccupancy();
     JobState job = evaluation.hasOccupancy() ? null : state.findJob(evaluation.getJobName());
     if (job != null) {
-      meter.addUnits((long) UNITS_PER_SLOT * job.slots().size());
-      occupancy = Occupancies.listTasks(job, evaluation.getSlotCount());
+      OccupancyCache.Counts counts = occupancies.countTasks(job, evaluation.getSlotCount());
+      counts
+          .lasting
+          .int2IntEntrySet()
+          .fastForEach(entry -> addPeers(entry.getIntKey(), entry.getIntValue()));
+      markWorkers(new IntArrayList(counts.temporary.keySet()), OCCUPIED);
     }
     for (int i = 0; i < occupancy.getLastingWorkerIdsCount(); i++) {
-      addPeer(occupancy.getLastingWorkerIds(i));
+      addPeers(occupancy.getLastingWorkerIds(i), 1);
     }
     markWorkers(occupancy.getTemporaryWorkerIdsList(), OCCUPIED);
     for (RecentPlacements recent : evaluation.getRecentPlacementsList()) {
       if (recent.getSequence() > state.getSequence()) {
-        recent.getWorkerIdsList().forEach(this::addPeer);
+        recent.getWorkerIdsList().forEach(workerId -> addPeers(workerId, 1));
       }
     }
     markWorkers(evaluation.getAvoidedWorkerIdsList(), AVOIDED);
@@ -99,15 +103,17 @@ final class Candidates implements AutoCloseable {
     }
   }
 
-  private void addPeer(int workerId) {
+  private void addPeers(int workerId, int count) {
     if (attributes.containsWorker(workerId)) {
-      peerWorkerIds.add(workerId);
-      capacities.addPeers(workerId, 1);
+      if (capacities.getPeerCount(workerId) == 0) {
+        peerWorkerIds.add(workerId);
+      }
+      capacities.addPeers(workerId, count);
       capacities.setFlag(workerId, OCCUPIED, true);
     }
   }
 
-  /** Returns the worker of each lasting task of the job, and then of each chosen one. */
+  /** Returns the workers that have a lasting or a chosen task of the job. */
   IntList getPeerWorkerIds() {
     return peerWorkerIds;
   }
@@ -124,7 +130,7 @@ final class Candidates implements AutoCloseable {
   void chooseWorker(int workerId) {
     capacities.allocateCapacity(workerId, demand);
     chosenWorkerIds.add(workerId);
-    addPeer(workerId);
+    addPeers(workerId, 1);
   }
 
   void allowAvoidedWorkers() {

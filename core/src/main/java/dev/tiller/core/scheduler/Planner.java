@@ -38,6 +38,7 @@ public final class Planner {
   private final WorkerCapacities capacities = new WorkerCapacities();
   private final AttributeIndex attributes;
   private final PreemptibleCapacities preemptibleCapacities;
+  private final OccupancyCache occupancies;
   private final ArrayDeque<PendingPlan> pendingPlans = new ArrayDeque<>();
   private ClusterState state = ClusterState.EMPTY;
   private long halfLifeIndex;
@@ -46,6 +47,7 @@ public final class Planner {
     this.random = random;
     this.meter = new WorkMeter(effort);
     this.attributes = new AttributeIndex(meter);
+    this.occupancies = new OccupancyCache(meter);
     this.preemptibleCapacities = new PreemptibleCapacities(meter);
   }
 
@@ -83,7 +85,7 @@ public final class Planner {
         Plan.newBuilder().setEvaluationId(evaluation.getId()).setSequence(state.getSequence());
     try (var candidates =
         new Candidates(evaluation, state, capacities, attributes, meter, random)) {
-      candidates.markWorkers();
+      candidates.markWorkers(occupancies);
       if (evaluation.getKind() == Evaluation.Kind.MOVES) {
         return plan.addAllMisplacedTaskIds(new MoveSearch(candidates).findMisplacedTasks()).build();
       }
@@ -126,6 +128,7 @@ public final class Planner {
 
   private void advanceTime(long nowNanos) {
     preemptibleCapacities.setTime(nowNanos);
+    occupancies.setTime(nowNanos);
     long halvingCount = Math.floorDiv(nowNanos, RECENT_HALF_LIFE_NANOS) - halfLifeIndex;
     if (halvingCount != 0) {
       halfLifeIndex += halvingCount;

@@ -54,7 +54,8 @@ final class SpreadGroups {
     }
     IntList peerIds = candidates.getPeerWorkerIds();
     for (int i = 0; i < peerIds.size(); i++) {
-      taskCountsByGroupId.addTo(getGroupId(peerIds.getInt(i)), 1);
+      taskCountsByGroupId.addTo(
+          getGroupId(peerIds.getInt(i)), candidates.capacities.getPeerCount(peerIds.getInt(i)));
     }
   }
 

@@ -13,6 +13,7 @@ import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,6 +103,14 @@ class JobSpecParserTest {
     assertThat(spec.getTask().getResources().getStaticPortsList()).containsExactly(0, 80);
     assertThat(spec.getTask().getVolumes(0).getName()).isEqualTo("v");
     assertThat(JobSpecParser.parseJob("job", JobSpecFormatter.formatJob(spec))).isEqualTo(spec);
+  }
+
+  @Test
+  void thousandDatacentersAreAccepted() {
+    String names = IntStream.range(0, 1000).mapToObj(index -> "dc" + index).toList().toString();
+
+    assertThat(parseFields("datacenters: " + names).getPlacement().getDatacentersCount())
+        .isEqualTo(1000);
   }
 
   @Test
