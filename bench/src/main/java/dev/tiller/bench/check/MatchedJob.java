@@ -155,20 +155,16 @@ public record MatchedJob(
     return low;
   }
 
-  /** Empty slots use up a rollout's budget, and keep a scale-down from stopping healthy tasks. */
+  /**
+   * Empty slots use up a rollout's budget. A scale-down keeps one healthy task for each remaining
+   * slot whose task is starting, which at the end can only be one that keeps exiting.
+   */
   private static void deferStops(TraceJob job, Collection<List<Expectation>> slots) {
-    long emptyCount =
-        slots.stream()
-            .filter(slot ->
-                !slot.getLast().isSuperseded()
-                    && slot.stream().noneMatch(Expectation::hasRunningTask))
-            .count();
+    List<Expectation> emptySlots = slots.stream().filter(slot -> slot.stream().noneMatch(Expectation::hasRunningTask)).map(List::getLast).filter(last -> !last.isSuperseded()).toList();
+    long keptCount = emptySlots.stream().filter(last -> !last.tasks.isEmpty() && last.tasks.getLast().hasExited()).count();
+    boolean rolloutWaits = job.maxParallel() > 0 && emptySlots.size() >= job.maxParallel();
     for (List<Expectation> slot : slots) {
-      boolean waits =
-          slot.getLast().isSuperseded()
-              ? emptyCount > 0
-              : job.maxParallel() > 0 && emptyCount >= job.maxParallel();
-      if (waits && slot.stream().anyMatch(Expectation::hasObsoleteTask)) {
+      if (slot.stream().anyMatch(Expectation::hasObsoleteTask) && (slot.getLast().isSuperseded() ? keptCount-- > 0 : rolloutWaits)) {
         slot.forEach(expectation -> expectation.deferred = true);
       }
     }

@@ -81,6 +81,20 @@ class AvailabilityRulesTest {
     assertViolations(TASK_NOT_STOPPED, 2 * violationCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 1", "false, 2"})
+  void scaleDownKeepsOneTaskOnlyForASlotThatRestarts(boolean restarts, int violationCount) {
+    builder.submitJob(0, "j", "'count':3,'cpu':1000");
+    if (restarts) {
+      stopTask(builder.startTask(1, "j", 0, 1, 0), 2, StopReason.FAILED);
+    }
+    builder.startTask(5, "j", 1, 1, 0);
+    builder.startTask(5, "j", 2, 1, 1);
+    builder.scaleJob(100, "j", 1);
+
+    assertViolations(TASK_NOT_STOPPED, violationCount);
+  }
+
   @Test
   void extraSlotLetsARolloutStopAnotherTask() {
     String fields = "'count':2,'max_parallel':1,'max_surge':1";
