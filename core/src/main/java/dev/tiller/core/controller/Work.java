@@ -25,7 +25,7 @@ public final class Work {
   private static final int RENEWAL = 3;
   private static final int REGEXP_MATCH = 100;
   private static final int BYTES_PER_UNIT = 64;
-  private static final int COMPARISONS_PER_UNIT = 16;
+  private static final int COMPARISONS_PER_UNIT = 4;
 
   private Work() {}
 
@@ -45,7 +45,8 @@ public final class Work {
    * ports.
    */
   static int estimatePlacement(JobSpec spec, @Nullable WorkerState worker) {
-    int work = PLACEMENT_CHECK + estimateMatch(spec.getPlacement());
+    // The slot is classified again afterwards, which matches the worker a second time.
+ int work = PLACEMENT_CHECK + 2 * estimateMatch(spec.getPlacement());
     if (worker != null && spec.getTask().getResources().getPortNamesCount() > 0) {
       return work + worker.getSlotCount() + worker.usage().portCount();
     }
