@@ -160,11 +160,20 @@ public record MatchedJob(
    * slot whose task is starting, which at the end can only be one that keeps exiting.
    */
   private static void deferStops(TraceJob job, Collection<List<Expectation>> slots) {
-    List<Expectation> emptySlots = slots.stream().filter(slot -> slot.stream().noneMatch(Expectation::hasRunningTask)).map(List::getLast).filter(last -> !last.isSuperseded()).toList();
-    long keptCount = emptySlots.stream().filter(last -> !last.tasks.isEmpty() && last.tasks.getLast().hasExited()).count();
+    List<Expectation> emptySlots =
+        slots.stream()
+            .filter(slot -> slot.stream().noneMatch(Expectation::hasRunningTask))
+            .map(List::getLast)
+            .filter(last -> !last.isSuperseded())
+            .toList();
+    long keptCount =
+        emptySlots.stream()
+            .filter(last -> !last.tasks.isEmpty() && last.tasks.getLast().hasExited())
+            .count();
     boolean rolloutWaits = job.maxParallel() > 0 && emptySlots.size() >= job.maxParallel();
     for (List<Expectation> slot : slots) {
-      if (slot.stream().anyMatch(Expectation::hasObsoleteTask) && (slot.getLast().isSuperseded() ? keptCount-- > 0 : rolloutWaits)) {
+      if (slot.stream().anyMatch(Expectation::hasObsoleteTask)
+          && (slot.getLast().isSuperseded() ? keptCount-- > 0 : rolloutWaits)) {
         slot.forEach(expectation -> expectation.deferred = true);
       }
     }

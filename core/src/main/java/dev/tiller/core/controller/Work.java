@@ -46,7 +46,7 @@ public final class Work {
    */
   static int estimatePlacement(JobSpec spec, @Nullable WorkerState worker) {
     // The slot is classified again afterwards, which matches the worker a second time.
- int work = PLACEMENT_CHECK + 2 * estimateMatch(spec.getPlacement());
+    int work = PLACEMENT_CHECK + 2 * estimateMatch(spec.getPlacement());
     if (worker != null && spec.getTask().getResources().getPortNamesCount() > 0) {
       return work + worker.getSlotCount() + worker.usage().portCount();
     }
