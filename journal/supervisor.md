@@ -89,5 +89,4 @@ So the supervisor answers each extension, and the agent stops renewing after fiv
 
 ## Not tested
 
-Cgroup version 2 ran only against ordinary files in its layout, because the test machine binds its controllers to
-version 1. Suspend was not tested. The 24-hour step of the wall clock was applied to the agent only, with libfaketime.
+Cgroup version 2 and the later changes to the sandbox are in [task isolation](task-isolation.md). Suspend was not tested. The 24-hour step of the wall clock was applied to the agent only, with libfaketime.

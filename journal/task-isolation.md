@@ -67,6 +67,10 @@ new agent in exactly that cgroup.
 The agent must then find the supervisor's cgroup, also that of a supervisor of the previous release. `F_GETLK` on the
 supervisor's lock file returns its PID in the agent's namespace. A search of command lines could be fooled by a task.
 
+`bin/check-systemd` fails on `0d94a6b` with `219/CGROUP`. It passed on systemd 252 before it had its container checks, and with them on 257, in 7 and 11
+minutes. One earlier run on 257 failed the check of the CPU limit, on a host with a load of about 100 on 32 cores; it did not yet print its figure. The
+next run counted 630 ms where 400 are expected and 4,000 are unlimited. The likely cause is that a guest counts the time for which its virtual processor waits.
+
 ## Shell scripts
 
 The old code recognized `-c` only after lower-case options. The new rule errs on one side: an argument that may be code is
