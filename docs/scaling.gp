@@ -1,4 +1,4 @@
-# Draws scaling.svg: run `gnuplot scaling.gp` in this directory. sizing.md has the method.
+# Draws scaling.svg: run `gnuplot scaling.gp` in this directory. performance.md has the method.
 $runs << END
 # workers p50_ms p99_ms cores heap_mib rss_mib snapshot_s restart_s
 1000 5.8 11.0 2.3 56 518 0.05 2.1

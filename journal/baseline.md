@@ -1,6 +1,6 @@
 # The baseline, and measurements against it
 
-The tag `baseline` (e9e912f) is the first commit that ran `wave`, `fleet-start`, `leader-kill` and
+The baseline, commit e9e912f, is the first commit that ran `wave`, `fleet-start`, `leader-kill` and
 `follower-restart` at full size. All figures are from a 32-vCPU AMD EPYC virtual machine that ran nothing
 else, at full size, with 0 violations and 0 tasks never started, unless stated otherwise. Times are ms.
 
@@ -158,3 +158,18 @@ had a p99 of 51 with 220 s of steal time, and 1c4bd55's one of 121 while 3 to 8 
 served later, after 20.5 and 15.7 s instead of 10 to 14. The cause was not isolated.
 
 `overload` last ran just before 7bb2d17. It answered 72,354 requests with 429 and lost no lease.
+
+Other runs of the wave's trace at 55ea792 had a p99 of 23.9, 24.2 and 537, the last while the host took several cores.
+
+### 55ea792 against the baseline
+
+Three alternate runs of each on the shared host, as median (range). The ratio is above 1 where 55ea792 is better.
+
+| | `e9e912f` | `55ea792` | Ratio |
+|---|---|---|---|
+| `wave` p50, ms | 5.0 (4.6 to 5.3) | 4.9 (4.7 to 5.2) | 1.0 |
+| `wave` p99, ms | 282 (243 to 290) | 33.0 (29.0 to 35.4) | 8.5 |
+| `wave` max, ms | 1,646 (1,636 to 1,979) | 147 (111 to 168) | 11 |
+| `wave` CPU-seconds per 1,000 placements | 1.78 (1.72 to 1.82) | 1.23 (1.18 to 1.23) | 1.5 |
+| `wave` RSS, MiB | 2,296 (2,208 to 2,302) | 1,582 (1,582 to 1,705) | 1.5 |
+| `fleet-start` max, ms | 8,711 (8,622 to 9,315) | 7,405 (7,397 to 8,245) | 1.2 |

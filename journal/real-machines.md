@@ -4,7 +4,7 @@
 
 On one machine all servers share a clock, a disk cache and loopback, so no run there loses an unsynced write or pays for
 a round trip. And one `chaos` run takes three minutes, so rare failures need many machines at once.
-[docs/real-machines.md](../docs/real-machines.md) has the current figures and the method.
+[docs/performance.md](../docs/performance.md#on-many-machines) has the method. Every run here predates the consensus core of version 0.2.0.
 
 ## Earlier runs
 
@@ -15,6 +15,69 @@ These ran on older code. Their records are lost, and only these notes remain.
   lost leases.
 - The wave on 50 machines: p50 20 and p99 233 ms with round trips of 3 ms; 45 and 653 ms with 10 ms. No elections.
 - A restarted server took 37 s to serve.
+
+## The wave on 50 and 1,000 machines
+
+Times are in ms. Each row is a single run of the full-size wave, on empty servers, with TLS on every connection.
+
+### On 1,000 machines
+
+At commit `5bbb223`, the leader lost power 24 s into the wave, and was started again 20 s later.
+
+| Figure | Value |
+|---|---|
+| Violations, tasks never started, healthy tasks stopped, failed requests | 0, 0, 0, 0 |
+| History checked | 190,000 requests and 711,759 tasks |
+| Changes and placements a second | 1,986 and 7,642 |
+| Start latency: p50, p99, max | 43, 817, 2,518 |
+| Worst 5 s window, p99 | 1,204 |
+| Read latency: p50, p99, max | 38, 203, 801 |
+| Elections | 1 |
+| The restarted server served after | 6.9 s |
+| Clock error bound | 3.7 |
+
+The median of each second was about 60 ms under the first leader, and about 28 ms under the second. The run misses
+the latency targets of one machine, 25 ms at p99 and at most 1 s when the leader fails.
+
+### On 50 machines
+
+None of these runs had a violation, a task that never started, an expired lease or a failed request. The clock error
+bound was 2.0 to 4.4 ms.
+
+| Conditions | Commit | Start p50 | p99 | max | Read p99 | Elections |
+|---|---|---|---|---|---|---|
+| 2.5 ms between servers, the least available | `94bda73` | 18 | 204 | 674 | 57 | 0 |
+| The same on other machines | `74de418` | 25 | 260 | 1,349 | 62 | 0 |
+| 11.4 ms between servers | `94bda73` | 47 | 670 | 2,772 | 98 | 0 |
+| 1% packet loss on every link of the servers | `94bda73` | 23 | 300 | 1,221 | 67 | 0 |
+| A slow disk on a follower, then on the leader, 18 s each \* | `94bda73` | 34 | 438 | 1,561 | 86 | 0 |
+| The leader and a follower are partitioned from the other three for 20 s \* | `94bda73` | 68 | 1,954 | 6,213 | 573 | 1 |
+| The same on other machines | `74de418` | 28 | 509 | 6,203 | 140 | 1 |
+| The leader loses power for 20 s \* | `94bda73` | 37 | 638 | 2,283 | 149 | 1 |
+| The leader's machine is destroyed, and replaced 49 s later (100 s run) \* | `94bda73` | 35 | 470 | 1,603 | 134 | 1 |
+
+\* One server's machine was up to twice as slow as the others, and the median was as high as 45 ms before any fault.
+The partition made that server part of the only quorum.
+
+The replacement of the destroyed server served 6.7 s after its start. The 6.2 s of a partition are probably those of the
+workers whose two gateways are both in the minority: they wait for two overdue grants before they connect elsewhere.
+
+#### Where the time goes
+
+A change needs the client's round trip, and two between servers: half to reach the leader, one to commit, and half
+for the commit notice. Inside the servers it takes 2.6 round trips of 11.4 ms, or about 4 of 2.5 ms.
+
+The tail comes from the workload. The client sends one job's changes in order, and the busiest rank gets 160 a second,
+so they queue whenever an acknowledgement takes more than 6 ms. Reads wait for no other request, and their p99 is a
+quarter to a seventh of the starts' in the runs without faults.
+
+### Settings
+
+The servers at `94bda73` had no trained cache, and those at `74de418` had it without
+`conf/trained-server.options`. The runs of 100 s use the trace of `quorum-loss`, without its faults. The fleets
+ran with `-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -Xmx2g` in place of `conf/fleet.options`, because they have one
+core; those of the power losses had four, and the default flags.
+Among 1,000 machines, each fleet host also sent a packet to each server every 10 s, to keep idle tunnels open.
 
 ## Chaos
 
@@ -35,6 +98,9 @@ seeds; the first four and the seventh repeated all earlier failures, and the las
 
 Two smaller rounds followed. At `f2f84ef`, 29 of the seeds 7425 to 7454 passed, and 7442 gave no result: the benchmark's fault injection
 proposed a bad record after its leadership had ended, which crashed that server (fixed in `0b6f009`). At `55ea792`, 7442 and 7455 to 7465 all passed.
+
+Each seed ran on its own machine, without the trained cache. Five servers, the fleet and the replayer saturate such a machine, and
+overlapping faults often leave no quorum for 20 s or more. A seed fixes the faults and not the timing, so one round does not exclude a rare failure.
 
 ### Leases lost by workers without a standby
 
@@ -134,7 +200,9 @@ one's. Each now has its own check, with the same 30 s.
 
 ## Power loss of all five servers
 
-Three in each run but the last, 40 s apart, under the full wave. No run lost an acknowledged write.
+Three in each run but the last, 40 s apart, under the full wave. No run lost an acknowledged write. The checker is not told of these
+outages, so it reports each stopped task as `healthy_task_stopped`. In the last two runs the clock error bound was at most 2.4 ms, and starting,
+recovering and electing took 5 to 9 s; the rest went into replaying the log.
 
 | Commit | Seconds until a majority served | Tasks stopped |
 |---|---|---|
