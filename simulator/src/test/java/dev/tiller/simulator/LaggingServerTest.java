@@ -63,6 +63,22 @@ class LaggingServerTest extends DirectedTest {
     assertThat(follower.getNode().getCounters().appliedEntries.sum()).isLessThan(4_000);
   }
 
+  @Test
+  void serversThatRestartTogetherFetchTheNewestStoredSnapshotInsteadOfReplaying() {
+    Server follower = getFollower();
+    Server source = cluster.getFollowers().getLast();
+    commitEntries(8_000);
+    source.getLog().requestSnapshot();
+    cluster.runFor(SECOND);
+    cluster.servers.forEach(server -> server.crashProcess(true));
+
+    cluster.servers.forEach(Server::start);
+    cluster.runUntilSettled();
+
+    assertThat(follower.getLog().getStatus().snapshotIndex()).isGreaterThan(8_000);
+    assertThat(follower.getNode().getCounters().appliedEntries.sum()).isLessThan(4_000);
+  }
+
   /** With the copy, the diverged state would have a majority of three servers. */
   @Test
   void followerThatIsFarBehindFetchesNoDivergedState() {

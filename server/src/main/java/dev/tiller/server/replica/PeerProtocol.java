@@ -353,6 +353,7 @@ final class PeerProtocol {
     status
         .setWriteNanos(MILLISECONDS.toNanos(context.getLog().getStatus().recentWriteMillis()))
         .setThreadSlowdown((float) context.environment().sampleReplicaSlowdown())
+        .setSnapshotIndex(context.getLog().getStatus().snapshotIndex())
         .setSlowExclusion(slowExclusion.isExcluded());
     if (replica.getReloadReason() == null) {
       status

@@ -63,15 +63,29 @@ final class StateFetcher {
       return;
     }
     if (reloadReason != null) {
-      startFetch(appliedIndex, nowNanos);
-    } else if (!fetchedSinceCaughtUp && isFasterThanReplay(newest, appliedIndex)) {
+      startFetch(chooseSource(appliedIndex, nowNanos), appliedIndex);
+      return;
+    }
+    if (!fetchedSinceCaughtUp
+        && isFasterThanReplay(newest.getAppliedIndex(), newest, appliedIndex)) {
       // A peer's recent snapshot is nearly as good as a new one, and needs no time to write.
-      startFetch(newest.getAppliedIndex() - minLagEntryCount / 4, nowNanos);
+      long minIndex = newest.getAppliedIndex() - minLagEntryCount / 4;
+      startFetch(chooseSource(minIndex, nowNanos), minIndex);
+    }
+    // After a restart of a majority, no peer can have a new snapshot confirmed. A stored one was.
+    for (PeerTable.Peer peer : peers.getPeers()) {
+      PeerStatus status = peer.status;
+      if (!isFetching
+          && !fetchedSinceCaughtUp
+          && status != null
+          && !peer.isSilent(nowNanos)
+          && isFasterThanReplay(status.getSnapshotIndex(), status, appliedIndex)) {
+        startFetch(peer.id, status.getSnapshotIndex());
+      }
     }
   }
 
-  private void startFetch(long minIndex, long nowNanos) {
-    int sourceId = chooseSource(minIndex, nowNanos);
+  private void startFetch(int sourceId, long minIndex) {
     if (sourceId == 0) {
       return;
     }
@@ -113,9 +127,9 @@ final class StateFetcher {
   }
 
   /** The local snapshot may still be loading. */
-  private boolean isFasterThanReplay(PeerStatus peer, long appliedIndex) {
+  private boolean isFasterThanReplay(long targetIndex, PeerStatus peer, long appliedIndex) {
     long localIndex = Math.max(appliedIndex, context.getLog().getStatus().snapshotIndex());
-    return peer.getAppliedIndex() - localIndex
+    return targetIndex - localIndex
         >= Math.max(minLagEntryCount, peer.getJobCount() / JOBS_PER_ENTRY);
   }
 
