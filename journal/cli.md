@@ -167,3 +167,9 @@ of commands. So we repeated one request at a time, back to back, in 3 s phases o
 | `tiller cluster status` | 5 | 3.9 | 20 | 14.5 |
 
 No request moves the median by more than 0.4 ms in the quiet seconds. They are few, so a few ms at p99 would not show. Nothing was changed.
+
+## The commands beside a wave at 55ea792
+
+Beside the commands that [docs/cli.md](../docs/cli.md#completion-and-startup-time) times, back to back, and an open overview page, the wave's start latency was p50 4.8 ms, p99 28 ms and max 120 ms.
+The same trace alone had 4.1, 24 and 85 ms. In a second pair, while the host took several cores, the p99 was 345 ms beside the commands and
+537 ms alone, and the slowest command took 0.87 s.

@@ -1,5 +1,7 @@
 # Consensus library
 
+This is the choice of version 0.1.0. [A consensus core](consensus-core.md) has replaced SOFAJRaft.
+
 ## Problem
 
 Tiller needs a Raft log with millisecond commits, failover well under a second, and no loss of

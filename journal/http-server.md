@@ -39,7 +39,7 @@ renewals and status messages; that was not tried. Small job changes are parsed a
   finished early was encoded on the event loop, and so was the OpenAPI document. A review found these, and `b95ea8d` fixed them.
 - **Buffering a backup** copied it three times in memory. It is now streamed.
 - **Separate threads do not isolate fully.** Beside continuous reads, the wave's p99 was 52 ms instead of 27. The
-  cause was not traced ([cli.md](cli.md#reads-disturb-a-wave)).
+  cause was not traced ([cli.md](cli.md#do-reads-disturb-a-wave)).
 
 Two behaviours of Vert.x had to be accommodated. Its blocked-thread checker reports each pause of the whole process, so its limit
 is disabled for the event loops. And it closes a connection after 200 stream resets in 30 s, so the client does not reset a hedged attempt that has lost.
