@@ -6,7 +6,7 @@
 
   <groupId>dev.tiller</groupId>
   <artifactId>tiller</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
 
   <modules>
