@@ -28,6 +28,10 @@ The first leader of a new epoch commits one transaction, which
 | Keep all | A task whose start is not on record may have run and been replaced in the lost entries. Launching it again would start it twice, beside its replacement. |
 | **Keep those recorded as started; tell workers to stop the others** | Chosen. The gateway lists an unstarted task of an earlier epoch as stopping, so the rule costs no write. |
 
+Such a task's reports are not believed either. A survivor's log can end with entries that never committed, whose
+task ids the real history gave to other tasks, and recovery commits them. In 5 of 512,000 simulator seeds a worker's report about its own
+task of that id was recorded as the start of the other. Now only the end of a task in doubt is recorded, and never as a completion.
+
 ## Decision: term marks for an accidental fork
 
 | Option | Why not |

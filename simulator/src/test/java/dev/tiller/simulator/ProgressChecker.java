@@ -162,6 +162,8 @@ final class ProgressChecker {
     }
     if (spec.getDependsOnCount() > 0 && !job.job().getDependenciesMet()) {
       return spec.getDependsOnList().stream().allMatch(this::isFinished)
+              && job.job().getAwaitedChildrenList().stream()
+                  .allMatch(name -> state.findVisibleJob(name) == null || isFinished(name))
           ? "waits for finished jobs"
           : null;
     }

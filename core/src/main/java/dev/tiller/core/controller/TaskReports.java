@@ -70,7 +70,15 @@ final class TaskReports {
         if (task != null
             && task.getWorkerId() == worker.id()
             && task.getIncarnation() == reports.getSession().getIncarnation()) {
-          recordReport(changes, slot, task, report);
+          if (!Slots.isInDoubt(task, tip.getState().getClusterInfo())) {
+            recordReport(changes, slot, task, report);
+          } else if (report.getStopReason() != StopReason.NONE) {
+            recordReport(
+                changes,
+                slot,
+                task,
+                TaskReport.newBuilder().setStopReason(StopReason.WORKER_STOPPED).build());
+          }
         }
       }
     }

@@ -64,4 +64,13 @@ public final class Slots {
       default -> false;
     };
   }
+
+  /**
+   * Returns whether the task dates from an earlier epoch that has no record of its start. Lost
+   * entries may have started and replaced it, or given its id to another task, so it can only be
+   * stopped.
+   */
+  public static boolean isInDoubt(Task task, ClusterInfo cluster) {
+    return !isStarted(task) && task.getId() < cluster.getEpochSequence();
+  }
 }

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.HistoryPosition;
 import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.ReleaseHold;
+import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.Histories;
@@ -45,6 +47,20 @@ class EpochTest {
     survivor.decideCommand(Command.newBuilder().setReleaseHold(ReleaseHold.getDefaultInstance()));
     survivor.advanceBy(1_000);
     assertThat(survivor.getTasks("new").getFirst().getId()).isGreaterThan(lostTask.getId());
+  }
+
+  @Test
+  void reportAboutAnIdOfTheLostEntriesNeitherStartsNorCompletesTheTaskOnRecord() {
+    fixture.putJob(createSpec("batch", 1, 100).setType(JobType.BATCH));
+    Task task = fixture.getTasks("batch").getFirst();
+    recordHistory(fixture, 1);
+
+    fixture.reportTask(task, StopReason.NONE);
+    assertThat(fixture.getTasks("batch")).containsExactly(task);
+    fixture.reportTask(task, StopReason.COMPLETED);
+
+    assertThat(fixture.getTasks("batch")).isEmpty();
+    assertThat(fixture.getJob("batch").job().getFinishedAtMs()).isZero();
   }
 
   @Test

@@ -193,9 +193,7 @@ final class AssignmentSender {
       String jobName,
       Slot slot,
       Task task) {
-    // Entries that were lost at the end of its epoch may have started the task, and replaced it.
-    boolean doubtful =
-        !Slots.isStarted(task) && task.getId() < state.getClusterInfo().getEpochSequence();
+    boolean doubtful = Slots.isInDoubt(task, state.getClusterInfo());
     if (!Slots.isStopping(task) && !Slots.isStarted(task) && !doubtful) {
       if (launchBytesByTask.containsKey(task.getId())) {
         return;
