@@ -21,7 +21,7 @@ build_module_if_stale() {
     is_build_current "$library_directory" && exit
     echo "Building the $module module..." >&2
     touch target/build.timestamp
-    rm -rf ./*/target/dependency
+    rm -rf ./*/target/dependency ./*/target/*.jar
     if ! mvn --batch-mode --quiet -Dquick -Dmaven.test.skip --projects "$module" --also-make \
       package dependency:copy-dependencies -DincludeScope=runtime >target/build.log 2>&1 </dev/null; then
       cat target/build.log >&2
