@@ -73,6 +73,10 @@ answers at once. The other two checks do.
   recovery if its files show no damage. A server that had become the sole voter, and returned from an image of two voters,
   learned of that membership from an answer and took the exemption. It now applies only if the server's own log names it as
   the sole voter. The model could not find this, because it has no exemption.
+- **Two leaders in the core, in 1 of 155,000 random schedules.** A damaged server answered with its floor and with the newest
+  membership that it had since heard of. That membership excused the receiver from asking the earlier voters, although the
+  floor did not cover their entries. The model was right and the code was not: the model reports the memberships of the
+  answers that gave the floor, and now the core does too.
 - **A replaced directory is a lost voter** until the replacement commits. 36 of the first 500 random schedules stalled, and
   the two that were read had a reboot in that window. That is the limit which `--trust-disk` ends.
 - **Two mistakes in the model itself.** A candidate went on counting votes after it had accepted another leader's entries,

@@ -170,8 +170,11 @@ tests withhold its entries to make it lag. A failover takes milliseconds instead
 |---|---|---|---|
 | After a forced recovery, a worker never found the only survivor | About 1 in 1,000 seeds, with the next row | Its standby connection to that machine was half-open after a reboot, and nothing was sent on it | An overdue grant probes a standby that is not serving |
 | A worker stayed with two removed servers for ever | 23 in 98,000 | Their member lists replaced each other, and erased the record of which gateway had failed | The list of a server that is not serving only adds addresses |
+| A log had a gap after a power loss, so two of three servers were damaged | Up to 10 in 512,000 | Without a high-water mark, a batch whose sync had failed was accepted from the page cache, and never written | A server without a mark rewrites its last segment |
+| A deposed leader that ignored renewals was elected again, and a lease lapsed | 2 in 98,000 | Its last entry defeated the candidate between pre-vote and vote. All then waited a timeout, and it ranked first | A follower that refuses a candidate campaigns after 150 ms, and the deposed leader last |
+| A re-added server was removed again | 1 in 98,000 | A re-elected leader ran a removal from its earlier term | An operation names its term |
 
-The random schedules of the core found one more, [with a sole voter](model-checking.md#what-they-found). The remaining
+The random schedules of the core found [two safety faults](model-checking.md#what-they-found). The remaining
 failures were in placement, reconciliation and the checkers, in code that was being rewritten at the time.
 
 **Wrong guesses.** Six reports of a task that was "recorded as ended while it runs" looked like violations of P3 after a

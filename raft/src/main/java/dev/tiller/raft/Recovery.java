@@ -36,6 +36,7 @@ final class Recovery {
   private final Set<Peer> contacts = new LinkedHashSet<>();
   private long termBound = NO_TERM_BOUND;
   private @Nullable Position floor;
+  private List<Answer> floorAnswers = List.of();
   private long nextQueryMillis;
   private long leaderKnownUntilMillis;
 
@@ -55,9 +56,13 @@ final class Recovery {
     return floor;
   }
 
-  /** Returns the memberships that this server's own log, had it lost nothing, might name. */
+  /**
+   * Returns the memberships that a log at the floor might name. A later one must not be reported
+   * with the floor: it would excuse the receiver from asking the voters who hold the entries in
+   * between.
+   */
   List<Membership> listMemberships() {
-    return answers.listMemberships(answers.listUndamaged());
+    return answers.listMemberships(floorAnswers);
   }
 
   long getTermBound() {
@@ -160,7 +165,8 @@ final class Recovery {
     if (termBound == NO_TERM_BOUND) {
       termBound =
           answers
-              .findLeastBound(undamaged, Answer::term, 0L, Comparator.naturalOrder())
+              .findLeastSubset(undamaged, Comparator.comparingLong(Answer::getHighestTerm))
+              .map(subset -> subset.isEmpty() ? 0 : subset.getLast().getHighestTerm())
               .orElse(NO_TERM_BOUND);
       if (termBound == NO_TERM_BOUND) {
         return;
@@ -176,27 +182,29 @@ final class Recovery {
     // A leader that answers has discarded this server's earlier acknowledgements.
     for (Answer answer : undamaged) {
       if (answer.body().hasLeaderFloor() && answer.term() >= termBound) {
-        lowerFloor(answer.body().getLeaderFloor());
+        lowerFloor(answer.body().getLeaderFloor(), List.of(answer));
       }
     }
     // Any other leader cannot complete a quorum once these servers have left its term.
     List<Answer> advanced = undamaged.stream().filter(answer -> answer.term() > termBound).toList();
     answers
-        .findLeastBound(
-            advanced, answer -> answer.body().getLastPosition(), Positions.ZERO, Positions.ORDER)
-        .ifPresent(this::lowerFloor);
+        .findLeastSubset(advanced, Comparator.comparing(Answer::getLastPosition, Positions.ORDER))
+        .ifPresent(subset ->
+            lowerFloor(
+                subset.isEmpty() ? Positions.ZERO : subset.getLast().getLastPosition(), subset));
   }
 
   private void boundByAll(List<Answer> all, Position bound) {
     if (floor == null) {
       termBound = all.stream().mapToLong(Answer::term).reduce(node.getTerm(), Math::max);
     }
-    lowerFloor(bound);
+    lowerFloor(bound, all);
   }
 
-  private void lowerFloor(Position bound) {
+  private void lowerFloor(Position bound, List<Answer> evidence) {
     if (floor == null || Positions.isOlder(bound, floor)) {
       floor = bound;
+      floorAnswers = List.copyOf(evidence);
     }
   }
 

@@ -2,12 +2,12 @@ package dev.tiller.raft;
 
 import dev.tiller.raft.model.Membership;
 import dev.tiller.raft.model.Peer;
+import dev.tiller.raft.model.Position;
 import dev.tiller.raft.model.RecoveryAnswer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** The latest answer of each server to this server's recovery queries, and what they establish. */
@@ -15,7 +15,16 @@ final class RecoveryAnswers {
   private static final int MAX_ANSWER_COUNT = 256;
 
   /** The answer of {@code sender}, which was in {@code term}. */
-  record Answer(Peer sender, long term, RecoveryAnswer body) {}
+  record Answer(Peer sender, long term, RecoveryAnswer body) {
+    Position getLastPosition() {
+      return body.getLastPosition();
+    }
+
+    /** A damaged sender can report a position of a later term than its own. */
+    long getHighestTerm() {
+      return Math.max(term, getLastPosition().getTerm());
+    }
+  }
 
   /** A set of voters from which {@code missingCount} more answers are required. */
   record Shortfall(List<Peer> voters, int missingCount) {}
@@ -46,16 +55,14 @@ final class RecoveryAnswers {
   }
 
   /**
-   * Returns the least value such that the {@code candidates} up to that value are sufficient. Any
-   * sufficient subset would do, so no single server's higher value needs to be reached.
+   * Returns the shortest sufficient prefix of {@code candidates} in {@code order}. Any sufficient
+   * subset would do, so no single server's higher term or position needs to be reached.
    */
-  <T> Optional<T> findLeastBound(
-      List<Answer> candidates, Function<Answer, T> getValue, T zero, Comparator<T> order) {
-    List<Answer> sorted =
-        candidates.stream().sorted(Comparator.comparing(getValue, order)).toList();
+  Optional<List<Answer>> findLeastSubset(List<Answer> candidates, Comparator<Answer> order) {
+    List<Answer> sorted = candidates.stream().sorted(order).toList();
     for (int count = 0; count <= sorted.size(); count++) {
       if (findShortfall(sorted.subList(0, count)).isEmpty()) {
-        return Optional.of(count == 0 ? zero : getValue.apply(sorted.get(count - 1)));
+        return Optional.of(sorted.subList(0, count));
       }
     }
     return Optional.empty();

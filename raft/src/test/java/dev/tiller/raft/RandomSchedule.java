@@ -153,7 +153,11 @@ final class RandomSchedule {
   }
 
   private void replaceDirectory(TestServer server) {
-    if (cluster.servers.size() < 10 && isCurrentAtAddress(server) && mayLoseData(server)) {
+    // A server that is being added could become a second lost voter.
+    boolean isMember =
+        cluster.findLeader() != null
+            && Memberships.isVoter(cluster.findLeader().getStatus().membership(), server.peer);
+    if (cluster.servers.size() < 10 && (isMember || !isTolerable) && mayLoseData(server)) {
       lossyServers.add(server.crash());
       hasLostVoter = true;
       cluster.createServer(server.getId(), server.peer.getAddress()).start();

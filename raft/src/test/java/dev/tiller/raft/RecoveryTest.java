@@ -326,6 +326,30 @@ class RecoveryTest {
   }
 
   @Test
+  void damagedServerReportsNoMembershipBeyondItsFloor() {
+    TestCluster cluster = TestCluster.startCluster(5);
+    TestServer wiped = cluster.getServer(5).wipe().start();
+    cluster.network =
+        (from, to, message) -> {
+          if (from == wiped && message.hasRecoveryAnswer()) {
+            heldMessages.add(message);
+          }
+          return to == wiped && !isRecoveryMessage(message) ? -1 : 1;
+        };
+    cluster.runFor(500);
+    cluster.executeOperation(new Operation.RemoveServer(4));
+    cluster.runFor(500);
+    cluster.getServer(3).reboot().start();
+    cluster.runFor(100);
+
+    assertThat(heldMessages)
+        .isNotEmpty()
+        .extracting(RaftMessage::getRecoveryAnswer)
+        .allMatch(answer ->
+            !Positions.isOlder(answer.getLastPosition(), answer.getMemberships(0).getPosition()));
+  }
+
+  @Test
   void clusterRestartsAfterAPowerLossWithFourOfFiveServers() {
     TestCluster cluster = TestCluster.startCluster(5);
     cluster.commitValue("acknowledged");

@@ -136,7 +136,7 @@ final class AvailabilityChecker {
     TaskChecker.Run run = task.getShutdownDelayMs() > 0 ? tasks.findRun(task.getId()) : null;
     if (run != null
         && run.stopReason == StopReason.JOB_STOPPED
-        && run.startNanos > log.getCutNanos()) {
+        && task.getId() > log.getLastTaskIdAtCut()) {
       throw new Violation("%s of job=%s was stopped during its shutdown delay", run, job.name());
     }
   }

@@ -37,7 +37,7 @@ final class CommittedLog {
   private ClusterState state = ClusterState.EMPTY;
   private long lastTerm;
   private long lastTaskId;
-  private long cutNanos = -1;
+  private long lastTaskIdAtCut = -1;
 
   CommittedLog(EventQueue events) {
     this.events = events;
@@ -111,9 +111,13 @@ final class CommittedLog {
     return lastTaskId;
   }
 
-  /** Returns when the history was cut, or -1. */
-  long getCutNanos() {
-    return cutNanos;
+  boolean isCut() {
+    return lastTaskIdAtCut >= 0;
+  }
+
+  /** Returns the largest task id that a lost part of the history can have named, or -1. */
+  long getLastTaskIdAtCut() {
+    return lastTaskIdAtCut;
   }
 
   /** Drops the records after {@code lastIndex}, and shows {@code observer} the remaining ones. */
@@ -125,7 +129,7 @@ final class CommittedLog {
     state = steps.isEmpty() ? ClusterState.EMPTY : steps.lastEntry().getValue().after();
     steps.values().forEach(step -> observer.onApplied(step.entry(), step.before(), step.after()));
     leaderTerms.clear();
-    cutNanos = events.getNowNanos();
+    lastTaskIdAtCut = lastTaskId;
     lastTerm = 0;
   }
 

@@ -19,11 +19,16 @@ abstract class DirectedTest {
   Faults faults;
 
   void startCluster(int serverCount, int workerCount) {
-    cluster = new Cluster(Cluster.Options.createDefault(1, serverCount, workerCount)).start();
+    cluster = new Cluster(Cluster.Options.createDefault(1, serverCount, workerCount));
+    configureCluster();
+    cluster.start();
     faults = new Faults(cluster);
     // Workers open their standby connections, and servers pass their grace period for attestation.
     cluster.runFor(6 * SECOND);
   }
+
+  /** Runs before the servers start. */
+  void configureCluster() {}
 
   @AfterEach
   void waitUntilSettled() {

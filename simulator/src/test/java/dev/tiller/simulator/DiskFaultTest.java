@@ -2,13 +2,18 @@ package dev.tiller.simulator;
 
 import static dev.tiller.simulator.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tiller.raft.DiskStatus;
+import dev.tiller.raft.model.Entry;
+import dev.tiller.raft.model.Position;
 import dev.tiller.server.consensus.storage.DataDirectory;
 import dev.tiller.server.consensus.storage.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -119,6 +124,38 @@ class DiskFaultTest extends DirectedTest {
         .writeBytes(200, ByteBuffer.wrap("corruption".getBytes(StandardCharsets.UTF_8)));
 
     assertDamaged(server);
+  }
+
+  @Test
+  void entryWhoseSyncFailedIsDurableOnceAServerWithoutAMarkHasOpenedIt() {
+    Server server = getFollower();
+    server.losePower();
+    List<Position> lastPositions = new ArrayList<>();
+    server.runOffline(options -> {
+      try (DataDirectory storage = DataDirectory.open(options)) {
+        Position last = storage.getLog().getLastPosition();
+        Entry entry =
+            Entry.newBuilder().setTerm(last.getTerm()).setIndex(last.getIndex() + 1).build();
+        storage.getLog().checkWritable();
+        server.disk.syncFailurePercent = 100;
+        assertThatThrownBy(() -> storage.getLog().appendEntries(List.of(entry)))
+            .isInstanceOf(IOException.class);
+        server.disk.syncFailurePercent = 0;
+      }
+    });
+    for (int count = 0; count < 2; count++) {
+      server.runOffline(options -> {
+        try (DataDirectory storage = DataDirectory.open(options)) {
+          lastPositions.add(storage.getLog().getLastPosition());
+        }
+      });
+      server.losePower();
+    }
+
+    assertThat(lastPositions.getLast()).isEqualTo(lastPositions.getFirst());
+    // The leader never wrote that entry.
+    server.wipeDisk();
+    server.start();
   }
 
   @Test

@@ -76,8 +76,7 @@ final class DiskFaults {
   /** A running server notices the damage when it reads that part, or when it next starts. */
   Runnable corruptFile(Server server) {
     wipedServers.remove(server);
-    server.disk.corruptFile();
-    server.recordDataLoss();
+    server.corruptFile();
     return () -> {
       if (events.random.nextBoolean()) {
         server.crashProcess(true);

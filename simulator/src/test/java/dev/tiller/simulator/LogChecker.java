@@ -103,7 +103,7 @@ final class LogChecker {
     boolean expected =
         switch (incident.getKind()) {
           case DUPLICATE_WORKER -> true;
-          case HISTORY_FORKED -> log.getCutNanos() >= 0;
+          case HISTORY_FORKED -> log.isCut();
           case TRANSACTION_REJECTED -> false;
           case JOB_QUARANTINED -> damageInjected && !incident.getDetail().contains("Exception");
           default -> damageInjected;
@@ -153,7 +153,7 @@ final class LogChecker {
     TaskChecker.Run run = tasks.findRun(end.getTaskId());
     if (run != null
         && run.isRunning()
-        && (end.getStartedAtMs() != 0 || run.startNanos > log.getCutNanos())) {
+        && (end.getStartedAtMs() != 0 || end.getTaskId() > log.getLastTaskIdAtCut())) {
       throw new Violation("P3: %s is recorded as %s while it runs", run, end.getReason());
     }
   }

@@ -12,6 +12,12 @@ import org.junit.jupiter.api.Test;
 
 /** Forced recovery, restores and changes of the membership, with workers that keep running. */
 class OperatorTest extends DirectedTest {
+  /** The hold after a cut lasts this long. */
+  @Override
+  void configureCluster() {
+    cluster.maxLeaseMillis = Leases.DEFAULT_LEASE_MILLIS;
+  }
+
   @Test
   void jobOfALostHistoryStopsBeforeItsSuccessorStartsWithALargerToken() {
     startCluster(5, 2);
@@ -22,7 +28,6 @@ class OperatorTest extends DirectedTest {
     executeOn(cluster.findLeader(), Jobs.putJob(createJobOn("w0")));
     awaitRunning("job", 1, 5 * SECOND);
 
-    cluster.maxLeaseMillis = Leases.DEFAULT_LEASE_MILLIS;
     cluster.operator.forceRecovery(survivors);
     heal.run();
     Runnable reconnect = faults.isolateHost(cluster.machines.getFirst().hostId);
@@ -50,7 +55,6 @@ class OperatorTest extends DirectedTest {
     cluster.runFor(10 * SECOND);
     survivor.losePower();
 
-    cluster.maxLeaseMillis = Leases.DEFAULT_LEASE_MILLIS;
     cluster.operator.forceRecovery(List.of(survivor));
     cluster.runUntil(
         "every worker connects",
@@ -65,7 +69,6 @@ class OperatorTest extends DirectedTest {
     long backupIndex = cluster.committedLog.getLastIndex();
     runJob(Jobs.createService("lost", 2));
 
-    cluster.maxLeaseMillis = Leases.DEFAULT_LEASE_MILLIS;
     cluster.operator.restoreBackup(backupIndex);
     cluster.runUntilSettled();
     assertThat(getRunning("kept")).hasSize(2);

@@ -61,6 +61,9 @@ final class Server {
   private ServerProcess process;
   private boolean isDestroyed;
 
+  /** The running process may not have noticed that a file is corrupt. */
+  private boolean hasLatentDamage;
+
   /** The mark's creation count at the last loss of data. */
   private int lossMarkCount;
 
@@ -121,6 +124,10 @@ final class Server {
   void start() {
     if (process == null && !isDestroyed) {
       events.traceLine(() -> this + " starts");
+      if (hasLatentDamage) {
+        hasLatentDamage = false;
+        recordDataLoss();
+      }
       process =
           new ServerProcess(
               cluster,
@@ -181,13 +188,18 @@ final class Server {
     recordDataLoss();
   }
 
+  void corruptFile() {
+    disk.corruptFile();
+    hasLatentDamage = true;
+  }
+
   void recordDataLoss() {
     lossMarkCount = disk.getMarkCreationCount();
   }
 
   /** Returns whether the disk is new or has lost data, and no recovery has completed since. */
   boolean isRecovering() {
-    return lossMarkCount == disk.getMarkCreationCount();
+    return hasLatentDamage || lossMarkCount == disk.getMarkCreationCount();
   }
 
   boolean isUp() {

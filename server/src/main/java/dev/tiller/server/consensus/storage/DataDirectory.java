@@ -232,6 +232,8 @@ public final class DataDirectory implements Closeable {
 
   private void compareLogWithMark() throws IOException {
     if (getStatus() != DiskStatus.INTACT) {
+      // No mark says which entries were synced, and a recovered server acknowledges them all.
+      log.rewriteLastSegment();
       return;
     }
     long markIndex = mark.getLogIndex();

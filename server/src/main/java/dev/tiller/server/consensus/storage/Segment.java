@@ -208,6 +208,12 @@ final class Segment implements Closeable {
     file.sync();
   }
 
+  /** Writes the records again, unchanged, and syncs them. */
+  void rewriteRecords() throws IOException {
+    file.writeBytes(0, file.readBytes(0, getEndOffset()));
+    file.sync();
+  }
+
   @Override
   public void close() throws IOException {
     file.close();

@@ -199,6 +199,14 @@ public final class SegmentedLog implements Closeable {
     }
   }
 
+  /** Makes the last batch durable, even if it is only in the page cache after a failed sync. */
+  void rewriteLastSegment() throws IOException {
+    Map.Entry<Long, Segment> last = segmentsByFirstIndex.lastEntry();
+    if (last != null) {
+      last.getValue().rewriteRecords();
+    }
+  }
+
   private synchronized Segment takeSpareSegment() throws IOException {
     Segment segment = allocateSpareSegment();
     spareSegment = null;
