@@ -143,11 +143,12 @@ class RecoveryScheduleTest {
       script.killServers(3);
       script.cluster.recoverServer(3, Set.of(3));
       script.startServers(3);
-      waitUntil(
-          "the reason", () -> script.getStatus(3).unavailableReason().contains("still leads"));
-      script.assertRefusing(3);
-      script.assertRefusing(3);
 
+      assertThatThrownBy(script.cluster.getServer(3)::awaitTermination)
+          .hasMessageContaining("still led a quorum");
+      script.killServers(3);
+      script.faults.cutLinks(List.of(3), List.of(1, 2));
+      assertThatThrownBy(() -> script.startServers(3)).hasMessageContaining("still led a quorum");
       waitUntil(
           "the alert",
           () ->

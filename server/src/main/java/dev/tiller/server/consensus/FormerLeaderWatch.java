@@ -1,5 +1,6 @@
 package dev.tiller.server.consensus;
 
+import java.util.function.Consumer;
 import dev.tiller.raft.model.Epoch;
 import dev.tiller.raft.model.ForkNotice;
 import dev.tiller.raft.model.RaftMessage;
@@ -7,35 +8,36 @@ import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.consensus.model.PeerFrame;
 
 /**
- * Keeps a forced recovery from starting its epoch while the former cluster has a leader. That
+ * Keeps a forced recovery from starting its epoch if the former cluster has a leader. That
  * cluster still has a quorum, so the recovery is a mistake, and workers must not be able to move to
  * it. Once the epoch has started, it is the former cluster that is the fork.
  */
 final class FormerLeaderWatch {
   private final LogEnvironment environment;
   private final Epoch epoch;
+  private final Consumer<String> onMistake;
+  private final long startNanos;
   private boolean isWatching;
-  private long heardNanos;
-  private int leaderId;
+  private boolean hasHeardLeader;
 
-  FormerLeaderWatch(LogEnvironment environment, Epoch epoch, boolean isRecoveryPending) {
+  FormerLeaderWatch(LogEnvironment environment, Epoch epoch, boolean isRecoveryPending, Consumer<String> onMistake) {
+    this.onMistake = onMistake;
     this.environment = environment;
     this.epoch = epoch;
     isWatching = isRecoveryPending;
-    heardNanos = environment.readNanos();
+    startNanos = environment.readNanos();
   }
 
   /** Returns whether the consensus core must still get no input and emit no action. */
   boolean isWatching() {
-    isWatching = isWatching && environment.readNanos() - heardNanos < Timeouts.FORMER_LEADER_NANOS;
+    isWatching = isWatching && (hasHeardLeader || environment.readNanos() - startNanos < Timeouts.FORMER_LEADER_NANOS);
     return isWatching;
   }
 
   void observeMessage(RaftMessage message) {
-    if ((message.hasAppendRequest() || message.hasSnapshotOffer())
+    if (!hasHeardLeader && (message.hasAppendRequest() || message.hasSnapshotOffer())
         && message.getEpoch().getNumber() < epoch.getNumber()) {
-      heardNanos = environment.readNanos();
-      leaderId = message.getFrom().getId();
+      hasHeardLeader = true;
       RaftMessage.Builder notice =
           RaftMessage.newBuilder()
               .setFrom(message.getTo())
@@ -43,14 +45,14 @@ final class FormerLeaderWatch {
               .setEpoch(epoch)
               .setForkNotice(ForkNotice.getDefaultInstance());
       environment.sendFrame(message.getFrom(), PeerFrame.newBuilder().setRaft(notice).build());
+      onMistake.accept(
+          ("`tiller cluster recover` was run here while server %d still led a quorum. If that was"
+                  + " intended, stop every server and run it again. If not, this server is a fork")
+              .formatted(message.getFrom().getId()));
     }
   }
 
   String describeWait() {
-    return leaderId == 0
-        ? "after `tiller cluster recover`, this server checks that the former cluster has no leader"
-        : ("`tiller cluster recover` was run here, but server %d still leads the former cluster;"
-                + " stop that cluster, or move this server's data directory aside to rejoin it")
-            .formatted(leaderId);
+    return "after `tiller cluster recover`, this server checks that the former cluster has no leader";
   }
 }
