@@ -1,5 +1,8 @@
 package dev.tiller.simulator;
 
+import dev.tiller.core.model.AddServer;
+import dev.tiller.core.model.Command;
+import dev.tiller.core.model.Member;
 import static dev.tiller.simulator.EventQueue.MILLISECOND;
 import static dev.tiller.simulator.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -149,5 +152,27 @@ class DelayedMessageTest extends DirectedTest {
     deliver.run();
     cluster.runFor(SECOND);
     assertThat(getJob("job").getSpec().getCount()).isEqualTo(3);
+  }
+
+  @Test
+  void delayedMembershipCommandOfACrashedServerChangesNothing() {
+    startCluster(3, 1);
+    Server origin = getFollower();
+    Runnable deliver = faults.delayCommands(origin);
+    Member added = origin.getMember().toBuilder().setId(9).setWorkerPort(9).setVoter(false).build();
+    var _ =
+        origin
+            .getNode()
+            .submitCommand(
+                Command.newBuilder().setAddServer(AddServer.newBuilder().setMember(added)).build());
+    cluster.runFor(100 * MILLISECOND);
+    origin.crashProcess(true);
+    cluster.runFor(5 * SECOND);
+
+    deliver.run();
+    cluster.runFor(SECOND);
+
+    assertThat(cluster.findLeader().getLog().getMembers()).hasSize(3);
+    origin.start();
   }
 }

@@ -121,6 +121,12 @@ final class Leadership {
     return controller;
   }
 
+  /** A command that was accepted before {@code sequence} counts as delayed, and has no effect. */
+  void setOldestAcceptedSequence(long sequence) {
+    controller.setOldestAcceptedSequence(sequence);
+    membershipChanges.setOldestAcceptedSequence(sequence);
+  }
+
   void endTerm() {
     ended = true;
   }

@@ -40,6 +40,7 @@ final class MembershipChanges {
   private final SequencedMap<IdempotencyKey, CommandResult> resultsByKey = new LinkedHashMap<>();
 
   private boolean isBusy;
+  private long oldestAcceptedSequence;
 
   MembershipChanges(NodeContext context, PeerTable peers, long term) {
     this.term = term;
@@ -51,10 +52,22 @@ final class MembershipChanges {
     return command.hasAddServer() || command.hasRemoveServer() || command.hasTransferLeader();
   }
 
+  void setOldestAcceptedSequence(long sequence) {
+    oldestAcceptedSequence = sequence;
+  }
+
   /** The server that accepted a command sends it again until it has the result. */
   void executeCommand(int originId, ForwardedCommand message) {
     var request = new Request(originId, message);
-    if (queue.size() < MAX_QUEUED_COUNT && !queue.contains(request)) {
+    if (queue.contains(request)) {
+      return;
+    }
+    // Its client may have given up, and made later changes that this one would undo.
+    if (message.getAcceptedSequence() < oldestAcceptedSequence
+        && !resultsByKey.containsKey(message.getCommand().getIdempotencyKey())) {
+      sendResult(
+          request, Results.createError(Code.OUTCOME_UNKNOWN, "the request was delayed; repeat it"));
+    } else if (queue.size() < MAX_QUEUED_COUNT) {
       queue.add(request);
       startNextCommand();
     }
@@ -103,6 +116,10 @@ final class MembershipChanges {
         resultsByKey.pollFirstEntry();
       }
     }
+    sendResult(request, result);
+  }
+
+  private void sendResult(Request request, CommandResult result) {
     Decision.Builder decision =
         Decision.newBuilder().setRequestId(request.message().getRequestId()).setResult(result);
     context.sendMessage(

@@ -214,7 +214,7 @@ final class PeerProtocol {
             .createAttestation(
                 context.serverId(), Timeouts.MAX_COMMAND_DELAY_NANOS / 1_000_000, nowNanos);
     if (leadership != null && applied != null) {
-      leadership.getController().setOldestAcceptedSequence(applied.getSequence());
+      leadership.setOldestAcceptedSequence(applied.getSequence());
     }
   }
 
