@@ -41,3 +41,9 @@ diagnosis only.
 | The replica thread runs at a fifth | 362 | 377 |
 
 The worst start took 578 ms. There were three elections, and no other server was excluded, despite the load.
+
+## Two servers at once
+
+`two-server-loss` at a tenth of full size had a worst start of 3.3 s, against a target of 1.5 s. Requests were answered
+within 0.4 s. The rest is presumably the tenth of the workers whose two gateways were both lost: they notice only at their
+next renewal, up to 2 s later. A third connection or a heartbeat from the gateway would shorten that. Neither was built.

@@ -1,13 +1,13 @@
 package dev.tiller.simulator;
 
-import dev.tiller.core.model.AddServer;
-import dev.tiller.core.model.Command;
-import dev.tiller.core.model.Member;
 import static dev.tiller.simulator.EventQueue.MILLISECOND;
 import static dev.tiller.simulator.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.core.model.AddServer;
+import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult.Code;
+import dev.tiller.core.model.Member;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.protocol.wire.PeerMessage;

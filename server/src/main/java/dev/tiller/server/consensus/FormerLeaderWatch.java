@@ -1,16 +1,16 @@
 package dev.tiller.server.consensus;
 
-import java.util.function.Consumer;
 import dev.tiller.raft.model.Epoch;
 import dev.tiller.raft.model.ForkNotice;
 import dev.tiller.raft.model.RaftMessage;
 import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.consensus.model.PeerFrame;
+import java.util.function.Consumer;
 
 /**
- * Keeps a forced recovery from starting its epoch if the former cluster has a leader. That
- * cluster still has a quorum, so the recovery is a mistake, and workers must not be able to move to
- * it. Once the epoch has started, it is the former cluster that is the fork.
+ * Keeps a forced recovery from starting its epoch if the former cluster has a leader. That cluster
+ * still has a quorum, so the recovery is a mistake, and workers must not be able to move to it.
+ * Once the epoch has started, it is the former cluster that is the fork.
  */
 final class FormerLeaderWatch {
   private final LogEnvironment environment;
@@ -20,7 +20,11 @@ final class FormerLeaderWatch {
   private boolean isWatching;
   private boolean hasHeardLeader;
 
-  FormerLeaderWatch(LogEnvironment environment, Epoch epoch, boolean isRecoveryPending, Consumer<String> onMistake) {
+  FormerLeaderWatch(
+      LogEnvironment environment,
+      Epoch epoch,
+      boolean isRecoveryPending,
+      Consumer<String> onMistake) {
     this.onMistake = onMistake;
     this.environment = environment;
     this.epoch = epoch;
@@ -30,12 +34,16 @@ final class FormerLeaderWatch {
 
   /** Returns whether the consensus core must still get no input and emit no action. */
   boolean isWatching() {
-    isWatching = isWatching && (hasHeardLeader || environment.readNanos() - startNanos < Timeouts.FORMER_LEADER_NANOS);
+    isWatching =
+        isWatching
+            && (hasHeardLeader
+                || environment.readNanos() - startNanos < Timeouts.FORMER_LEADER_NANOS);
     return isWatching;
   }
 
   void observeMessage(RaftMessage message) {
-    if (!hasHeardLeader && (message.hasAppendRequest() || message.hasSnapshotOffer())
+    if (!hasHeardLeader
+        && (message.hasAppendRequest() || message.hasSnapshotOffer())
         && message.getEpoch().getNumber() < epoch.getNumber()) {
       hasHeardLeader = true;
       RaftMessage.Builder notice =

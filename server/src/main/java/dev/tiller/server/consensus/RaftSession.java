@@ -73,7 +73,10 @@ final class RaftSession {
     status = core.getStatus();
     watch =
         new FormerLeaderWatch(
-            context.environment, status.epoch(), RaftAdmin.isForcedRecoveryPending(stored), this::haltServer);
+            context.environment,
+            status.epoch(),
+            RaftAdmin.isForcedRecoveryPending(stored),
+            this::haltServer);
     if (status.membership().getVotersCount() == 0) {
       context.feed.deliverMembership(options.contacts());
     } else {
