@@ -1,9 +1,14 @@
-// Reads the HTTP API with the token of this browser tab.
+// Calls the HTTP API with the token of this browser tab.
 
-const TOKEN_KEY = "tiller.token";
+const SESSION_KEY = "tiller.session";
 const REQUEST_TIMEOUT_MS = 10_000;
 const MAX_PAGE_SIZE = 10_000;
+const ROLES = ["read", "deploy", "admin"];
 
+export const ALL_NAMESPACES = "*";
+export const DEFAULT_NAMESPACE = "default";
+
+/** `status` is 0 if the server did not respond. */
 export class ApiError extends Error {
   constructor(status, detail) {
     super(detail);
@@ -11,9 +16,16 @@ export class ApiError extends Error {
   }
 }
 
-export const hasToken = () => sessionStorage.getItem(TOKEN_KEY) !== null;
-export const storeToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
-export const removeToken = () => sessionStorage.removeItem(TOKEN_KEY);
+/** Returns `{secret, name, role, namespaces}` of this tab's token, or null. */
+export const getSession = () => JSON.parse(sessionStorage.getItem(SESSION_KEY));
+export const removeSession = () => sessionStorage.removeItem(SESSION_KEY);
+export const hasRole = (role) => ROLES.indexOf(getSession()?.role) >= ROLES.indexOf(role);
+
+/** Stores `secret` only if the server accepts it. */
+export async function createSession(secret) {
+  const token = await (await sendRequest("GET", "/v1/token", { secret })).json();
+  sessionStorage.setItem(SESSION_KEY, JSON.stringify({ ...token, secret }));
+}
 
 /** Returns "?name=value&..." without the parameters that are empty. */
 export function formatQuery(parameters) {
@@ -26,11 +38,19 @@ export function encodePath(strings, ...segments) {
   return String.raw(strings, ...segments.map(encodeURIComponent));
 }
 
-export async function fetchResponse(path, parameters = {}) {
+export async function sendRequest(
+  method,
+  path,
+  { parameters = {}, body, secret = getSession()?.secret } = {},
+) {
   const response = await fetch(path + formatQuery(parameters), {
-    headers: { authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
+    method,
+    headers: { authorization: `Bearer ${secret}`, "content-type": "application/json" },
+    body: JSON.stringify(body),
     cache: "no-store",
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+  }).catch(() => {
+    throw new ApiError(0, `the server at ${location.host} does not respond`);
   });
   if (!response.ok) {
     const problem = await response.json().catch(() => ({}));
@@ -40,7 +60,7 @@ export async function fetchResponse(path, parameters = {}) {
 }
 
 export async function fetchJson(path, parameters) {
-  return (await fetchResponse(path, parameters)).json();
+  return (await sendRequest("GET", path, { parameters })).json();
 }
 
 export async function fetchAllPages(path) {

@@ -4,6 +4,7 @@ import { formatTime } from "./format.js";
 const HEIGHT = 170;
 const MARGIN = { top: 10, right: 16, bottom: 24, left: 62 };
 const GRID_STEP_COUNT = 4;
+const MAX_SAMPLE_INTERVAL_MS = 3000;
 
 /** Returns the smallest of 1, 2, 5, 10, 20, ... that is at least `value`. */
 function roundUpStep(value) {
@@ -13,7 +14,7 @@ function roundUpStep(value) {
 
 /**
  * Returns `{element, legend, showSamples}` for a line chart over time. A series is `{key, label}`;
- * a sample that lacks its key leaves a gap.
+ * a sample that lacks its key leaves a gap, as does a period without samples.
  */
 export function createChart(title, series, formatValue) {
   const element = createSvgElement("svg", {
@@ -56,7 +57,10 @@ export function createChart(title, series, formatValue) {
       const commands = samples.map((sample, index) => {
         const point = `${computeX(times[index]).toFixed(1)} ${computeY(sample[key]).toFixed(1)}`;
         // "h0" draws a point that has no neighbours as a dot.
-        const command = samples[index - 1]?.[key] === undefined ? `M${point}h0` : `L${point}`;
+        const isConnected =
+          samples[index - 1]?.[key] !== undefined &&
+          times[index] - times[index - 1] <= MAX_SAMPLE_INTERVAL_MS;
+        const command = isConnected ? `L${point}` : `M${point}h0`;
         return sample[key] === undefined ? "" : command;
       });
       return createSvgElement("path", { class: `series-${seriesIndex}`, d: commands.join("") });

@@ -28,14 +28,22 @@ export function describeRollout(rollout) {
   return `${formatCount(rollout.updated_count)}/${desiredCount} updated, ${formatCount(rollout.healthy_count)} healthy`;
 }
 
+/** A rollout that restores the stable version after a failure is "reverting", then "reverted". */
+export function getRolloutStatus(rollout) {
+  if (rollout.failed_version && rollout.status !== "failed") {
+    return rollout.status === "succeeded" ? "reverted" : "reverting";
+  }
+  return rollout.status === "running" ? "in_progress" : rollout.status;
+}
+
 function describeJobCondition(job) {
   const { rollout } = job;
-  const isRolloutOpen = rollout && rollout.status !== "succeeded" && job.status !== "stopped";
+  const status = rollout ? getRolloutStatus(rollout) : "succeeded";
   return (
     job.quarantine_reason ??
     job.blocked_reason ??
     job.crash_loop_reason ??
-    (isRolloutOpen && `Rollout ${formatEnum(rollout.status)}: ${describeRollout(rollout)}`)
+    (status !== "succeeded" && `Rollout ${formatEnum(status)}: ${describeRollout(rollout)}`)
   );
 }
 
@@ -54,7 +62,7 @@ export const formatPorts = (ports) =>
     .join(" ");
 
 export const JOB_COLUMNS = [
-  { title: "Job", render: (job) => createJobLink(job.name) },
+  { title: "Job", render: (job) => createJobLink(job.name, job.namespace) },
   { title: "Status", render: (job) => createBadge(job.status) },
   { title: "Type", render: (job) => job.type },
   { title: "Priority", style: "number", render: (job) => job.priority },
@@ -66,7 +74,7 @@ export const JOB_COLUMNS = [
 export const TASK_COLUMNS = [
   { title: "Task", render: (task) => createTaskLink(task.id) },
   { title: "State", render: createTaskBadge },
-  { title: "Job", render: (task) => createJobLink(task.job) },
+  { title: "Job", render: (task) => createJobLink(task.job, task.namespace) },
   { title: "Slot", style: "number", render: (task) => task.slot },
   { title: "Version", style: "number", render: (task) => task.job_version },
   { title: "Worker", render: (task) => createWorkerLink(task.worker) },

@@ -1,13 +1,23 @@
 // Small elements that several pages share.
 
-import { encodePath } from "./api.js";
+import { DEFAULT_NAMESPACE, encodePath, formatQuery } from "./api.js";
 import { createElement } from "./dom.js";
 import { formatEnum } from "./format.js";
 
 const STATUSES_BY_TONE = {
   good: ["running", "ready", "serving", "succeeded", "completed", "healthy"],
   info: ["pending", "in_progress", "starting", "leader", "template", "waiting"],
-  warning: ["blocked", "disconnected", "draining", "faulty", "stopping", "awaiting_promotion", "not_serving"],
+  warning: [
+    "blocked",
+    "disconnected",
+    "draining",
+    "faulty",
+    "stopping",
+    "awaiting_promotion",
+    "not_serving",
+    "reverting",
+    "reverted",
+  ],
   bad: ["failed", "crash_looping", "down", "quarantined", "unreachable"],
 };
 
@@ -18,10 +28,20 @@ export function createBadge(status) {
 
 export const getWorkerHash = (name) => encodePath`#/workers/${name}`;
 export const createLink = (href, text) => createElement("a", { href }, text);
-export const createJobLink = (name) => createLink(encodePath`#/jobs/${name}`, name);
-export const createWorkerLink = (name) => createLink(getWorkerHash(name), name);
+export const createWorkerLink = (name) => createNameLink(getWorkerHash(name), name);
 export const createTaskLink = (id) => createLink(encodePath`#/tasks/${id}`, id);
 export const createMutedText = (...text) => createElement("span", { class: "muted" }, text);
+
+/** A table truncates a long name, so its tooltip has all of it. */
+const createNameLink = (href, name) => createElement("a", { href, title: name }, name);
+
+export const formatJobName = (name, namespace) =>
+  namespace === DEFAULT_NAMESPACE ? name : `${namespace}/${name}`;
+
+export function createJobLink(name, namespace) {
+  const query = formatQuery({ namespace: namespace === DEFAULT_NAMESPACE ? null : namespace });
+  return createNameLink(encodePath`#/jobs/${name}` + query, formatJobName(name, namespace));
+}
 
 export function createHeading(title, ...extras) {
   return createElement("div", { class: "heading" }, createElement("h1", {}, title), extras);
@@ -98,16 +118,20 @@ export function createTable(columns, rows, emptyText) {
 }
 
 /** An empty option is labelled `emptyLabel`. */
-export function createSelect(name, options, selected, onChange, emptyLabel) {
+export function createOptions(values, selected, emptyLabel) {
+  return values.map((value) =>
+    createElement(
+      "option",
+      { value, selected: value === selected },
+      value ? formatEnum(value) : emptyLabel,
+    ),
+  );
+}
+
+export function createSelect(name, values, selected, onChange, emptyLabel) {
   return createElement(
     "select",
     { name, "aria-label": name, change: (event) => onChange(event.target.value) },
-    options.map((value) =>
-      createElement(
-        "option",
-        { value, selected: value === selected },
-        value ? formatEnum(value) : emptyLabel,
-      ),
-    ),
+    createOptions(values, selected, emptyLabel),
   );
 }

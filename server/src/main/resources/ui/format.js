@@ -1,9 +1,9 @@
 const INTEGER_FORMAT = new Intl.NumberFormat("en");
 const DECIMAL_FORMAT = new Intl.NumberFormat("en", { maximumFractionDigits: 1 });
-const TIME_FORMAT = new Intl.DateTimeFormat(undefined, { timeStyle: "medium", hourCycle: "h23" });
+const TIME_FORMAT = new Intl.DateTimeFormat(undefined, { timeStyle: "long", hourCycle: "h23" });
 const DATE_TIME_FORMAT = new Intl.DateTimeFormat(undefined, {
   dateStyle: "medium",
-  timeStyle: "medium",
+  timeStyle: "long",
   hourCycle: "h23",
 });
 
@@ -23,6 +23,20 @@ export function formatMemory(mib) {
 
 export function formatMillis(millis) {
   return millis < 1000 ? `${formatDecimal(millis)} ms` : `${formatDecimal(millis / 1000)} s`;
+}
+
+export function formatAge(millis) {
+  const seconds = Math.round(millis / 1000);
+  return seconds < 120 ? `${seconds} s` : `${formatCount(Math.round(seconds / 60))} min`;
+}
+
+/** Rewrites the parameters in a server's message as prose: "serverId=1" becomes "server 1". */
+export function formatMessage(message) {
+  const splitWords = (name) => name.replace(/[A-Z]/g, (letter) => ` ${letter.toLowerCase()}`);
+  return message.replace(
+    /(?<=^|[ (])([a-z][A-Za-z_]*?)(?:Id)?=(?=\S)/g,
+    (_match, name) => `${splitWords(name)} `,
+  );
 }
 
 /** Returns 0 if `total` is 0. */

@@ -2,21 +2,31 @@
 // costs the browser the same.
 
 import { fetchJson, formatQuery } from "./api.js";
-import { createCard, createMutedText, createSelect, createTable } from "./components.js";
+import {
+  createCard,
+  createMutedText,
+  createOptions,
+  createSelect,
+  createTable,
+} from "./components.js";
 import { createElement, patchChildren } from "./dom.js";
 import { formatCount } from "./format.js";
 
 const PAGE_SIZE = 50;
 
 /**
- * Returns `{element, refresh}`. A filter is `{name, label, options}`, and is a text input if it has
- * no options. The filters' values are kept in the URL.
+ * Returns `{element, poller}`. A filter is `{name, label, options, fetchOptions}`, and is a text
+ * input if it has no options. A filter's value overrides the one in `parameters`. The values are
+ * kept in the URL, and the page tokens in its history entry, so a page has at most one list.
  */
-export function createPagedList(context, { title, path, columns, filters = [], emptyText }) {
+export function createPagedList(
+  context,
+  { title, path, parameters = {}, columns, filters = [], emptyText, intervalMs = 2000 },
+) {
   const values = Object.fromEntries(
     filters.map(({ name }) => [name, context.query.get(name) ?? ""]),
   );
-  let pageTokens = [null];
+  let pageTokens = history.state?.pageTokens ?? [null];
   let nextPageToken = null;
   let latestRequestNumber = 0;
   const body = createElement("div");
@@ -26,8 +36,10 @@ export function createPagedList(context, { title, path, columns, filters = [], e
 
   function showPage(tokens) {
     pageTokens = tokens;
+    const query = formatQuery({ ...Object.fromEntries(context.query), ...values });
+    history.replaceState({ pageTokens }, "", `#${context.path}${query}`);
     previousButton.disabled = nextButton.disabled = true;
-    context.runReportingErrors(refresh);
+    context.runRefresh(refresh);
   }
 
   function createPageButton(label, getTokens) {
@@ -41,7 +53,6 @@ export function createPagedList(context, { title, path, columns, filters = [], e
   function createFilter({ name, label, options }) {
     const setValue = (value) => {
       values[name] = value.trim();
-      history.replaceState(null, "", `#${context.path}${formatQuery(values)}`);
       showPage([null]);
     };
     return options
@@ -56,13 +67,29 @@ export function createPagedList(context, { title, path, columns, filters = [], e
         });
   }
 
+  const inputs = filters.map(createFilter);
+  const unloadedFilters = new Set(filters.filter((filter) => filter.fetchOptions));
+
+  async function loadOptions() {
+    for (const filter of unloadedFilters) {
+      const options = ["", ...(await filter.fetchOptions())];
+      const select = inputs[filters.indexOf(filter)];
+      select.replaceChildren(...createOptions(options, values[filter.name], filter.label));
+      unloadedFilters.delete(filter);
+    }
+  }
+
   async function refresh() {
     const requestNumber = ++latestRequestNumber;
-    const page = await fetchJson(path, {
-      ...values,
-      limit: PAGE_SIZE,
-      page_token: pageTokens.at(-1),
-    });
+    const [page] = await Promise.all([
+      fetchJson(path, {
+        ...parameters,
+        ...Object.fromEntries(Object.entries(values).filter(([, value]) => value)),
+        limit: PAGE_SIZE,
+        page_token: pageTokens.at(-1),
+      }),
+      loadOptions(),
+    ]);
     if (requestNumber !== latestRequestNumber) {
       return;
     }
@@ -75,13 +102,6 @@ export function createPagedList(context, { title, path, columns, filters = [], e
     patchChildren(body, createTable(columns, page.items, emptyText));
   }
 
-  const element = createCard(
-    title,
-    body,
-    filters.map(createFilter),
-    range,
-    previousButton,
-    nextButton,
-  );
-  return { element, refresh };
+  const element = createCard(title, body, inputs, range, previousButton, nextButton);
+  return { element, poller: { refresh, elements: [element], intervalMs } };
 }

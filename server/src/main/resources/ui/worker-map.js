@@ -9,31 +9,27 @@ const LABEL_HEIGHT = 22;
 const GROUP_GAP = 20;
 const MAX_COLUMN_COUNT = 3;
 const CELL_PITCH = { min: 3, max: 28 };
-const LOAD_LIMITS = [0.001, 0.25, 0.5, 0.75, 0.9];
 const LEGEND = [
-  ["load-0", "idle"],
-  ["load-1", "<25%"],
-  ["load-2", "<50%"],
-  ["load-3", "<75%"],
-  ["load-4", "<90%"],
-  ["load-5", "≥90%"],
+  ["load-scale", "0 to 100%"],
   ["warning", "draining or disconnected"],
   ["bad", "down"],
 ];
+const COLOR_NAMES = ["load-idle", "load-full", "warning", "bad"];
 const LOAD_FUNCTIONS = {
   cpu: (worker) => computeFraction(worker.used_cpu_millis, worker.cpu_millis),
   memory: (worker) => computeFraction(worker.used_memory_mib, worker.memory_mib),
 };
 
-function classifyWorker(worker, resource) {
+/** The scale of loads is continuous, since a well-packed cluster has them in a narrow range. */
+function computeColor(worker, resource, colors) {
   if (worker.status === "down") {
-    return "bad";
+    return colors.bad;
   }
   if (worker.status !== "ready" || worker.drain !== "none") {
-    return "warning";
+    return colors.warning;
   }
-  const load = LOAD_FUNCTIONS[resource](worker);
-  return `load-${LOAD_LIMITS.filter((limit) => load >= limit).length}`;
+  const load = formatPercent(Math.min(1, LOAD_FUNCTIONS[resource](worker)));
+  return `color-mix(in oklch, ${colors["load-full"]} ${load}, ${colors["load-idle"]})`;
 }
 
 /** Returns `{groups, pitch, cellsPerRow, height}`; a group is `{datacenter, workers, x, y}`. */
@@ -121,7 +117,9 @@ export function createWorkerMap() {
     canvas.width = width * devicePixelRatio;
     canvas.height = layout.height * devicePixelRatio;
     const style = getComputedStyle(canvas);
-    const colors = new Map(LEGEND.map(([name]) => [name, style.getPropertyValue(`--${name}`)]));
+    const colors = Object.fromEntries(
+      COLOR_NAMES.map((name) => [name, style.getPropertyValue(`--${name}`)]),
+    );
     const graphics = canvas.getContext("2d");
     graphics.scale(devicePixelRatio, devicePixelRatio);
     graphics.font = `12px ${style.fontFamily}`;
@@ -130,7 +128,7 @@ export function createWorkerMap() {
       const label = `${group.datacenter} · ${formatCount(group.workers.length)}`;
       graphics.fillText(label, group.x, group.y - 7, layout.groupWidth);
       group.workers.forEach((worker, index) => {
-        graphics.fillStyle = colors.get(classifyWorker(worker, resource));
+        graphics.fillStyle = computeColor(worker, resource, colors);
         const x = group.x + (index % cellsPerRow) * pitch;
         graphics.fillRect(x, group.y + Math.floor(index / cellsPerRow) * pitch, cellSize, cellSize);
       });

@@ -1,4 +1,4 @@
-import { fetchJson } from "../api.js";
+import { ALL_NAMESPACES, DEFAULT_NAMESPACE, fetchJson } from "../api.js";
 import {
   createCard,
   createJobLink,
@@ -15,7 +15,7 @@ const EVENT_LIMIT = 100;
 const EVENT_COLUMNS = [
   { title: "Time", render: (event) => formatTime(event.time) },
   { title: "Type", render: (event) => event.type },
-  { title: "Job", render: (event) => event.job && createJobLink(event.job) },
+  { title: "Job", render: (event) => event.job && createJobLink(event.job, event.namespace) },
   { title: "Task", render: (event) => event.task_id && createTaskLink(event.task_id) },
   { title: "Worker", render: (event) => event.worker && createWorkerLink(event.worker) },
   { title: "Message", style: "wide", render: (event) => createMutedText(event.message) },
@@ -24,6 +24,7 @@ const EVENT_COLUMNS = [
 export function createEventsPage(context) {
   const job = context.query.get("job");
   const worker = context.query.get("worker");
+  const namespace = context.query.get("namespace") ?? (job ? DEFAULT_NAMESPACE : ALL_NAMESPACES);
   const body = createElement("div");
 
   let events = [];
@@ -33,7 +34,8 @@ export function createEventsPage(context) {
   async function refresh() {
     const after = (job ?? worker) ? cursor : null;
     cursor = null;
-    const page = await fetchJson("/v1/events", { job, worker, after, limit: EVENT_LIMIT });
+    const parameters = { job, worker, namespace, after, limit: EVENT_LIMIT };
+    const page = await fetchJson("/v1/events", parameters);
     events = (after ? [...events, ...page.events] : page.events).slice(-EVENT_LIMIT);
     cursor = after && page.events.length === EVENT_LIMIT ? null : page.cursor;
     patchChildren(
@@ -43,8 +45,6 @@ export function createEventsPage(context) {
   }
 
   const subject = job ?? worker;
-  return {
-    elements: [createCard(subject ? `Latest events of ${subject}` : "Latest events", body)],
-    pollers: [{ refresh }],
-  };
+  const elements = [createCard(subject ? `Latest events of ${subject}` : "Latest events", body)];
+  return { elements, pollers: [{ refresh, elements }] };
 }

@@ -1,9 +1,21 @@
-import { storeToken } from "../api.js";
+import { createSession } from "../api.js";
 import { createMutedText, createNotice } from "../components.js";
-import { createElement } from "../dom.js";
+import { createElement, patchChildren } from "../dom.js";
+import { formatMessage } from "../format.js";
 
-/** `failure` is why the server refused the previous token, if it did. */
-export function createLoginPage(failure, onSignIn) {
+function createFailure(error) {
+  const isRefusal = error.status === 401 || error.status === 403;
+  const title = isRefusal ? "The token was refused:" : "The token could not be checked:";
+  return createNotice("bad", title, formatMessage(error.message));
+}
+
+/** `signOutError` is why the server refused the previous token, if it did. */
+export function createLoginPage(signOutError, onSignIn) {
+  const failure = createElement(
+    "div",
+    { class: "contents" },
+    signOutError && createFailure(signOutError),
+  );
   const input = createElement("input", {
     id: "token",
     type: "password",
@@ -13,21 +25,25 @@ export function createLoginPage(failure, onSignIn) {
     pattern: "\\s*[!-~]+\\s*",
     title: "A token consists of printable ASCII characters.",
   });
-  const submitToken = (event) => {
+  const submitToken = async (event) => {
     event.preventDefault();
-    storeToken(input.value.trim());
-    onSignIn();
+    try {
+      await createSession(input.value.trim());
+      onSignIn();
+    } catch (error) {
+      patchChildren(failure, createFailure(error));
+    }
   };
   const form = createElement(
     "form",
     { class: "card login", submit: submitToken },
     createElement("h1", {}, "Sign in"),
-    failure && createNotice("bad", "The token was refused:", failure),
+    failure,
     createElement("label", { for: "token" }, "API token"),
     input,
     createElement("button", { class: "primary" }, "Sign in"),
     createMutedText(
-      "Enter the value of TILLER_TOKEN. The read role is sufficient. Only this tab keeps the token.",
+      "Enter the value of TILLER_TOKEN. Only this tab keeps it.",
     ),
   );
   return { elements: [form], pollers: [] };

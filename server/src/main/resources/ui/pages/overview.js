@@ -1,4 +1,4 @@
-import { fetchAllPages, fetchJson } from "../api.js";
+import { ALL_NAMESPACES, fetchAllPages, fetchJson } from "../api.js";
 import { createChart } from "../chart.js";
 import { JOB_COLUMNS } from "../columns.js";
 import {
@@ -17,6 +17,7 @@ import {
   formatCores,
   formatCount,
   formatMemory,
+  formatMessage,
   formatMillis,
   formatPercent,
 } from "../format.js";
@@ -29,6 +30,8 @@ function getServerStatus(server) {
   return server.reachable ? (server.serving ? "serving" : "not_serving") : "unreachable";
 }
 
+const formatServerCount = (server, field) => formatCount(server.reachable ? server[field] : null);
+
 function createServerTable(cluster, repairs) {
   const countRepairs = (server) =>
     repairs.filter((repair) => repair.server_id === server.id).length;
@@ -40,11 +43,19 @@ function createServerTable(cluster, repairs) {
     {
       title: "Applied index",
       style: "number",
-      render: (server) => formatCount(server.applied_index),
+      render: (server) => formatServerCount(server, "applied_index"),
     },
-    { title: "Lag", style: "number", render: (server) => formatCount(server.lag) },
-    { title: "Plans", style: "number", render: (server) => formatCount(server.plan_count) },
-    { title: "Workers", style: "number", render: (server) => formatCount(server.worker_count) },
+    { title: "Lag", style: "number", render: (server) => formatServerCount(server, "lag") },
+    {
+      title: "Plans",
+      style: "number",
+      render: (server) => formatServerCount(server, "plan_count"),
+    },
+    {
+      title: "Workers",
+      style: "number",
+      render: (server) => formatServerCount(server, "worker_count"),
+    },
     {
       title: "Repairs",
       style: "number",
@@ -55,7 +66,9 @@ function createServerTable(cluster, repairs) {
       style: "wide",
       render: (server) =>
         createMutedText(
-          server.unavailable_reason ?? (server.id === cluster.server_id && "serves this page"),
+          server.unavailable_reason
+            ? formatMessage(server.unavailable_reason)
+            : server.id === cluster.server_id && "serves this page",
         ),
     },
   ];
@@ -71,13 +84,17 @@ function createClusterStatistics(cluster) {
     : "no leader";
   return [
     createStatistic("Servers serving", `${servingCount}/${cluster.servers.length}`, leader),
-    createStatistic(
-      "Workers ready",
-      formatCount(cluster.ready_worker_count),
-      `of ${formatCount(cluster.worker_count)}`,
+    createElement(
+      "div",
+      { class: cluster.linearizable ? "contents" : "contents stale" },
+      createStatistic(
+        "Workers ready",
+        formatCount(cluster.ready_worker_count),
+        `of ${formatCount(cluster.worker_count)}`,
+      ),
+      createStatistic("Jobs", formatCount(cluster.job_count), createLink("#/jobs", "List jobs")),
+      createStatistic("Tasks", formatCount(cluster.task_count), "live"),
     ),
-    createStatistic("Jobs", formatCount(cluster.job_count), createLink("#/jobs", "List jobs")),
-    createStatistic("Tasks", formatCount(cluster.task_count), "live"),
   ];
 }
 
@@ -132,7 +149,9 @@ export function createOverviewPage() {
         createNotice(
           "bad",
           "No quorum.",
-          `These figures are the last that server ${cluster.server_id} knew.`,
+          cluster.job_count === undefined
+            ? `Server ${cluster.server_id} has had none since it started, so it knows no totals.`
+            : `The totals in grey are the last that server ${cluster.server_id} knew.`,
         ),
     );
     patchChildren(clusterStatistics, createClusterStatistics(cluster));
@@ -161,7 +180,11 @@ export function createOverviewPage() {
   }
 
   async function refreshBlockedJobs() {
-    const page = await fetchJson("/v1/jobs", { status: "blocked", limit: BLOCKED_JOB_LIMIT });
+    const page = await fetchJson("/v1/jobs", {
+      namespace: ALL_NAMESPACES,
+      status: "blocked",
+      limit: BLOCKED_JOB_LIMIT,
+    });
     const link = createLink("#/jobs?status=blocked", `List all (${formatCount(page.total)})`);
     patchChildren(
       blockedJobs,
@@ -169,26 +192,32 @@ export function createOverviewPage() {
     );
   }
 
+  const charts = createElement(
+    "div",
+    { class: "columns" },
+    createCard("Start latency", latencyChart.element, latencyChart.legend),
+    createCard("Queue depth", queueChart.element, queueChart.legend, spanSelect),
+  );
+  const serverCard = createCard("Servers", servers);
   return {
     elements: [
       notices,
       createElement("div", { class: "statistics" }, clusterStatistics, allocationStatistics),
-      createElement(
-        "div",
-        { class: "columns" },
-        createCard("Start latency", latencyChart.element, latencyChart.legend),
-        createCard("Queue depth", queueChart.element, queueChart.legend, spanSelect),
-      ),
+      charts,
       blockedJobs,
       workerMap.element,
-      createCard("Servers", servers),
+      serverCard,
     ],
     pollers: [
-      { refresh: refreshCluster, intervalMs: 1000 },
-      { refresh: refreshCharts, intervalMs: 1000 },
-      { refresh: refreshRepairs, intervalMs: 5000 },
-      { refresh: refreshWorkers, intervalMs: 5000 },
-      { refresh: refreshBlockedJobs, intervalMs: 5000 },
+      { refresh: refreshCluster, elements: [clusterStatistics, serverCard], intervalMs: 1000 },
+      { refresh: refreshCharts, elements: [charts], intervalMs: 1000 },
+      { refresh: refreshRepairs, elements: [], intervalMs: 5000 },
+      {
+        refresh: refreshWorkers,
+        elements: [allocationStatistics, workerMap.element],
+        intervalMs: 5000,
+      },
+      { refresh: refreshBlockedJobs, elements: [blockedJobs], intervalMs: 5000 },
     ],
   };
 }

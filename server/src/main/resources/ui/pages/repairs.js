@@ -1,4 +1,4 @@
-import { formatDateTime, formatEnum } from "../format.js";
+import { formatDateTime, formatEnum, formatMessage } from "../format.js";
 import { createPagedList } from "../list.js";
 
 const REPAIR_COLUMNS = [
@@ -6,7 +6,7 @@ const REPAIR_COLUMNS = [
   { title: "Kind", render: (repair) => formatEnum(repair.kind) },
   { title: "Server", style: "number", render: (repair) => repair.server_id },
   { title: "Subject", render: (repair) => repair.subject },
-  { title: "Detail", style: "wide", render: (repair) => repair.detail },
+  { title: "Detail", style: "wide", render: (repair) => formatMessage(repair.detail) },
 ];
 
 export function createRepairsPage(context) {
@@ -16,5 +16,5 @@ export function createRepairsPage(context) {
     columns: REPAIR_COLUMNS,
     emptyText: "No record has been repaired or rejected.",
   });
-  return { elements: [list.element], pollers: [{ refresh: list.refresh }] };
+  return { elements: [list.element], pollers: [list.poller] };
 }

@@ -1,4 +1,12 @@
-import { encodePath, fetchAllPages, fetchJson, formatQuery } from "../api.js";
+import { createActions } from "../actions.js";
+import {
+  ALL_NAMESPACES,
+  encodePath,
+  fetchAllPages,
+  fetchJson,
+  formatQuery,
+  sendRequest,
+} from "../api.js";
 import { TASK_COLUMNS } from "../columns.js";
 import {
   createBadge,
@@ -56,7 +64,7 @@ const WORKER_COLUMNS = [
 
 const BLOCKING_TASK_COLUMNS = [
   { title: "Task", render: (task) => createTaskLink(task.id) },
-  { title: "Job", render: (task) => createJobLink(task.job) },
+  { title: "Job", render: (task) => createJobLink(task.job, task.namespace) },
   { title: "Reason", style: "wide", render: (task) => task.reason },
 ];
 
@@ -67,24 +75,64 @@ export function createWorkersPage(context) {
     path: "/v1/workers",
     columns: WORKER_COLUMNS,
     filters: [
-      { name: "prefix", label: "Name starts with" },
+      { name: "search", label: "Name contains" },
       { name: "datacenter", label: "Datacenter" },
       { name: "status", label: "Any status", options: ["ready", "disconnected", "down"] },
+      { name: "drain", label: "Any drain state", options: ["draining", "drained", "none"] },
+      { name: "sort", label: "Sort by name", options: ["cpu", "memory", "tasks"] },
     ],
     emptyText: "No worker matches.",
+    intervalMs: 5000,
   });
   const refreshMap = async () => map.showWorkers(await fetchAllPages("/v1/workers"));
   return {
     elements: [map.element, list.element],
-    pollers: [
-      { refresh: refreshMap, intervalMs: 5000 },
-      { refresh: list.refresh, intervalMs: 5000 },
-    ],
+    pollers: [{ refresh: refreshMap, elements: [map.element], intervalMs: 5000 }, list.poller],
   };
 }
 
-export function createWorkerPage(_context, name) {
-  const content = createElement("div", { class: "contents" }, createHeading(name));
+function defineWorkerActions(name) {
+  const path = encodePath`/v1/workers/${name}/drain`;
+  return [
+    {
+      label: "Drain",
+      isAvailable: (worker) => worker.drain === "none",
+      prepare: () => ({
+        question: `Move all tasks off ${name}? After the deadline, they stop even if that makes a job unavailable.`,
+        fields: {
+          Deadline: createElement("input", { name: "deadline", required: true, value: "1h" }),
+        },
+        send: (body) => sendRequest("POST", path, { body }),
+      }),
+    },
+    {
+      label: "End drain",
+      isAvailable: (worker) => worker.drain !== "none",
+      prepare: () => ({
+        question: `Make ${name} eligible for tasks again?`,
+        send: () => sendRequest("DELETE", path),
+      }),
+    },
+  ];
+}
+
+export function createWorkerPage(context, name) {
+  const summary = createElement("div", { class: "contents" }, createHeading(name));
+  const actions = createActions("admin", defineWorkerActions(name), () =>
+    context.runRefresh(refresh),
+  );
+  const liveTasks = createElement("div", { class: "contents" });
+  const attributes = createElement("div", { class: "contents" });
+  const taskColumns = TASK_COLUMNS.filter((column) => column.title !== "Worker");
+  const endedColumn = { title: "Ended", render: (task) => formatDateTime(task.ended_at) };
+  const endedTasks = createPagedList(context, {
+    title: "Lost and stopped tasks",
+    path: "/v1/tasks",
+    parameters: { namespace: ALL_NAMESPACES, worker: name, state: "stopped", newest_first: true },
+    columns: taskColumns.map((column) => (column.title === "Started" ? endedColumn : column)),
+    emptyText: "This server holds no record of a task that ended on the worker.",
+    intervalMs: 5000,
+  });
 
   async function refresh() {
     const detail = await fetchJson(encodePath`/v1/workers/${name}`);
@@ -98,24 +146,34 @@ export function createWorkerPage(_context, name) {
       Fault: detail.fault?.reason,
       "Avoided until": formatDateTime(detail.fault?.retry_at),
     });
-    const taskColumns = TASK_COLUMNS.filter((column) => column.title !== "Worker");
+    const tasksById = new Map(detail.tasks.map((task) => [task.id, task]));
+    const blockingTasks = detail.blocking_tasks.map((task) => ({
+      ...tasksById.get(task.id),
+      ...task,
+    }));
     patchChildren(
-      content,
+      summary,
       createHeading(
         name,
         createStatusBadges(worker),
         createLink(`#/events${formatQuery({ worker: name })}`, "Events"),
       ),
       createElement("section", { class: "card" }, properties),
-      detail.blocking_tasks.length > 0 &&
-        createCard(
-          "Tasks that block the drain",
-          createTable(BLOCKING_TASK_COLUMNS, detail.blocking_tasks),
-        ),
-      createCard("Attributes", createProperties(detail.attributes)),
-      createCard("Tasks", createTable(taskColumns, detail.tasks, "The worker has no live task.")),
     );
+    actions.showSubject(worker);
+    patchChildren(
+      liveTasks,
+      blockingTasks.length > 0 &&
+        createCard("Tasks that block the drain", createTable(BLOCKING_TASK_COLUMNS, blockingTasks)),
+      (worker.status !== "down" || detail.tasks.length > 0) &&
+        createCard("Tasks", createTable(taskColumns, detail.tasks, "The worker has no live task.")),
+    );
+    patchChildren(attributes, createCard("Attributes", createProperties(detail.attributes)));
   }
 
-  return { elements: [content], pollers: [{ refresh }] };
+  const elements = [summary, actions.element, liveTasks];
+  return {
+    elements: [...elements, endedTasks.element, attributes],
+    pollers: [{ refresh, elements: [...elements, attributes] }, endedTasks.poller],
+  };
 }

@@ -14,6 +14,7 @@ import org.assertj.core.api.Assertions;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ThrowingRunnable;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
@@ -43,6 +44,8 @@ final class Browser implements AutoCloseable {
       // Chromium refuses to start as root with its sandbox.
       options.addArguments("--no-sandbox");
     }
+    // No browser trusts the CA of a test's cluster.
+    options.setAcceptInsecureCerts(true);
     options.setCapability(ChromeOptions.LOGGING_PREFS, Map.of(LogType.BROWSER, "SEVERE"));
     driver =
         new ChromeDriver(
@@ -78,6 +81,24 @@ final class Browser implements AutoCloseable {
 
   void clickLink(String text) {
     driver.findElement(By.linkText(text)).click();
+  }
+
+  void clickButton(String label) {
+    By selector = By.xpath("//button[.='%s' and not(@disabled) and not(@hidden)]".formatted(label));
+    waitForAssertion(() -> Assertions.assertThat(readTexts("button:enabled")).contains(label));
+    driver.findElement(selector).click();
+  }
+
+  /** Fails the requests that match one of {@code patterns}, until the next call. */
+  void blockUrls(String... patterns) {
+    driver.executeCdpCommand("Network.enable", Map.of());
+    driver.executeCdpCommand("Network.setBlockedURLs", Map.of("urls", List.of(patterns)));
+  }
+
+  void signIn(String token) {
+    findElement("#token").clear();
+    findElement("#token").sendKeys(token, Keys.ENTER);
+    waitForText("nav", "Sign out");
   }
 
   /** Returns the visible text of each match, read at one instant, with whitespace collapsed. */

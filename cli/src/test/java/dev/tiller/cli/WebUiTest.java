@@ -8,15 +8,18 @@ import dev.tiller.cli.dev.FreePorts;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
-import org.openqa.selenium.By;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.interactions.Actions;
@@ -69,7 +72,7 @@ class WebUiTest {
     browser.driver.executeScript("sessionStorage.clear()");
     browser.driver.navigate().refresh();
     browser.readConsoleErrors();
-    browser.findElement("#token").sendKeys(" " + token + " ", Keys.ENTER);
+    browser.signIn(" " + token + " ");
     browser.waitForText("main[aria-busy=false]", "Servers serving 1/1");
   }
 
@@ -121,7 +124,7 @@ class WebUiTest {
         "{name: nowhere, command: ['true'], constraints: [{attribute: meta.rack, operator: '=', value: '%s'}]}"
             .formatted(MARKUP));
 
-    browser.driver.get(address + "/ui/#/jobs?status=blocked&prefix=nowh");
+    browser.driver.get(address + "/ui/#/jobs?status=blocked&search=owhe");
     browser.waitForText("tbody", "nowhere blocked", "1 excluded by meta.rack = " + MARKUP);
     browser.clickLink("nowhere");
 
@@ -139,15 +142,19 @@ class WebUiTest {
             .collect(joining("\n---\n")));
 
     browser.clickLink("Jobs");
-    browser.findElement("[name=prefix]").sendKeys("paged-");
+    browser.findElement("[name=search]").sendKeys("AGED-");
     browser.waitForText(".card header", "1–50 of 60");
-    browser.driver.findElement(By.xpath("//button[.='Next' and not(@disabled)]")).click();
+    browser.clickButton("Next");
     browser.waitForText(".card header", "51–60 of 60");
     assertThat(browser.readTexts("tbody a")).hasSize(10).startsWith("paged-50");
+    browser.clickLink("paged-55");
+    browser.waitForText("h1", "paged-55");
+    browser.driver.navigate().back();
+    browser.waitForText(".card header", "51–60 of 60");
 
-    browser.findElement("[name=prefix]").sendKeys("07");
+    browser.findElement("[name=search]").sendKeys("07");
     waitForAssertion(() -> assertThat(browser.readTexts("tbody a")).containsExactly("paged-07"));
-    assertThat(browser.driver.getCurrentUrl()).endsWith("#/jobs?prefix=paged-07");
+    assertThat(browser.driver.getCurrentUrl()).endsWith("#/jobs?search=AGED-07");
   }
 
   @Test
@@ -160,7 +167,8 @@ class WebUiTest {
 
     submitJobs(job.formatted(2000));
     browser.waitForText(".properties", "awaiting promotion", "1/2 updated");
-    cluster.cli.runSuccessfully("job", "promote", "canary");
+    waitForAssertion(() -> assertThat(browser.readTexts("tbody td:nth-child(4)")).startsWith("2"));
+    confirmAction("Promote");
 
     browser.waitForText(".properties", "succeeded", "2/2 updated, 2 healthy");
     assertThat(browser.readConsoleErrors()).isEmpty();
@@ -177,14 +185,175 @@ class WebUiTest {
             .formatted(MARKUP));
     browser.driver.get(address + "/ui/#/jobs/logger");
     browser.findElement("a[href^='#/tasks/']").click();
-    browser.waitForText(".log", MARKUP + " Zürich");
+    browser.waitForText("#stdout", MARKUP + " Zürich");
 
     cluster.cli.runSuccessfully("job", "stop", "logger");
 
-    browser.waitForText("main", "job stopped", "end of output");
-    assertThat(browser.readTexts(".log")).containsExactly(MARKUP + " Zürich last");
-    browser.findElement("option[value=stderr]").click();
-    waitForAssertion(() -> assertThat(browser.readTexts(".log")).containsExactly("warning"));
+    browser.waitForText("main", "job stopped", "stdout end of output", "stderr end of output");
+    assertThat(browser.readTexts(".log")).containsExactly(MARKUP + " Zürich last", "warning");
+  }
+
+  @Test
+  void logThatGrowsFasterThanItIsReadSkipsToItsEnd() throws Exception {
+    submitJobs(
+        """
+        name: verbose
+        command: [sh, -c, 'trap "seq 300000; exit" TERM; echo first; sleep 1000 & wait']
+        resources: {cpu: 100m, memory: 128MiB}
+        """);
+    browser.driver.get(address + "/ui/#/jobs/verbose");
+    browser.findElement("a[href^='#/tasks/']").click();
+    browser.waitForText("#stdout", "first");
+
+    browser.blockUrls("*/logs*");
+    try {
+      browser.waitForText("main", "stdout not following Cannot read the output:");
+      cluster.cli.runSuccessfully("job", "stop", "verbose");
+      browser.waitForText(".heading", "stopped");
+    } finally {
+      browser.blockUrls();
+    }
+
+    browser.waitForText(".card header", "stdout end of output");
+    assertThat(browser.readTexts("#stdout").getFirst())
+        .contains(" bytes not shown] ")
+        .endsWith(" 299999 300000");
+  }
+
+  @Test
+  void revertedJobLinksToItsFailedTask() throws Exception {
+    String job =
+        "{name: reverting, command: [sh, -c, '%s'], resources: {cpu: 10m, memory: 16MiB}, restart: {delay: 100ms}, update: {min_healthy: 1s, auto_revert: true}}";
+    submitJobs(job.formatted("sleep 1000"));
+    browser.driver.get(address + "/ui/#/jobs/reverting");
+    browser.waitForText(".properties", "succeeded");
+
+    submitJobs(job.formatted("echo broken >&2; exit 3"));
+
+    browser.waitForText("main", "Reverted to version 1.", "version 2 failed", "Rollout reverted");
+    browser.findElement(".notice a").click();
+    browser.waitForText("main", "exit code 3", "stdout empty", "broken");
+  }
+
+  @Test
+  void historyShowsTheChangedLinesAndTheToken() throws Exception {
+    String job = "{name: edited, count: 0, command: ['true'], env: {FILE: \"%s\"}}";
+    String lines =
+        IntStream.rangeClosed(1, 300).mapToObj("line %d;"::formatted).collect(joining("\\n"));
+    submitJobs(job.formatted(lines));
+    submitJobs(job.formatted(lines.replace("line 150;", MARKUP).replace("line 290;\\n", "")));
+
+    browser.driver.get(address + "/ui/#/jobs/edited");
+
+    browser.waitForText(".diff", "line 149;");
+    assertThat(browser.readTexts(".diff .removed"))
+        .containsExactly("150 - line 150;", "290 - line 290;");
+    assertThat(browser.readTexts(".diff .added")).containsExactly("150 + " + MARKUP);
+    assertThat(browser.readTexts(".diff .kept")).hasSize(8);
+    browser.waitForText("tbody", browser.readTexts("#identity").getFirst().replace(" (admin)", ""));
+
+    cluster.cli.runSuccessfully("job", "delete", "edited");
+    browser.waitForText("#request-error", " s old, from ", "does not exist");
+    browser.waitForText(".stale .heading, .stale.card", "edited", "History");
+    assertThat(browser.readTexts(".actions")).isEmpty();
+  }
+
+  @Test
+  void deployTokenOfANamespaceChangesItsJob() throws Exception {
+    cluster.cli.runSuccessfully("namespace", "put", "team");
+    submitJobs(
+        "{name: owned, namespace: team, count: 0, command: [sleep, '1000'], resources: {cpu: 10m, memory: 16MiB}}");
+    switchToken("team-ci", "--role=deploy", "--namespace=team");
+    browser.clickLink("Jobs");
+    browser.waitForText("[name=namespace]", "team");
+    browser.clickLink("team/owned");
+
+    browser.clickButton("Scale");
+    browser.findElement("[name=count]").sendKeys("1");
+    cluster.cli.runSuccessfully("job", "scale", "-n", "team", "--detach", "owned", "2");
+    browser.findElement("dialog .primary").click();
+    browser.waitForText("dialog", "Refused:");
+    browser.clickButton("Close");
+    browser.waitForText(".properties", "Version 2");
+    browser.clickButton("Scale");
+    browser.findElement("[name=count]").clear();
+    browser.findElement("[name=count]").sendKeys("1", Keys.ENTER);
+    browser.waitForText("main", "Version 3", "1/1 running", "team-ci");
+    confirmAction("Restart");
+    browser.waitForText("main", "Version 4", "Restarts the tasks");
+    confirmAction("Revert");
+    browser.waitForText("main", "Version 5", "Restores version");
+    confirmAction("Stop");
+    browser.waitForText(".heading", "team/owned stopped");
+
+    browser.driver.get(address + "/ui/#/workers/worker-1");
+    browser.waitForText("main[aria-busy=false]", "Lost and stopped tasks", "team/owned");
+    assertThat(browser.readTexts(".actions")).isEmpty();
+  }
+
+  @Test
+  void readTokenHasNoActions() throws Exception {
+    submitJobs("{name: readable, count: 0, command: ['true']}");
+    switchToken("viewer", "--role=read");
+
+    browser.driver.get(address + "/ui/#/jobs/readable");
+
+    browser.waitForText(".properties", "Version 1");
+    assertThat(browser.readTexts(".actions")).isEmpty();
+  }
+
+  @Test
+  void stuckDrainNamesItsCause() throws Exception {
+    submitJobs(
+        "{name: pinned, count: 2, command: [sleep, '1000'], resources: {cpu: 10m, memory: 16MiB}, update: {min_healthy: 0s}}");
+    browser.driver.get(address + "/ui/#/jobs/pinned");
+    browser.waitForText(".properties", "2/2 running", "succeeded");
+    browser.driver.get(address + "/ui/#/workers/worker-1");
+    try {
+      confirmAction("Drain");
+
+      waitForAssertion(() ->
+          assertThat(browser.readTexts("tbody tr"))
+              .anyMatch(row -> row.matches(".* pinned .*its job is blocked: .*")));
+      browser.driver.get(address + "/ui/#/workers?drain=draining&sort=cpu");
+      browser.waitForText("tbody", "worker-1 ready draining");
+      browser.clickLink("worker-1");
+      confirmAction("End drain");
+      waitForAssertion(() -> assertThat(browser.readTexts(".actions")).containsExactly("Drain"));
+    } finally {
+      cluster.cli.runSuccessfully("worker", "drain", "--cancel", "worker-1");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"dark", "light"})
+  void badgesHaveTheContrastOfWcagAa(String scheme) {
+    browser.driver.executeCdpCommand(
+        "Emulation.setEmulatedMedia",
+        Map.of("features", List.of(Map.of("name", "prefers-color-scheme", "value", scheme))));
+
+    Object minimumRatio =
+        browser.driver.executeScript(
+            """
+            const graphics = new OffscreenCanvas(1, 1).getContext("2d");
+            const computeLuminance = (color) => {
+              graphics.fillStyle = color;
+              graphics.fillRect(0, 0, 1, 1);
+              const [red, green, blue] = [...graphics.getImageData(0, 0, 1, 1).data]
+                  .map(byte => byte / 255)
+                  .map(value => value <= 0.04045 ? value / 12.92 : ((value + 0.055) / 1.055) ** 2.4);
+              return 0.2126 * red + 0.7152 * green + 0.0722 * blue;
+            };
+            const badge = document.querySelector(".badge");
+            return Math.min(...["good", "info", "warning", "bad", "neutral"].map(tone => {
+              badge.className = `badge ${tone}`;
+              const {color, backgroundColor} = getComputedStyle(badge);
+              const ratio = (computeLuminance(color) + 0.05) / (computeLuminance(backgroundColor) + 0.05);
+              return Math.max(ratio, 1 / ratio);
+            }));
+            """);
+
+    assertThat(((Number) minimumRatio).doubleValue()).isGreaterThanOrEqualTo(4.5);
   }
 
   @Test
@@ -207,6 +376,20 @@ class WebUiTest {
     browser.driver.get(address + "/ui/#/jobs/%zz");
     browser.waitForText("main", "Page not found");
     assertThat(browser.readTexts("#request-error")).isEmpty();
+  }
+
+  private static void confirmAction(String label) {
+    browser.clickButton(label);
+    browser.findElement("dialog .primary").click();
+    waitForAssertion(() -> assertThat(browser.readTexts("dialog")).isEmpty());
+  }
+
+  private static void switchToken(String name, String... options) throws Exception {
+    Object[] arguments =
+        Stream.concat(Stream.of("token", "create", name), Stream.of(options)).toArray();
+    String secret = cluster.cli.readJson(arguments).get("secret").asString();
+    browser.findElement("#sign-out").click();
+    browser.signIn(secret);
   }
 
   private static void submitJobs(String yaml) throws Exception {

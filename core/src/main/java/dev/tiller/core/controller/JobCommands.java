@@ -135,7 +135,7 @@ final class JobCommands {
   CommandResult promoteJob(PromoteJob command) {
     return changeJob(
         command.getName(),
-        ANY_VERSION,
+        command.hasExpectedVersion() ? command.getExpectedVersion() : ANY_VERSION,
         job -> {
           Rollout rollout = job.job().getRollout();
           if (job.job().getStopped() || rollout.getStatus() != Rollout.Status.AWAITING_PROMOTION) {

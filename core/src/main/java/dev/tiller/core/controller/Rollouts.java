@@ -62,16 +62,10 @@ final class Rollouts {
     if (rollout.getStatus() == Status.FAILED) {
       return false;
     }
-    TaskEnd failure = findRepeatedFailure(job, table);
-    if (failure != null && exemptFailingWorker(goal, table, failure.getWorkerId())) {
-      return true;
-    }
-    if (failure != null) {
-      return failRollout(
-          job,
-          tracked,
-          "task %d ended as %s with exit code %d, and its slot keeps failing"
-              .formatted(failure.getTaskId(), failure.getReason(), failure.getExitCode()));
+    Slot failing = findFailingSlot(job, table);
+    if (failing != null) {
+      return exemptFailingWorker(goal, table, failing.getLastEnd().getWorkerId())
+          || failRollout(job, tracked, describeFailure(failing));
     }
     if (rollout.getStatus() == Status.AWAITING_PROMOTION) {
       return false;
@@ -100,14 +94,23 @@ final class Rollouts {
   }
 
   /** Slots that failed before the rollout began fail it only if no slot does better. */
-  private static @Nullable TaskEnd findRepeatedFailure(JobState job, SlotTable table) {
+  private static @Nullable Slot findFailingSlot(JobState job, SlotTable table) {
     boolean allFail = table.getCount(SlotFlag.FAILING_EXEMPT) == table.getCount(SlotFlag.REGULAR);
     SlotFlag flag =
         allFail && !table.hasAny(SlotFlag.FAILING.mask)
             ? SlotFlag.FAILING_EXEMPT
             : SlotFlag.FAILING;
-    Slot slot = job.slots().get(table.findNext(flag, 0));
-    return slot == null ? null : slot.getLastEnd();
+    return job.slots().get(table.findNext(flag, 0));
+  }
+
+  private static Rollout.Builder describeFailure(Slot slot) {
+    TaskEnd end = slot.getLastEnd();
+    return Rollout.newBuilder()
+        .setFailedTask(end)
+        .setFailedSlotIndex(slot.getIndex())
+        .setDetail(
+            "task %d ended as %s with exit code %d, and its slot keeps failing"
+                .formatted(end.getTaskId(), end.getReason(), end.getExitCode()));
   }
 
   /**
@@ -150,14 +153,17 @@ final class Rollouts {
     return failRollout(
         job,
         tracked,
-        "no task became healthy within progress_deadline=%dms; %d of %d are healthy"
-            .formatted(
-                policy.getProgressDeadlineMs(),
-                tracked.table.getCount(SlotFlag.UPDATED),
-                tracked.table.getCount(SlotFlag.REGULAR)));
+        Rollout.newBuilder()
+            .setDetail(
+                "no task became healthy within progress_deadline=%dms; %d of %d are healthy"
+                    .formatted(
+                        policy.getProgressDeadlineMs(),
+                        tracked.table.getCount(SlotFlag.UPDATED),
+                        tracked.table.getCount(SlotFlag.REGULAR))));
   }
 
-  private boolean failRollout(JobState job, TrackedJob tracked, String detail) {
+  /** {@code cause} has only the detail and the failed task. */
+  private boolean failRollout(JobState job, TrackedJob tracked, Rollout.Builder cause) {
     JobVersion stable = job.findVersion(job.job().getStableVersion());
     if (stable == null
         || !job.getSpec().getUpdate().getAutoRevert()
@@ -165,14 +171,18 @@ final class Rollouts {
       return commitRollout(
           job,
           tracked,
-          job.job().getRollout().toBuilder().setStatus(Status.FAILED).setDetail(detail));
+          job.job().getRollout().toBuilder()
+              .clearFailedTask()
+              .clearFailedSlotIndex()
+              .mergeFrom(cause.build())
+              .setStatus(Status.FAILED));
     }
     JobWrite.Builder write =
         JobVersions.writeRevert(tip, job, getRevertedSpec(job, stable), stable.getVersion());
     write
         .getJobBuilder()
         .getRolloutBuilder()
-        .setDetail(detail)
+        .mergeFrom(cause.build())
         .setFailedVersion(job.job().getRollout().getVersion());
     tip.commitTransaction(write);
     return true;

@@ -69,6 +69,9 @@ class OpenApiContractTest {
     callOperation("planJob", "web", SERVICE.formatted(2), 200);
     callOperation("putJob", "web", SERVICE.formatted(2), 200);
     api.awaitJob("web", job -> job.rollout().status() == RolloutStatus.AWAITING_PROMOTION);
+    assertThat(
+            api.sendRequest("POST", "/v1/jobs/web/promote?expected_version=1", null).statusCode())
+        .isEqualTo(409);
     callOperation("promoteJob", "web", null, 200);
     callOperation("rebalanceJob", "web", null, 200);
     callOperation("revertJob", "web", "{\"version\": 1}", 200);
@@ -101,6 +104,7 @@ class OpenApiContractTest {
             "listRepairs",
             "getBackup",
             "listTokens",
+            "getOwnToken",
             "readEvents",
             "checkLiveness",
             "checkReadiness",
@@ -179,7 +183,7 @@ class OpenApiContractTest {
           client.updateBaseUri(arguments[0]);
           var api = new DefaultApi(client);
           var change = api.putJob("generated", new JobDefinition().command(List.of("run")).count(0), 0L, null, "key", null);
-          var job = api.listJobs("generated", null, null, 10L, null, null).getItems().getFirst();
+          var job = api.listJobs("generated", null, null, null, 10L, null, null).getItems().getFirst();
           IO.println(change.getOutcome() + " " + job.getName() + " " + api.getJob("generated", null).getDefinition().getLease());
         }
         """);

@@ -31,24 +31,26 @@ public final class ActivitySampler {
   public synchronized void takeSample() {
     long[] latencies = node.getStartLatencies().drainMillis();
     Arrays.sort(latencies);
-    PeerStatus leader = getLeaderStatus(node.getStatus());
+    PeerStatus leader = findLeaderStatus(node.getStatus());
     samples.add(
         new ClusterActivity.Sample(
             Instant.now(),
             latencies.length,
             findPercentile(latencies, 50),
             findPercentile(latencies, 99),
-            leader.getQueuedJobCount(),
-            leader.getBlockedJobCount()));
+            leader == null ? null : leader.getQueuedJobCount(),
+            leader == null ? null : leader.getBlockedJobCount()));
   }
 
-  private static PeerStatus getLeaderStatus(NodeStatus status) {
+  private static @Nullable PeerStatus findLeaderStatus(NodeStatus status) {
     for (NodeStatus.Server server : status.servers()) {
-      if (server.member().getId() == status.leaderId() && server.status() != null) {
+      if (server.member().getId() == status.leaderId()
+          && server.responsive()
+          && status.isServing()) {
         return server.status();
       }
     }
-    return PeerStatus.getDefaultInstance();
+    return null;
   }
 
   private static @Nullable Long findPercentile(long[] sorted, int percent) {

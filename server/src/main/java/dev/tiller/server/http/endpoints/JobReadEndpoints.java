@@ -34,8 +34,6 @@ import java.util.stream.Stream;
 
 /** The routes that read jobs. */
 public final class JobReadEndpoints {
-  private static final Parameter<String> PREFIX =
-      new Parameter<>("prefix", String.class, "Only jobs whose name starts with this.");
   private static final Parameter<JobType> TYPE =
       new Parameter<>("type", JobType.class, "Only jobs of this type.");
   private static final Parameter<JobStatus> STATUS =
@@ -46,7 +44,7 @@ public final class JobReadEndpoints {
   public static List<Route> createRoutes() {
     return List.of(
         Route.defineRoute("GET", "/v1/jobs", READ, "listJobs", "List jobs by name")
-            .withParameters(PREFIX, TYPE, STATUS)
+            .withParameters(NameFilter.PREFIX, TYPE, STATUS, NameFilter.SEARCH)
             .buildPaged(JobSummary.class, JobReadEndpoints::listJobs),
         Route.defineRoute(
                 "GET", "/v1/jobs/{name}", READ, "getJob", "Get a job's state and definition")
@@ -78,7 +76,7 @@ public final class JobReadEndpoints {
 
   private static CompletableFuture<Page<JobSummary>> listJobs(Exchange exchange) {
     var paging = new Paging(exchange);
-    String prefix = exchange.getParameter(PREFIX, "");
+    NameFilter names = NameFilter.parse(exchange);
     Predicate<String> inScope = exchange.getScope().createListFilter();
     JobType type = exchange.findParameter(TYPE);
     JobStatus status = exchange.findParameter(STATUS);
@@ -86,7 +84,7 @@ public final class JobReadEndpoints {
       Stream<JobState> jobs =
           Streams.stream(state.getJobs())
               .filter(job -> inScope.test(job.name()) && job.isVisible())
-              .filter(job -> Namespaces.getLocalName(job.name()).startsWith(prefix))
+              .filter(job -> names.matchesName(Namespaces.getLocalName(job.name())))
               .filter(job -> type == null || JobSpecFormatter.formatType(job.getSpec()) == type)
               .filter(job -> status == null || JobViews.getStatus(state, job) == status);
       return paging.selectByName(jobs, JobState::name, job -> JobViews.renderSummary(state, job));

@@ -79,6 +79,7 @@ public final class JobWriteEndpoints {
                 DEPLOY,
                 "promoteJob",
                 "Continue a rollout past its canaries")
+            .withParameters(EXPECTED_VERSION)
             .buildJson(JobChange.class, JobWriteEndpoints::promoteJob),
         Route.defineRoute(
                 "POST",
@@ -159,9 +160,9 @@ public final class JobWriteEndpoints {
   }
 
   private static CompletableFuture<JobChange> promoteJob(Exchange exchange) {
-    return submitChange(
-        exchange,
-        Command.newBuilder().setPromoteJob(PromoteJob.newBuilder().setName(exchange.getJobName())));
+    PromoteJob.Builder command = PromoteJob.newBuilder().setName(exchange.getJobName());
+    copyExpectedVersion(exchange, command::setExpectedVersion);
+    return submitChange(exchange, Command.newBuilder().setPromoteJob(command));
   }
 
   private static CompletableFuture<JobChange> rebalanceJob(Exchange exchange) {

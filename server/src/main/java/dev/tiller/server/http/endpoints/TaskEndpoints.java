@@ -13,7 +13,6 @@ import dev.tiller.client.model.TaskInfo;
 import dev.tiller.client.model.TaskState;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.Namespaces;
-import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.StopTask;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
@@ -233,12 +232,6 @@ public final class TaskEndpoints {
                     (jobName, ended) ->
                         action.accept(
                             new TaskEntry.Ended(jobName, ended.getSlotIndex(), ended.getEnd(), 0))))
-            .filter(task -> filter.test(task) && !isLastOfSlot(state, task)));
-  }
-
-  private static boolean isLastOfSlot(ClusterState state, TaskEntry.Ended task) {
-    JobState job = state.findJob(task.jobName());
-    Slot slot = job == null ? null : job.slots().get(task.slotIndex());
-    return slot != null && slot.getLastEnd().getTaskId() == task.getId();
+            .filter(task -> filter.test(task) && !task.isRecordedIn(state)));
   }
 }

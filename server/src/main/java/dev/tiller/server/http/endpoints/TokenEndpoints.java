@@ -1,6 +1,7 @@
 package dev.tiller.server.http.endpoints;
 
 import static dev.tiller.core.model.Token.Role.ADMIN;
+import static dev.tiller.core.model.Token.Role.READ;
 
 import com.google.common.collect.Streams;
 import dev.tiller.client.TokenSecrets;
@@ -37,6 +38,16 @@ public final class TokenEndpoints {
 
   public static List<Route> createRoutes() {
     return List.of(
+        Route.defineRoute(
+                "GET",
+                "/v1/token",
+                READ,
+                "getOwnToken",
+                "Get the request's token, also without a quorum")
+            .forMonitoring()
+            .buildJson(
+                TokenInfo.class,
+                exchange -> exchange.runMonitoring(() -> renderToken(exchange.getToken()))),
         Route.defineRoute("GET", "/v1/tokens", ADMIN, "listTokens", "List tokens by name")
             .buildPaged(TokenInfo.class, TokenEndpoints::listTokens),
         Route.defineRoute("POST", "/v1/tokens", ADMIN, "createToken", "Create a token")

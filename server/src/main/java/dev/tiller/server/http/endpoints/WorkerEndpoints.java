@@ -3,8 +3,10 @@ package dev.tiller.server.http.endpoints;
 import static dev.tiller.core.model.Token.Role.ADMIN;
 import static dev.tiller.core.model.Token.Role.READ;
 
+import com.google.common.base.Strings;
 import dev.tiller.client.model.Acknowledgement;
 import dev.tiller.client.model.DrainRequest;
+import dev.tiller.client.model.DrainState;
 import dev.tiller.client.model.Page;
 import dev.tiller.client.model.WorkerDetail;
 import dev.tiller.client.model.WorkerStatus;
@@ -28,12 +30,30 @@ import java.util.stream.Stream;
 
 /** The routes of workers. */
 public final class WorkerEndpoints {
-  private static final Parameter<String> PREFIX =
-      new Parameter<>("prefix", String.class, "Only workers whose name starts with this.");
+  private enum SortOrder {
+    NAME,
+    CPU,
+    MEMORY,
+    TASKS
+  }
+
+  /** Allocated fractions are compared in these units. */
+  private static final long PARTS_PER_WHOLE = 1_000_000;
+
+  private static final long MAX_LOAD = 999_999_999;
+
   private static final Parameter<String> DATACENTER =
       new Parameter<>("datacenter", String.class, "Only workers in this datacenter.");
   private static final Parameter<WorkerStatus> STATUS =
       new Parameter<>("status", WorkerStatus.class, "Only workers with this status.");
+  private static final Parameter<DrainState> DRAIN =
+      new Parameter<>("drain", DrainState.class, "Only workers in this drain state.");
+  private static final Parameter<SortOrder> SORT =
+      new Parameter<>(
+          "sort",
+          SortOrder.class,
+          "By name, the default, or descending by the allocated fraction or the task count. A worker"
+              + " whose load changes between two pages may be repeated or omitted.");
   private static final Parameter<Boolean> FORCE =
       new Parameter<>(
           "force", Boolean.class, "Declares that the machine is off, and frees its slots at once.");
@@ -42,9 +62,8 @@ public final class WorkerEndpoints {
 
   public static List<Route> createRoutes() {
     return List.of(
-        Route.defineRoute(
-                "GET", "/v1/workers", READ, "listWorkers", "List workers and their load, by name")
-            .withParameters(PREFIX, DATACENTER, STATUS)
+        Route.defineRoute("GET", "/v1/workers", READ, "listWorkers", "List workers and their load")
+            .withParameters(NameFilter.PREFIX, DATACENTER, STATUS, NameFilter.SEARCH, DRAIN, SORT)
             .buildPaged(WorkerSummary.class, WorkerEndpoints::listWorkers),
         Route.defineRoute(
                 "GET",
@@ -97,7 +116,9 @@ public final class WorkerEndpoints {
 
   private static CompletableFuture<Page<WorkerSummary>> listWorkers(Exchange exchange) {
     var paging = new Paging(exchange);
-    String prefix = exchange.getParameter(PREFIX, "");
+    NameFilter names = NameFilter.parse(exchange);
+    DrainState drain = exchange.findParameter(DRAIN);
+    SortOrder order = exchange.getParameter(SORT, SortOrder.NAME);
     String datacenter = exchange.findParameter(DATACENTER);
     WorkerStatus status = exchange.findParameter(STATUS);
     return exchange.readState(
@@ -105,13 +126,35 @@ public final class WorkerEndpoints {
         state -> {
           Stream<WorkerState> workers =
               state.getWorkers().toList().stream()
-                  .filter(worker -> worker.info().getName().startsWith(prefix))
+                  .filter(worker -> names.matchesName(worker.info().getName()))
+                  .filter(worker -> drain == null || WorkerViews.getDrainState(worker) == drain)
                   .filter(worker ->
                       datacenter == null || worker.info().getDatacenter().equals(datacenter))
                   .filter(worker -> status == null || WorkerViews.getStatus(worker) == status);
           return paging.selectByName(
-              workers, worker -> worker.info().getName(), WorkerViews::renderSummary);
+              workers, worker -> formatSortKey(worker, order), WorkerViews::renderSummary);
         });
+  }
+
+  /** Returns a unique key whose lexicographic order is {@code order}, with ties by name. */
+  private static String formatSortKey(WorkerState worker, SortOrder order) {
+    var info = worker.info();
+    return switch (order) {
+          case NAME -> "";
+          case CPU -> formatLoadKey(computeParts(worker.usage().cpuMillis(), info.getCpuMillis()));
+          case MEMORY ->
+              formatLoadKey(computeParts(worker.usage().memoryMib(), info.getMemoryMib()));
+          case TASKS -> formatLoadKey(worker.getSlotCount());
+        }
+        + info.getName();
+  }
+
+  private static long computeParts(long used, long capacity) {
+    return used * PARTS_PER_WHOLE / Math.max(1, capacity);
+  }
+
+  private static String formatLoadKey(long load) {
+    return Strings.padStart(Long.toString(MAX_LOAD - Math.min(load, MAX_LOAD)), 9, '0') + ":";
   }
 
   private static CompletableFuture<WorkerDetail> getWorker(Exchange exchange) {

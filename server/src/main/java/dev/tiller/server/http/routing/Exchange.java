@@ -11,6 +11,7 @@ import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.RecordAudit;
+import dev.tiller.core.model.Token;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.server.http.views.Visibility;
 import dev.tiller.server.replica.ServerNode;
@@ -115,6 +116,10 @@ public final class Exchange {
 
   public int getMaxLeaseMillis() {
     return node.getMaxLeaseMillis();
+  }
+
+  public Token getToken() {
+    return caller.token();
   }
 
   public Visibility getVisibility() {

@@ -8,6 +8,7 @@ import dev.tiller.client.model.TaskInfo;
 import dev.tiller.client.model.TaskState;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Namespaces;
+import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
@@ -33,7 +34,10 @@ public sealed interface TaskEntry {
 
   TaskInfo renderTask(ClusterState state, Visibility visibility);
 
-  /** Visits the live tasks of {@code job}, and the last task that ended in each slot. */
+  /**
+   * Visits the live tasks of {@code job}, the last task that ended in each slot, and the task that
+   * failed its rollout.
+   */
   static void forEachOfJob(JobState job, Consumer<TaskEntry> action) {
     job.slots()
         .forEach(slot -> {
@@ -45,6 +49,13 @@ public sealed interface TaskEntry {
                 new Ended(job.name(), slot.getIndex(), slot.getLastEnd(), slot.getFailureCount()));
           }
         });
+    Rollout rollout = job.job().getRollout();
+    if (rollout.hasFailedTask()) {
+      var failed = new Ended(job.name(), rollout.getFailedSlotIndex(), rollout.getFailedTask(), 0);
+      if (!failed.isLastOfSlot(job)) {
+        action.accept(failed);
+      }
+    }
   }
 
   /** Returns "" if the task's worker was removed, although another may have its id now. */
@@ -117,6 +128,18 @@ public sealed interface TaskEntry {
 
   /** A task that was recorded as stopped or lost. */
   record Ended(String jobName, int slotIndex, TaskEnd end, int failureCount) implements TaskEntry {
+    /** Returns whether {@link TaskEntry#forEachOfJob} visits this task. */
+    public boolean isRecordedIn(ClusterState state) {
+      JobState job = state.findJob(jobName);
+      return job != null
+          && (isLastOfSlot(job) || job.job().getRollout().getFailedTask().getTaskId() == getId());
+    }
+
+    private boolean isLastOfSlot(JobState job) {
+      Slot slot = job.slots().get(slotIndex);
+      return slot != null && slot.getLastEnd().getTaskId() == getId();
+    }
+
     @Override
     public long getId() {
       return end.getTaskId();

@@ -6,6 +6,7 @@ import dev.tiller.client.model.WorkerDetail.BlockingTask;
 import dev.tiller.client.model.WorkerFault;
 import dev.tiller.client.model.WorkerStatus;
 import dev.tiller.client.model.WorkerSummary;
+import dev.tiller.core.controller.CrashLoops;
 import dev.tiller.core.controller.WaitReasons;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Slots;
@@ -20,7 +21,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -32,25 +32,27 @@ public final class WorkerViews {
     return WorkerStatus.valueOf(worker.worker().getStatus().name());
   }
 
+  public static DrainState getDrainState(WorkerState worker) {
+    if (!worker.isDraining()) {
+      return DrainState.NONE;
+    }
+    return worker.getSlotCount() == 0 ? DrainState.DRAINED : DrainState.DRAINING;
+  }
+
   public static WorkerSummary renderSummary(WorkerState worker) {
     WorkerInfo info = worker.info();
-    int taskCount = worker.getSlotCount();
-    DrainState drain =
-        !worker.isDraining()
-            ? DrainState.NONE
-            : taskCount == 0 ? DrainState.DRAINED : DrainState.DRAINING;
     return new WorkerSummary(
         info.getName(),
         info.getDatacenter(),
         info.getAddress(),
         getStatus(worker),
-        drain,
+        getDrainState(worker),
         Fit.isFaulty(worker),
         info.getCpuMillis(),
         info.getMemoryMib(),
         worker.usage().cpuMillis(),
         worker.usage().memoryMib(),
-        taskCount);
+        worker.getSlotCount());
   }
 
   public static WorkerDetail renderDetail(
@@ -114,8 +116,25 @@ public final class WorkerViews {
         || worker.status() != Worker.Status.READY) {
       return "the worker does not renew the task's lease";
     }
-    return reasonsByJob.computeIfAbsent(
-        job.name(),
-        _ -> Objects.requireNonNullElse(WaitReasons.explainMove(state, job), "about to stop"));
+    return reasonsByJob.computeIfAbsent(job.name(), _ -> explainMoveWait(state, job));
+  }
+
+  /** Names the limit that a move waits for, and why the job's other slots do not recover. */
+  private static String explainMoveWait(ClusterState state, JobState job) {
+    String limit = WaitReasons.explainMove(state, job);
+    if (limit == null) {
+      return "about to stop";
+    }
+    if (!job.job().getBlockedReason().isEmpty()) {
+      return "%s; its job is blocked: %s".formatted(limit, job.job().getBlockedReason());
+    }
+    String crashLoop = CrashLoops.findReason(job);
+    if (crashLoop != null) {
+      return "%s; its job is crash-looping: %s".formatted(limit, crashLoop);
+    }
+    int unhealthyCount = job.getSummary().runningCount() - job.getSummary().healthyCount();
+    return unhealthyCount > 0
+        ? "%s; %d of its job's running tasks are not healthy".formatted(limit, unhealthyCount)
+        : limit;
   }
 }

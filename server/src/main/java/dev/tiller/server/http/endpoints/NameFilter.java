@@ -1,0 +1,25 @@
+package dev.tiller.server.http.endpoints;
+
+import dev.tiller.server.http.routing.Exchange;
+import dev.tiller.server.http.routing.Parameter;
+import java.util.Locale;
+
+/** The parameters that filter a list by name. */
+record NameFilter(String prefix, String lowerCaseSubstring) {
+  static final Parameter<String> PREFIX =
+      new Parameter<>("prefix", String.class, "Only items whose name starts with this.");
+  static final Parameter<String> SEARCH =
+      new Parameter<>("search", String.class, "Only items whose name contains this, in any case.");
+
+  static NameFilter parse(Exchange exchange) {
+    return new NameFilter(
+        exchange.getParameter(PREFIX, ""),
+        exchange.getParameter(SEARCH, "").toLowerCase(Locale.ROOT));
+  }
+
+  boolean matchesName(String name) {
+    return name.startsWith(prefix)
+        && (lowerCaseSubstring.isEmpty()
+            || name.toLowerCase(Locale.ROOT).contains(lowerCaseSubstring));
+  }
+}

@@ -1,0 +1,73 @@
+// Buttons that change the cluster, each after a confirmation.
+
+import { hasRole } from "./api.js";
+import { createNotice } from "./components.js";
+import { createElement, patchChildren } from "./dom.js";
+import { formatMessage } from "./format.js";
+
+/** The server did not respond, or failed after it may have accepted the request. */
+const isOutcomeUnknown = (error) => error.status === 0 || error.status >= 500;
+
+function createDialog(label, { question, fields = {}, send }, onSuccess) {
+  const failure = createElement("div", { class: "contents" });
+  const confirmButton = createElement("button", { class: "primary" }, label);
+
+  async function submitForm(event) {
+    event.preventDefault();
+    confirmButton.disabled = true;
+    try {
+      await send(Object.fromEntries(new FormData(event.target)));
+      dialog.close();
+      onSuccess();
+    } catch (error) {
+      const title = isOutcomeUnknown(error) ? "The change is not confirmed:" : "Refused:";
+      patchChildren(failure, createNotice("bad", title, formatMessage(error.message)));
+      confirmButton.disabled = false;
+    }
+  }
+
+  const dialog = createElement(
+    "dialog",
+    { class: "card", "aria-label": label, close: () => dialog.remove() },
+    createElement(
+      "form",
+      { submit: submitForm },
+      createElement("p", {}, question),
+      Object.entries(fields).map(([title, input]) => createElement("label", {}, title, input)),
+      failure,
+      createElement(
+        "footer",
+        {},
+        createElement("button", { type: "button", click: () => dialog.close() }, "Close"),
+        confirmButton,
+      ),
+    ),
+  );
+  return dialog;
+}
+
+/**
+ * Returns `{element, showSubject}` for buttons that a token with `role` sees. An action is `{label,
+ * isAvailable, prepare}`. `prepare(subject)` returns `{question, fields, send}`, so the request
+ * applies to the subject as it was shown when the dialog opened. `send` gets the fields' values.
+ */
+export function createActions(role, actions, onSuccess) {
+  let subject = null;
+  const openDialog = ({ label, prepare }) => {
+    const dialog = createDialog(label, prepare(subject), onSuccess);
+    element.after(dialog);
+    dialog.showModal();
+  };
+  const buttons = actions.map((action) =>
+    createElement("button", { type: "button", click: () => openDialog(action) }, action.label),
+  );
+  const element = createElement("div", { class: "actions", hidden: true }, buttons);
+
+  function showSubject(newSubject) {
+    subject = newSubject;
+    actions.forEach((action, index) => (buttons[index].hidden = !action.isAvailable(subject)));
+    element.hidden = !hasRole(role) || buttons.every((button) => button.hidden);
+  }
+
+  return { element, showSubject };
+}

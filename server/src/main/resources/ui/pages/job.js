@@ -1,0 +1,240 @@
+import { createActions } from "../actions.js";
+import { DEFAULT_NAMESPACE, encodePath, fetchJson, formatQuery, sendRequest } from "../api.js";
+import {
+  TASK_COLUMNS,
+  createTaskProgress,
+  describeRollout,
+  getRolloutStatus,
+} from "../columns.js";
+import {
+  createBadge,
+  createCard,
+  createHeading,
+  createJobLink,
+  createLink,
+  createMutedText,
+  createNotice,
+  createProgress,
+  createProperties,
+  createSelect,
+  createTable,
+  createTaskLink,
+  formatJobName,
+} from "../components.js";
+import { createDiff, splitLines } from "../diff.js";
+import { createElement, patchChildren } from "../dom.js";
+import { formatDateTime, formatMessage } from "../format.js";
+import { createPagedList } from "../list.js";
+
+function createFieldChange({ field, old_value: oldValue, new_value: newValue }) {
+  const isMultiline = [oldValue, newValue].some((value) => splitLines(value).length > 1);
+  return createElement(
+    "div",
+    {},
+    `${field} `,
+    isMultiline
+      ? createDiff(oldValue, newValue)
+      : createMutedText(`${oldValue ?? "unset"} → ${newValue ?? "unset"}`),
+  );
+}
+
+const VERSION_COLUMNS = [
+  {
+    title: "Version",
+    render: (revision) => [revision.version, " ", revision.stable && createBadge("stable")],
+  },
+  { title: "Submitted", render: (revision) => formatDateTime(revision.created_at) },
+  { title: "Token", render: (revision) => revision.token ?? createMutedText("none") },
+  {
+    title: "Changes",
+    style: "wide",
+    render: (revision) => [
+      revision.restart && createElement("div", {}, "Restarts the tasks"),
+      revision.reverted_to_version &&
+        createElement("div", {}, `Restores version ${revision.reverted_to_version}`),
+      revision.changes.map(createFieldChange),
+    ],
+  },
+];
+
+/** The odd parts of the split are the ids that follow "task". */
+const linkTaskIds = (text) =>
+  text.split(/(?<=^task )(\d+)/).map((part, index) => (index % 2 ? createTaskLink(part) : part));
+
+function createRolloutFailure(rollout, revisions) {
+  const detail = linkTaskIds(formatMessage(rollout.detail));
+  if (!rollout.failed_version) {
+    return rollout.status === "succeeded"
+      ? createNotice("info", "The rollout recovered from a failure:", detail)
+      : createNotice("bad", `The rollout of version ${rollout.version} failed:`, detail);
+  }
+  const restored = revisions.find(({ version }) => version === rollout.version);
+  const target = restored ? `version ${restored.reverted_to_version}` : "the stable version";
+  const [tone, outcome] = {
+    reverted: ["warning", `Reverted to ${target}.`],
+    reverting: ["warning", `Reverting to ${target}.`],
+    failed: ["bad", `The revert to ${target} failed.`],
+  }[getRolloutStatus(rollout)];
+  const cause = tone === "bad" ? "" : `The rollout of version ${rollout.failed_version} failed: `;
+  return createNotice(tone, outcome, [cause, detail]);
+}
+
+function createJobSummary(detail, revisions) {
+  const { summary: job, definition } = detail;
+  const { rollout, namespace } = job;
+  const childrenLink = createLink(
+    `#/jobs${formatQuery({ search: `${job.name}@`, namespace })}`,
+    "List children",
+  );
+  const properties = createProperties({
+    Namespace: namespace,
+    Type: job.type,
+    Version: job.version,
+    Priority: job.priority,
+    Resources: `${definition.resources.cpu} CPU, ${definition.resources.memory}`,
+    Submitted: formatDateTime(job.updated_at),
+    Finished: formatDateTime(detail.finished_at),
+    "Next launch": formatDateTime(detail.next_launch_at),
+    "Last child": detail.last_child && [
+      createJobLink(detail.last_child, namespace),
+      " · ",
+      childrenLink,
+    ],
+    "Depends on": definition.depends_on?.length
+      ? definition.depends_on.map((name) => [createJobLink(name, namespace), " "])
+      : null,
+    Tasks: createTaskProgress(job),
+    Rollout: rollout && createBadge(getRolloutStatus(rollout)),
+    "Rollout progress":
+      rollout &&
+      createProgress(rollout.healthy_count, rollout.desired_count, describeRollout(rollout)),
+  });
+  return [
+    createHeading(
+      formatJobName(job.name, namespace),
+      createBadge(job.status),
+      createLink(`#/events${formatQuery({ job: job.name, namespace })}`, "Events"),
+    ),
+    job.quarantine_reason && createNotice("bad", "Quarantined:", job.quarantine_reason),
+    job.blocked_reason && createNotice("warning", "Blocked:", job.blocked_reason),
+    job.crash_loop_reason && createNotice("bad", "Crash-looping:", job.crash_loop_reason),
+    rollout?.wait_reason && createNotice("warning", "The rollout waits:", rollout.wait_reason),
+    rollout?.detail && createRolloutFailure(rollout, revisions),
+    createElement("section", { class: "card" }, properties),
+  ];
+}
+
+/** The subject of these actions is `{job, revisions}`. */
+function defineJobActions(path, title) {
+  const sendChange = (job, method, suffix, body) =>
+    sendRequest(method, path + suffix, {
+      parameters: { namespace: job.namespace, expected_version: job.version },
+      body,
+    });
+  const isStopped = (job) => job.status === "stopped" || job.status === "stopping";
+  const prepareRevert = ({ job, revisions }) => {
+    const earlier = revisions.slice(1);
+    const versions = earlier.map(({ version }) => String(version));
+    const selected = String((earlier.find(({ stable }) => stable) ?? earlier[0]).version);
+    return {
+      question: `Replace version ${job.version} of ${title} with an earlier definition?`,
+      fields: { Version: createSelect("version", versions, selected, () => {}) },
+      send: ({ version }) => sendChange(job, "POST", "/revert", { version: Number(version) }),
+    };
+  };
+  return [
+    {
+      label: "Promote",
+      isAvailable: ({ job }) => job.rollout?.status === "awaiting_promotion",
+      prepare: ({ job }) => ({
+        question: `Roll version ${job.version} of ${title} out to all its tasks?`,
+        send: () => sendChange(job, "POST", "/promote"),
+      }),
+    },
+    {
+      label: "Scale",
+      isAvailable: ({ job }) => job.type !== "system" && !isStopped(job),
+      prepare: ({ job }) => ({
+        question: `Change the task count of ${title}, which is ${job.count}?`,
+        fields: {
+          Count: createElement("input", {
+            name: "count",
+            type: "number",
+            min: 0,
+            required: true,
+            value: job.count,
+          }),
+        },
+        send: ({ count }) => sendChange(job, "POST", "/scale", { count: Number(count) }),
+      }),
+    },
+    {
+      label: "Restart",
+      isAvailable: ({ job }) => job.type !== "batch" && !isStopped(job),
+      prepare: ({ job }) => ({
+        question: `Replace every task of ${title} by a rollout?`,
+        send: () => sendChange(job, "POST", "/restart"),
+      }),
+    },
+    { label: "Revert", isAvailable: ({ revisions }) => revisions.length > 1, prepare: prepareRevert },
+    {
+      label: "Stop",
+      isAvailable: ({ job }) => !isStopped(job),
+      prepare: ({ job }) => ({
+        question: `Stop every task of ${title}? Its definition and history are kept.`,
+        send: () => sendChange(job, "DELETE", ""),
+      }),
+    },
+  ];
+}
+
+export function createJobPage(context, name) {
+  const path = encodePath`/v1/jobs/${name}`;
+  const namespace = context.query.get("namespace") ?? DEFAULT_NAMESPACE;
+  const title = formatJobName(name, namespace);
+  const summary = createElement("div", { class: "contents" }, createHeading(title));
+  const actions = createActions("deploy", defineJobActions(path, title), () =>
+    context.runRefresh(refreshJob),
+  );
+  const definition = createElement("pre");
+  const versions = createElement("div");
+  const cards = [createCard("History", versions), createCard("Definition", definition)];
+  const tasks = createPagedList(context, {
+    title: "Tasks",
+    path: `${path}/tasks`,
+    parameters: { namespace, newest_first: true },
+    columns: TASK_COLUMNS.filter((column) => column.title !== "Job"),
+    filters: [
+      {
+        name: "state",
+        label: "Any state",
+        options: ["starting", "running", "stopping", "stopped"],
+      },
+    ],
+    emptyText: "No task matches.",
+  });
+  let shownHistory = null;
+
+  async function refreshJob() {
+    const [detail, { items: revisions }] = await Promise.all(
+      [path, `${path}/versions`].map((target) => fetchJson(target, { namespace })),
+    );
+    patchChildren(summary, createJobSummary(detail, revisions));
+    actions.showSubject({ job: detail.summary, revisions });
+    patchChildren(definition, JSON.stringify(detail.definition, null, 2));
+    // Comparing long files is slow, so only a changed history is rendered.
+    const historyKey = revisions.map((item) => [item.version, item.created_at, item.stable]).join();
+    if (historyKey !== shownHistory) {
+      shownHistory = historyKey;
+      patchChildren(versions, createTable(VERSION_COLUMNS, revisions));
+    }
+  }
+
+  return {
+    elements: [summary, actions.element, tasks.element, ...cards],
+    pollers: [
+      { refresh: refreshJob, elements: [summary, actions.element, ...cards] },
+      tasks.poller,
+    ],
+  };
+}
