@@ -52,6 +52,19 @@ on another worker, such a slot now counts as unavailable from before the rollout
 the broken worker is the first to be updated, the rollout still fails. Trying a second worker would tell the cases apart, but
 would let a bad revision exceed `max_parallel`.
 
+## A single attempt
+
+With `attempts: 1` there was no last attempt to protect, so jobs failed on a broken worker that was not yet marked. Users choose
+that value for work that must not run twice, so only a task that ran nothing may be repeated: one that ended as `START_FAILED`,
+was never reported as started, and has no init command or sidecar. The worker reports `START_FAILED` also after those have run.
+
+| Option | Verdict |
+|---|---|
+| Do not count the first failure to start | A slot without failures forgets its last end when it is placed, so every failure would be the first. |
+| Repeat only if another worker matches | Whether a slot is given up would depend on all workers. A repeat on the only worker costs one `delay`. |
+| **The limit is 2 while the slot's last end is such a failure** | Chosen. It needs no new field, and the rule for last attempts places it. |
+
 ## Left open
 
-A job with `attempts: 1` has no second attempt, so it fails on a broken worker that is not yet marked.
+A job with `attempts: 1` still fails on a broken worker that is not yet marked if its command starts there and then fails, as
+`sh -c missing` does, or if both of its workers are broken.

@@ -59,7 +59,6 @@ public final class CrashLoops {
   }
 
   private static boolean isAbandoned(JobState job, Slot slot) {
-    int maxAttempts = job.getSpec().getRestart().getMaxAttempts();
-    return !slot.hasTask() && maxAttempts > 0 && slot.getFailureCount() >= maxAttempts;
+    return !slot.hasTask() && TaskEnds.hasExhaustedAttempts(job, slot);
   }
 }

@@ -4,7 +4,6 @@ import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobVersion;
-import dev.tiller.core.model.RestartPolicy;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.SlotOrBuilder;
@@ -116,12 +115,12 @@ record JobGoal(
 
   /** One faulty worker must not use up all attempts, unless the job asks for all on one worker. */
   boolean isOnLastAttempt(Slot slot) {
-    RestartPolicy restart = getSpec().getRestart();
+    int maxAttempts = TaskEnds.getMaxAttempts(job, slot);
     return !strategy.hasSlotPerWorker()
         && slot.getWorkerFailureCount() > 0
         && (slot.getLastEnd().getRevision() == target.getRevision()
             || slot.getLastEnd().getRevision() == fallback.getRevision())
-        && slot.getFailureCount() == restart.getMaxAttempts() - 1
-        && restart.getAttemptsPerWorker() <= restart.getMaxAttempts();
+        && slot.getFailureCount() == maxAttempts - 1
+        && getSpec().getRestart().getAttemptsPerWorker() <= maxAttempts;
   }
 }

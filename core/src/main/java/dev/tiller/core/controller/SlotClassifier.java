@@ -303,19 +303,16 @@ final class SlotClassifier {
     long flags = UPDATE_BEGUN.maskIf(updating);
     JobVersion version = updating ? goal.target() : goal.fallback();
     if (slot.getFailureCount() > 0 && end.getRevision() == version.getRevision()) {
-      RestartPolicy restart = inputs.restart();
       // A rollout gives each slot of its revision another attempt.
       boolean abandoned =
-          (isInRollout(end) || !isTarget)
-              && restart.getMaxAttempts() > 0
-              && slot.getFailureCount() >= restart.getMaxAttempts();
+          (isInRollout(end) || !isTarget) && TaskEnds.hasExhaustedAttempts(job, slot);
       flags |=
           FAILING.maskIf(
               isInRollout(end) && (abandoned || slot.getFailureCount() >= ROLLOUT_FAILURE_COUNT));
       if (abandoned) {
         return flags | ABANDONED.mask;
       }
-      if (!isOver(getRemainingBackoffMillis(slot, restart))) {
+      if (!isOver(getRemainingBackoffMillis(slot, inputs.restart()))) {
         return flags | BACKING_OFF.mask;
       }
     }

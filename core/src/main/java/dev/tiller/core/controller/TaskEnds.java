@@ -9,6 +9,7 @@ import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.TaskEnd;
+import dev.tiller.core.model.Volumes;
 import dev.tiller.core.state.JobState;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +26,36 @@ final class TaskEnds {
   /** A task that is meant to keep running has failed even if it exits with 0. */
   static boolean isFailure(StopReason reason, JobType type) {
     return Slots.isFailure(reason) || (reason == StopReason.COMPLETED && type != JobType.BATCH);
+  }
+
+  /** Returns the failure count at which {@code slot} is abandoned; 0 is unlimited. */
+  static int getMaxAttempts(JobState job, Slot slot) {
+    return hasExtraAttempt(job, slot) ? 2 : job.getSpec().getRestart().getMaxAttempts();
+  }
+
+  static boolean hasExhaustedAttempts(JobState job, Slot slot) {
+    int maxAttempts = getMaxAttempts(job, slot);
+    return maxAttempts > 0 && slot.getFailureCount() >= maxAttempts;
+  }
+
+  /**
+   * With {@code maxAttempts} 1, a slot that can move gets a second attempt if its task ran no
+   * command. Init commands and sidecars may have run before a START_FAILED.
+   */
+  private static boolean hasExtraAttempt(JobState job, Slot slot) {
+    TaskEnd end = slot.getLastEnd();
+    if (end.getReason() != StopReason.START_FAILED
+        || end.getStartedAtMs() != 0
+        || !job.isVisible()
+        || job.getSpec().getRestart().getMaxAttempts() != 1
+        || JobStrategy.forType(job.getSpec().getType()).hasSlotPerWorker()) {
+      return false;
+    }
+    JobVersion version = job.findRevision(end.getRevision());
+    return version != null
+        && !Volumes.hasSlotVolume(version.getSpec())
+        && version.getSpec().getTask().getInitCommandsCount() == 0
+        && version.getSpec().getTask().getSidecarsCount() == 0;
   }
 
   /** The job must be reconciled afterwards, which ends the task's {@code shutdown_delay}. */
@@ -111,7 +142,11 @@ final class TaskEnds {
     boolean ranLong =
         end.getStartedAtMs() != 0
             && end.getEndedAtMs() - end.getStartedAtMs() >= FAILURE_RESET_MILLIS;
-    if (previous.getRevision() != end.getRevision() || (ranLong && type != JobType.BATCH)) {
+    // The extra attempt depends on lastEnd, so an end that is no failure would otherwise revoke it.
+    boolean restoresAttempt = !isFailure(end.getReason(), type) && hasExtraAttempt(job, slot);
+    if (previous.getRevision() != end.getRevision()
+        || (ranLong && type != JobType.BATCH)
+        || restoresAttempt) {
       builder.clearFailureCount().clearWorkerFailureCount();
     } else if (previous.getWorkerId() != end.getWorkerId()) {
       builder.clearWorkerFailureCount();

@@ -260,4 +260,66 @@ class FaultyWorkerTest {
 
     assertThat(fixture.getJob("job").job().getRollout().getStatus()).isEqualTo(expectedStatus);
   }
+
+  private static JobSpec.Builder createSingleAttemptBatch(String name) {
+    JobSpec.Builder spec = createBatch(name, 1);
+    spec.getRestartBuilder().setMaxAttempts(1);
+    return spec;
+  }
+
+  @Test
+  void singleAttemptThatCannotStartMovesToAnotherWorker() {
+    fleet.addWorkers(2, 1000, "dc1");
+    fails = task -> task.getWorkerId() == 0;
+
+    IntStream.range(0, 10).forEach(index -> fixture.putJob(createSingleAttemptBatch("j" + index)));
+    runSeconds(90);
+
+    assertThat(failuresByWorker).isNotEmpty();
+    assertAllJobsCompleted();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, START_FAILED, 2, 2", "1, START_FAILED, 2, 1", "3, FAILED, 1, 1"})
+  void singleAttemptIsRepeatedOnceAndOnlyIfItCouldNotStart(
+      int workerCount, StopReason reason, int expectedTaskCount, int expectedWorkerCount) {
+    fleet.addWorkers(workerCount, 1000, "dc1");
+    fails = _ -> true;
+    failureReason = reason;
+
+    fixture.putJob(createSingleAttemptBatch("bad"));
+    runSeconds(10);
+
+    assertThat(fixture.getJob("bad").job().getFailed()).isTrue();
+    assertThat(failuresByWorker).hasSize(expectedTaskCount);
+    assertThat(failuresByWorker.elementSet()).hasSize(expectedWorkerCount);
+  }
+
+  @Test
+  void singleAttemptIsNotRepeatedIfACommandMayHaveRun() {
+    fleet.addWorkers(3, 1000, "dc1");
+    JobSpec.Builder withInit = createSingleAttemptBatch("init");
+    withInit.getTaskBuilder().addInitCommandsBuilder().setName("migrate").addCommand("migrate");
+    fixture.putJob(withInit);
+    fixture.putJob(createSingleAttemptBatch("started"));
+    fleet.reportHealth(fleet.getTask("started", 0), true);
+
+    for (String name : List.of("init", "started")) {
+      fleet.reportEnds(List.of(fleet.getTask(name, 0)), StopReason.START_FAILED);
+      assertThat(fixture.getJob(name).job().getFailed()).as(name).isTrue();
+    }
+  }
+
+  @Test
+  void repeatedSingleAttemptIsNotUsedUpByAnExpiredLease() {
+    fleet.addWorkers(2, 1000, "dc1");
+    fixture.putJob(createSingleAttemptBatch("job"));
+    fleet.reportEnds(List.of(fleet.getTask("job", 0)), StopReason.START_FAILED);
+    runSeconds(2);
+
+    fleet.reportEnds(List.of(fleet.getTask("job", 0)), StopReason.LEASE_EXPIRED);
+    runSeconds(10);
+
+    assertAllJobsCompleted();
+  }
 }
