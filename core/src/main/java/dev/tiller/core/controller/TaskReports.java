@@ -151,10 +151,8 @@ final class TaskReports {
 
   private JobWrite.Builder finishWrite(JobChanges changes) {
     JobState job = changes.job;
-    boolean slotEmptied = false;
     Lane lane = Lane.RESTARTS;
     for (Slot slot : changes.slots.values()) {
-      slotEmptied |= !slot.hasTask();
       lane = Comparators.min(lane, getLane(slot));
       boolean needless =
           job.job().getPurged() || slot.getLastEnd().getReason() == StopReason.SCALED_DOWN;
@@ -164,7 +162,7 @@ final class TaskReports {
         changes.write.addPutSlots(slot);
       }
     }
-    if (slotEmptied || trackedJobs.findJob(job.name()) != null) {
+    if (changes.write.getEndedTasksCount() > 0 || trackedJobs.findJob(job.name()) != null) {
       queue.markDirty(job.name(), lane);
     }
     return changes.write;

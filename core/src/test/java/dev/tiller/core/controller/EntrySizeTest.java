@@ -58,6 +58,22 @@ class EntrySizeTest {
   }
 
   @Test
+  void olderDuplicateIsStoppedWhenTheNewerOneExitsBeforeTheRepair() {
+    runTasks("job", 1, 1);
+    fixture.reportAssignedChanges();
+    damageSlots(slot ->
+        slot.toBuilder()
+            .addPredecessors(slot.getTask())
+            .setTask(slot.getTask().toBuilder().setId(slot.getTask().getId() + 1))
+            .build());
+
+    fixture.putJob(createSpec("job", 0, 1));
+    fixture.reportAssignedChanges();
+
+    assertThat(fixture.findTasks(_ -> true)).hasSize(1).allMatch(Slots::isStopping);
+  }
+
+  @Test
   void unreachableTasksOfALargeJobAreDroppedInSeveralSubmissions() {
     runTasks("job", 500, DAMAGED_SLOT_COUNT / 500);
     TaskEnd failure =
