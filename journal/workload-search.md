@@ -11,7 +11,7 @@ its immutable state is shared by all workloads and threads.
 
 | Attempt | Result |
 |---|---|
-| Bound a workload by rounds, on the reconciler of 0d94a6b | Four threads finished one workload in four minutes. They were matching system jobs against all workers. |
+| Bound a workload by rounds, before the reconciler was rebuilt | Four threads finished one workload in four minutes. They were matching system jobs against all workers. |
 | The same on the new reconciler | About 15 s of CPU for each workload, mostly plans, because planners answered every evaluation in one round |
 | Bound it by CPU time | Not built: a seed would not repeat its steps |
 | Bound each action by an estimate from entry bytes and plans | About 2.5 s for each workload, and deterministic |
@@ -37,7 +37,7 @@ stack during the slow steps. That named the cause of each finding below.
 | 1001 to 1400 | 5 | 38 |
 | 2001 to 3000, with restarts, quotas, sidecars and revocations added | 24, and 6 that threw | 31 |
 | 3001 to 4000, with volumes and static ports added; ended after 994 | 3 | 5.9 |
-@FINAL@
+| 4001 to 5000; ended after 996 | 0 | Below 5 |
 
 | Step, ms | Cause | Fix |
 |---|---|---|
@@ -52,6 +52,10 @@ stack during the slow steps. That named the cause of each finding below.
 | 5 to 6 | The loss of ten workers' tasks in one step | Bound the step by what it writes |
 | 5 to 6 | A system job with 1,000 datacenters: a comparison was charged at 6 ns, and each worker is matched twice | Charge 25 ns, twice |
 | Threw | Stopping task 0 of an empty slot | It changes nothing |
+
+Seeds 4215, 4389, 4805 and 4864 had not finished after 18 minutes. Their stacks were in the planner: for a job with a
+static port it lists the ports of every worker in every evaluation, which the search's estimate does not charge. That is
+not fixed.
 
 Most are one mistake: the work estimates assumed a worker with 30 tasks, or a rule with three values. The rehashing could
 not have been found by counting visited records, since it happens inside the JDK.

@@ -69,7 +69,7 @@ final class ReaderLoops {
   private void runLoop(
       HttpClient client, HttpRequest request, TraceEvent.Readers readers, long endUs)
       throws InterruptedException {
-    while (clock.readMicros() < endUs) {
+    do {
       ReaderSample sample = sendRequest(client, request, readers);
       samples.accept(sample);
       if (readers.kind() == TraceEvent.ReaderKind.METRICS) {
@@ -77,7 +77,7 @@ final class ReaderLoops {
       } else if (sample.status() != HTTP_OK) {
         clock.sleepUntil(sample.endUs() + RETRY_DELAY_US);
       }
-    }
+    } while (clock.readMicros() < endUs);
   }
 
   private ReaderSample sendRequest(
