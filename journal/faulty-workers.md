@@ -48,9 +48,13 @@ never end.
 ## System jobs
 
 A system task cannot move, so one broken worker failed the rollout and reverted the whole fleet. Once the revision is healthy
-on another worker, such a slot now counts as unavailable from before the rollout, for at most a tenth of the slots, or one. If
-the broken worker is the first to be updated, the rollout still fails. Trying a second worker would tell the cases apart, but
-would let a bad revision exceed `max_parallel`.
+on another worker, such a slot now counts as unavailable from before the rollout, for at most a tenth of the slots, or one.
+
+At first the rollout still failed if the broken worker was the first to be updated, so that a bad revision would not exceed
+`max_parallel`. But slots are updated in the order of their workers, so that worker failed every rollout. Only a second worker
+tells the cases apart. The first failing slot is now exempt too while another is awaited, and no longer counts as a canary, or
+`canary: 1` would wait for the progress deadline. The price: a bad revision takes down one more slot, and is reverted after
+twice the time.
 
 ## A single attempt
 

@@ -115,16 +115,21 @@ final class Rollouts {
 
   /**
    * A system task cannot leave a worker on which it fails. If the worker is known to be faulty, or
-   * the revision is healthy on others, the slot counts as unavailable from before the rollout.
+   * the revision is healthy on others, or it has failed on no other and some are still awaited, the
+   * slot counts as unavailable from before the rollout.
    */
   private boolean exemptFailingWorker(JobGoal goal, SlotTable table, int workerId) {
     Slot slot = goal.job().slots().get(workerId);
     WorkerState worker = tip.getState().findWorker(workerId);
+    // The failing slot is one of the awaited.
+    boolean awaitsSecondWorker =
+        table.getCount(SlotFlag.FAILING) + table.getCount(SlotFlag.FAILING_EXEMPT) == 1
+            && table.getCount(SlotFlag.AWAITED) > 1;
     if (!goal.strategy().hasSlotPerWorker()
         || slot == null
         || worker == null
         || goal.strategy().isExempt(goal.job(), slot)
-        || (table.getCount(SlotFlag.UPDATED) == 0 && !Fit.isFaulty(worker))
+        || (table.getCount(SlotFlag.UPDATED) == 0 && !Fit.isFaulty(worker) && !awaitsSecondWorker)
         || table.getCount(SlotFlag.FAILING_EXEMPT)
             >= FaultyWorkers.getLimit(table.getCount(SlotFlag.REGULAR))) {
       return false;

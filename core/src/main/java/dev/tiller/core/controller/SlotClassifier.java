@@ -232,7 +232,9 @@ final class SlotClassifier {
     boolean failing =
         FAILING.isIn(flags)
             || (slot != null && failed && slot.getFailureCount() >= ROLLOUT_FAILURE_COUNT);
-    return (flags & ~(UNAVAILABLE.mask | FAILING.mask | AWAITED.mask))
+    // A failing slot is no canary, so that another worker is tried.
+    return (flags
+            & ~(UNAVAILABLE.mask | FAILING.mask | AWAITED.mask | UPDATE_BEGUN.maskIf(failing)))
         | AWAITED.maskIf(STARTING.isIn(flags) && !failed)
         | FAILING_EXEMPT.maskIf(failing);
   }

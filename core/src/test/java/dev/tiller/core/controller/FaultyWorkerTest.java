@@ -261,6 +261,47 @@ class FaultyWorkerTest {
     assertThat(fixture.getJob("job").job().getRollout().getStatus()).isEqualTo(expectedStatus);
   }
 
+  /** Updates a system job. The new revision fails on the first {@code faultyCount} workers. */
+  private Rollout updateSystemJob(int workerCount, int faultyCount, int canaryCount) {
+    fleet.addWorkers(workerCount, 10_000, "dc1");
+    JobSpec.Builder spec = createSpec("job", 0, 1000).setType(JobType.SYSTEM);
+    spec.getUpdateBuilder()
+        .setMaxParallel(1)
+        .setCanary(canaryCount)
+        .setAutoPromote(true)
+        .setAutoRevert(true);
+    fleet.runJob(spec);
+    fails = task -> task.getJobVersion() == 2 && task.getWorkerId() < faultyCount;
+
+    spec.getTaskBuilder().setCommand(0, "v2");
+    fixture.putJob(spec);
+    runSeconds(40);
+    return fixture.getJob("job").job().getRollout();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 0", "5, 0", "5, 1", "5, 2"})
+  void systemRolloutSucceedsIfOnlyItsFirstWorkerFails(int workerCount, int canaryCount) {
+    Rollout rollout = updateSystemJob(workerCount, 1, canaryCount);
+
+    assertThat(rollout.getFailedVersion()).isZero();
+    assertThat(rollout.getStatus()).isEqualTo(Rollout.Status.SUCCEEDED);
+    assertThat(fixture.getJob("job").job().getStableVersion()).isEqualTo(2);
+    assertThat(fleet.getHealthyIndexes("job")).hasSize(workerCount - 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, 0", "5, 1", "30, 0"})
+  void badSystemRevisionIsRevertedAfterAtMostTwoWorkers(int workerCount, int canaryCount) {
+    Rollout rollout = updateSystemJob(workerCount, workerCount, canaryCount);
+
+    assertThat(rollout.getFailedVersion()).isEqualTo(2);
+    assertThat(rollout.getDetail()).contains("keeps failing");
+    assertThat(failuresByWorker.elementSet()).hasSize(Math.min(workerCount, 2));
+    assertThat(failuresByWorker.count(Math.min(workerCount, 2) - 1)).isEqualTo(3);
+    assertThat(fleet.getHealthyIndexes("job")).hasSize(workerCount);
+  }
+
   private static JobSpec.Builder createSingleAttemptBatch(String name) {
     JobSpec.Builder spec = createBatch(name, 1);
     spec.getRestartBuilder().setMaxAttempts(1);
