@@ -281,8 +281,10 @@ class WebUiTest {
     browser.waitForText("main", "Version 3", "1/1 running", "team-ci");
     confirmAction("Restart");
     browser.waitForText("main", "Version 4", "Restarts the tasks");
-    confirmAction("Revert");
-    browser.waitForText("main", "Version 5", "Restores version");
+    browser.clickButton("Revert");
+    browser.findElement("dialog option[value='1']").click();
+    browser.findElement("dialog .primary").click();
+    browser.waitForText("main", "Version 5", "Restores version 1");
     confirmAction("Stop");
     browser.waitForText(".heading", "team/owned stopped");
 
