@@ -44,9 +44,16 @@ One run each on a 32-core machine that ran nothing else. Times are the other job
 | fcd5935 | `large-jobs` | Cut off by my timeout | 3.3 million starts of all jobs after 83 s |
 | fcd5935 | `all`, also with `leader-kill` | Cut off by my timeout | Only about 70,000 requests were answered in 92 s, of 241,000 |
 | eb1a9e0 | `full-cluster` | 5, 31, 218 | |
+| c15ae64 | `drain` | 5, 28, 350 | Done in 737 ms |
+| c15ae64 | `large-jobs` | 15, 71, 829 | 3 million placements at 30,500/s. The host withheld 211 s of CPU |
+| c15ae64 | `leader-kill` with all but `large-jobs` and `readers` | 24, 787, 1,336 | 5,800 restarts/s; the hot job 34, 8,086, 8,229; drains done in 25.8 s |
+
+So the drain meets its targets, large jobs and crash loops meet their own but not the other jobs' p99 of 30 ms, and the conditions together miss by far.
+In the last run acknowledgements were as slow as starts (p99 759 ms), and slowest while 31,000 jobs of the conditions were being submitted. The delay is therefore
+before the decision, where all users' commands share one first-in, first-out queue. Fair queuing by client, there and in the API's admission, is the next thing to try.
 
 In the seconds before a condition began, the p99 was already 25 to 35 ms. The slowest steps took 20 to 60 ms whatever their kind, which points to the
-collector's pauses: in a later run beside large jobs their median was 13 ms and their 90th percentile 36 ms.
+collector's pauses: in a later run with all conditions but `readers` their median was 13 ms and their 90th percentile 36 ms.
 
 Four more runs at eb1a9e0 say nothing about the targets, because the host withheld 1,000 to 2,800 s of CPU from each. They do show that a
 cluster without enough CPU for all conditions queues users' commands for tens of seconds, in one queue for all users.

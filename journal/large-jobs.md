@@ -1,5 +1,7 @@
 # Small changes beside large jobs
 
+The pacing described here has since been replaced; see reconciler.md and bulk-work.md.
+
 ## Problem
 
 A job changes in chunks of 500 slots, so that small changes pass between them, and a single-threaded
