@@ -119,13 +119,14 @@ process has computed them a second time.
 
 `bin/check-upgrade` upgrades five servers in turn, under the old release's wave, clients and workers.
 
-All runs were at a quarter of full size, on a shared machine. Full size was not run.
+Each row is one run on a shared machine. The first three are at a quarter of full size.
 
 | Version | Load average | Without a leader, s | Writes lost | Tasks stopped |
 |---|---|---|---|---|
 | The third server is stopped at once | 48 | 9 | 0 | 0 |
 | The same | 126 | 14 | 0 | 38,784 |
 | It is stopped right after a snapshot, which the others fetch | About 90 | 8 | 0 | 0 |
+| The same, at full size | 56 to 78 | 7 | 0 | 0 |
 
 The gap was mostly the replay of the log since the old release's last snapshot, up to 45 s of the wave, and workers need
 some seconds more to reconnect. So the steps now stop the third server right after a snapshot. A server that is far behind
