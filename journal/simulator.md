@@ -185,6 +185,33 @@ which never started. The checker had matched the two by id.
 66 took 2.5 minutes on 12 shared cores. One removal, of the floor in a damaged server's answer, was not caught at first,
 because its test struck before that server had a floor.
 
+### Open failures
+
+| Commit | Simulator seeds | Failures | Schedules of the core alone | Failures |
+|---|---|---|---|---|
+| `c2ad5f9` | 100,000 to 197,999 | 70 | 70,000 | 5, of safety |
+| `bc5a066` | 1,000,000 to 1,511,999 | 56 | 155,000 | 1 of safety, 3 stalls |
+| `9ca8ec1` | 1,000,000 to 1,511,999 | 23 | 245,000 | 2 stalls |
+
+The last run covered 11.7 million simulated seconds and 22.2 million task starts. A seed replays only at its own commit, so
+a seed that stops failing after a change does not prove a fix. At `bc5a066`, five seeds broke a check of the workers after a
+cut history, one of them P3 (1372936). Commit `9d05cb5` addresses them, and none of their kinds recurred.
+
+| Seeds at `9ca8ec1` | Failure | State |
+|---|---|---|
+| 1286755, 1333566, 1511536; after a cut 1128138, 1133616, 1173186, 1384304, 1406430, 1460994, 1462450 | A slot stays empty although it fits | Not diagnosed. Most have a failed rollout |
+| 1053400, 1197698, 1342771, 1417001 | A job stays blocked for more than three entries although it fits | Not diagnosed |
+| 1259488 | A lease lapses | A leader with up to 2 s of jitter is reported as slow and stalled, but not replaced in time |
+| 1101327, 1321162 | A lease lapses | Two faulty servers of five, and no working leader for 3 to 7 s. A guess: an election can go to a server whose replica thread is stuck, since a small backlog does not rank it last |
+| 1103383, 1423021 | A server refuses to start, because its log names another server with its id at another address | Fixed: the check now compares incarnations |
+| 1150680 | A server that was added again is not a member | Not diagnosed |
+| 1336117 | A diverged server never reloads | It is one of two voters, so no majority confirms either state |
+| 1001393 | A task beyond the count stays, after injected damage | A later commit addresses it |
+| 1484874 | A job does not settle in 120 s | Its slots are still using up their attempts |
+
+In both stalls of the core (117770 and 368352), a voter's directory seems to have been replaced while another was recovering.
+Three or four voters do not tolerate that, so the schedule should not expect progress there.
+
 ## Not covered
 
 - Tokens and certificates.

@@ -115,6 +115,20 @@ class OperatorTest extends DirectedTest {
   }
 
   @Test
+  void addedServerStartsWithALogThatStillNamesThePreviousOwnerOfItsId() {
+    startCluster(4, 2);
+    Server removed = getFollower();
+    SimulatedDisk.Image logPrefix = removed.disk.takeImage();
+    cluster.operator.removeServer(removed);
+    cluster.runUntilSettled();
+    Server added = cluster.operator.addServer(removed.id, true);
+    added.restoreImage(logPrefix, new byte[0]);
+    added.start();
+
+    cluster.runUntil("the added server serves", 10 * SECOND, added::isServing);
+  }
+
+  @Test
   void newDirectoryBecomesAVoterWithoutAddServer() {
     startCluster(3, 2);
     cluster.operator.replaceDirectory(getFollower());

@@ -1,6 +1,7 @@
 package dev.tiller.server.consensus;
 
 import com.google.protobuf.UnsafeByteOperations;
+import dev.tiller.protocol.transport.Listener;
 import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.raft.Action.OperationFinished;
 import dev.tiller.raft.Operation;
@@ -11,10 +12,12 @@ import dev.tiller.server.consensus.LogEnvironment.LogThread;
 import dev.tiller.server.consensus.model.PeerFrame;
 import dev.tiller.server.consensus.storage.DataDirectory;
 import dev.tiller.server.consensus.storage.IncompatibleDataException;
+import dev.tiller.server.consensus.storage.LegacyFormat;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -234,7 +237,7 @@ public final class RaftLog implements ReplicatedLog {
       throw new IncompatibleDataException(RecoveryText.describeFork(opened.getFork()));
     }
     for (Peer stored : Peers.listPeers(RaftAdmin.findNewestMembership(opened.readStoredState()))) {
-      if (stored.getId() == self.getId()
+      if (isSameDirectory(stored, self)
           && !stored.getAddress().equals(self.getAddress())
           && opened.getDamage().isEmpty()) {
         opened.close();
@@ -244,6 +247,16 @@ public final class RaftLog implements ReplicatedLog {
       }
     }
     return opened;
+  }
+
+  /** The log can also name an earlier or later server with this id, at another address. */
+  private static boolean isSameDirectory(Peer stored, Peer self) {
+    boolean areBothLegacy =
+        Stream.of(stored, self)
+            .allMatch(
+                peer -> peer.getIncarnation() == LegacyFormat.deriveIncarnation(peer.getAddress()));
+    return stored.getId() == self.getId()
+        && (stored.getIncarnation() == self.getIncarnation() || areBothLegacy);
   }
 
   private void prepareSession() {
