@@ -42,8 +42,11 @@ final class Holds {
   /** The others get their turn at their periodic search. */
   private static final int MAX_EXAMINED_CONTENDER_COUNT = 32;
 
-  /** {@code progressNanos} is when the reservation began, or a task last ended on its worker. */
-  private record Reservation(long rank, long progressNanos) {}
+  /**
+   * {@code progressNanos} is when the reservation began, or its worker last had fewer slots than
+   * ever since. A task that restarts in place frees nothing for good, and so is no progress.
+   */
+  private record Reservation(long rank, long progressNanos, int minSlotCount) {}
 
   private static final class JobHolds {
     final IntLinkedOpenHashSet workerIds = new IntLinkedOpenHashSet();
@@ -99,10 +102,15 @@ final class Holds {
       updateIndexes(workerId, hold, true);
       // A change of the holder is no progress.
       if (replaced != null && hold.getAwaitedTaskCount() == 0) {
-        reservations.put(workerId, new Reservation(hold.getRank(), replaced.progressNanos()));
+        reservations.put(
+            workerId,
+            new Reservation(hold.getRank(), replaced.progressNanos(), replaced.minSlotCount()));
       }
     } else if (hasFreed && hold.getAwaitedTaskCount() == 0) {
-      reservations.put(workerId, new Reservation(hold.getRank(), tip.getNowNanos()));
+      if (worker != null && (replaced == null || worker.getSlotCount() < replaced.minSlotCount())) {
+        reservations.put(
+            workerId, new Reservation(hold.getRank(), tip.getNowNanos(), worker.getSlotCount()));
+      }
       onChanged.accept(hold.getJobName());
     }
   }
@@ -135,7 +143,8 @@ final class Holds {
       holds.workerIds.add(workerId);
       if (hold.getAwaitedTaskCount() == 0) {
         holds.reservedWorkerIds.add(workerId);
-        reservations.put(workerId, new Reservation(hold.getRank(), tip.getNowNanos()));
+        reservations.put(
+            workerId, new Reservation(hold.getRank(), tip.getNowNanos(), Integer.MAX_VALUE));
       }
       return;
     }

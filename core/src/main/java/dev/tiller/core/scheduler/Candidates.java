@@ -17,6 +17,7 @@ import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.WorkerUsage;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
@@ -44,6 +45,8 @@ final class Candidates implements AutoCloseable {
   private final IntArrayList markedWorkerIds = new IntArrayList();
   private final IntArrayList peerWorkerIds = new IntArrayList();
   private final IntArrayList chosenWorkerIds = new IntArrayList();
+  private final BitSet portCheckedWorkerIds = new BitSet(0);
+  private final BitSet portConflictWorkerIds = new BitSet(0);
   private int ignoredFlags;
 
   Candidates(
@@ -159,10 +162,17 @@ final class Candidates implements AutoCloseable {
         : flags;
   }
 
+  /** A search asks this many times for each worker, and the answer takes a visit of its tasks. */
   private boolean usesStaticPort(WorkerState worker) {
-    meter.addUnits((long) UNITS_PER_SLOT * worker.getSlotCount());
-    return evaluation.getResources().getStaticPortsList().stream()
-        .anyMatch(Fit.listUsedPorts(worker)::get);
+    if (worker.usage().portCount() > 0 && !portCheckedWorkerIds.get(worker.id())) {
+      portCheckedWorkerIds.set(worker.id());
+      meter.addUnits((long) UNITS_PER_SLOT * worker.getSlotCount());
+      portConflictWorkerIds.set(
+          worker.id(),
+          evaluation.getResources().getStaticPortsList().stream()
+              .anyMatch(Fit.listUsedPorts(worker)::get));
+    }
+    return portConflictWorkerIds.get(worker.id());
   }
 
   WorkerState getWorker(int workerId) {

@@ -1,4 +1,4 @@
-/** The replicated log: SOFAJRaft on Tiller's transport and storage, and the recovery protocol. */
+/** The replicated log: drives the consensus core on this server's transport and storage. */
 @NullMarked
 package dev.tiller.server.consensus;
 
