@@ -122,3 +122,9 @@ such a job's counts by worker and apply the slots that changed.
 
 A preview runs the real scheduler. Once victims were reconciled in it too, it scheduled the whole queue and took up to 39 s.
 Its planner now answers only the previewed job.
+
+## A reservation that never ended
+
+Every task that ended on a reserved worker counted as progress, and progress renews a reservation. In simulator seed 1406430 a task kept
+restarting in place there, so a job that could never fit kept a small one waiting for good. Progress now means that the worker has fewer
+slots than at any time since the reservation began. That seed and three others with an empty slot pass since; their schedules may also have shifted.
