@@ -144,6 +144,61 @@ against the adapters; the order of `fdatasync`, rename and directory sync; Netty
 change of event loop; the kill timer, the parent-death signal and the end of a PID namespace. Also the cgroup files of both
 versions, the mapped high-water mark, the directory lock, the systemd units, and every use of the wall clock.
 
+## The check of version 0.2.0
+
+Consensus, membership, recovery, the reconciler and the worker protocol were rewritten, so the check was written again,
+with a new client, fault driver and checker. Real servers and three real workers run with TLS, each in its own network
+namespace, on one shared machine with a load average of 30 to 230 on 32 cores. It therefore judges no latency.
+
+| Part | Content |
+|---|---|
+| Clients | Puts, compare-and-set, scales, stops, repeated keys, chains of five `Tiller-After` writes in random order, creations and purges, lists, and reads on every server, also on removed ones. Two clients add and remove non-voters that never start |
+| Tasks | Each records its slot, its token and its last time alive every 25 ms. Services have leases of 5 to 40 s, rollouts and extra slots |
+| Server faults, one to three at a time, or one on all | SIGKILL, SIGTERM, SIGSTOP, a lost mark; cuts in one or both directions, packet loss; an empty, old, bit-flipped or replaced directory; transfers |
+| During those faults | Running voters and non-voters are added and removed, with reused ids, between one and six voters. A worker is cut off, paused, killed or drained, or its supervisor is paused or killed |
+| At the start or end of a run | The upgrade from `0d94a6b` under load, workers of that commit, `recover --survivors`, `recover --trust-disk`, a restore |
+
+The checks are those [above](#method) of registers, lists, tasks, isolated servers, fingerprints and recovery, and also the
+order of chains and the list of members. Each of 17 edits of a clean record raised the expected violation.
+
+| Commit | Runs | Faults | Changes of running members | Requests | Acknowledged writes | Tasks | Violations |
+|---|---|---|---|---|---|---|---|
+| `eed92eb` | 3 | 163 | 35 | 73,946 | 16,685 | 1,199 | Finding 16 |
+| `c28cd19` | 4 | 407 | 88 | 196,505 | 51,785 | 2,563 | Finding 18 |
+| `479019b` | 4 | 292 | 36 | 260,845 | 53,727 | 2,254 | 0 |
+| `7a34b0c` | 4 | 334 | 89 | 162,868 | 44,056 | 1,999 | 0 |
+| `5eb8a03` | 4 | 325 | 85 | 199,332 | 54,850 | 2,010 | 0 |
+
+Two reports came from the driver: it waited 60 s for a restore's documented hold of five minutes, and a paused server got
+SIGHUP when the driver's parent shell exited. One further run was abandoned: of three voters, one had lost its directory and one
+had rebooted, which needs `--trust-disk`. The driver now follows that advice.
+
+Nine directed schedules, which had all failed at `0d94a6b`, pass with the real CLI at `eed92eb` and `7a34b0c`: a job submitted again after a forced
+recovery; an id added again beside its removed process; an image with its bootstrap token; an old image of a cluster of one;
+concurrent membership changes (0 of 4,097 undone); a voter with an old membership; a wiped server whose peers were all
+replaced; two reboots and then the leader's crash; and a leader without inbound connections. The eighth relies on timing, and does not
+prove that the rebooted servers held an uncommitted floor.
+
+| # | Fault | Fix |
+|---|---|---|
+| 16 | **A slot ran twice.** `init-server` wrote a `max_lease` of 5 minutes whatever the cluster used. As the survivor of a cluster with leases of an hour, that server ended its hold after 300 s. A random run showed the reverse: a hold that outlasted the cluster's 20 s | `b1217ce`: added and restored servers get the cluster's value |
+| 17 | **Slots ran twice without end**, after a mistaken `recover --survivors` on one of five servers. A worker that was cut off from the other four for 10 s moved to the fork, and never returned | `c85fe65`: a survivor starts no epoch while it hears the former leader. A cut of 6 s still started it, so with `ffd6212` it exits. A cut that covers its start remains a limit |
+| 18 | A write that is acknowledged before the upgrade and repeated after it gets 400, not its first result. It applies once | None; the changelog states it |
+
+The three schedules of findings 16 and 17 failed before their fixes, and pass at `7a34b0c`.
+
+Not covered: separate machines, power losses, full disks, overload, the delays of F1, damaged records and false reports
+(P4, F2, F3), tokens, schedules, secrets, namespaces, containers and cgroups.
+
+**Changed fault tests.** Five checks had become looser since `0d94a6b`, and were tightened again: the benchmark excused every task
+of a scale-down while any slot was empty; the simulator skipped a check of P3 when job names differed; the recovery model had lost two bounds;
+`MembershipTest` ignored the reason of a refusal; and `RaftFrameFuzzTest` sent at most 3 bytes. These differences remain:
+
+- The model's optional large searches are gone from its test, and no test covers a listener that throws during apply.
+- `JobModel` compares specs through the product's own `PackedSpec.pack`.
+- `ProgressChecker` accepts an extra slot that the job needs, an outdated task whose budget is spent, and a schedule or dependent job that waits for an earlier child. The documents allow each.
+- The 0.4 s added in `LeaderChangeTest` equals the shortest election of the former model of the log.
+
 ## The review of `0b6f009`
 
 A model that did not write the commit read it, and ran its two directed tests with the checks that they guard removed.
