@@ -166,6 +166,9 @@ class CompactionTest {
 
       assertThat(fetch.get()).isTrue();
       cluster.assertConverged();
+      // The status is published once a tick.
+      long lastIndex = follower.listener.getLastIndex();
+      cluster.waitUntil("the status", () -> follower.log.getStatus().commitIndex() >= lastIndex);
       assertThat(follower.log.getStatus().snapshotIndex() == index).isEqualTo(!failsFetch);
       assertThat(listener.loadCount).hasValue(1);
     }
