@@ -42,6 +42,10 @@ diagnosis only.
 
 The worst start took 578 ms. There were three elections, and no other server was excluded, despite the load.
 
+**At full size the target is missed.** One run on a dedicated machine had a worst start of 18.4 s, and a p99 of 1.3 s from
+2 s into the worst fault. It had three elections, one for each fault, and no violation. Which fault caused the wait, and why,
+was not established.
+
 ## Two servers at once
 
 `two-server-loss` at a tenth of full size had a worst start of 3.3 s, against a target of 1.5 s. Requests were answered

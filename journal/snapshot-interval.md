@@ -24,8 +24,14 @@ separate, at 36 s.
 
 At full size the five servers write 57 MiB/s instead of 47, and a snapshot takes about 0.6 s. The wave's p99 and CPU are
 [within or near the spread of the previous release](consensus-driver.md#the-two-designs), measured together with other changes.
-`full-restart` was **not** measured on a quiet machine afterwards. A start of 1.5 s, a load of 1.5 s and a replay of 3 s are
-likely to miss the target of 5 s.
+
+One run each at full size, on a dedicated machine whose host was partly contended:
+
+| Scenario | Serving after start, s | Target | Leases expired |
+|---|---|---|---|
+| `full-restart` | 7.9 | 5 | 0 |
+| `follower-restart` | 4.2 | 2 | 0 |
+| `large-specs` | 18.0 | 5 | 0 |
 
 Two more changes shorten a restart, and neither was measured by itself. A server cancels the load of its own snapshot once
 a later one arrives. After a restart of a majority, servers fetch the newest stored snapshot instead of each replaying
