@@ -1,5 +1,11 @@
 package dev.tiller.cli.dev;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
+import java.util.List;
+import java.util.ArrayList;
+import java.net.SocketException;
+import java.net.DatagramSocket;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
@@ -20,21 +26,44 @@ public final class FreePorts {
   private static final int CANDIDATE_COUNT = 11_000;
   private static final int MAX_ATTEMPTS = 100;
 
+  private static final int BLOCK_SIZE = 20;
+
+  /**
+   * A block of TCP ports is reserved by holding the UDP port of its first number until this process
+   * ends. Otherwise two processes could choose the same ports before either has bound them.
+   */
+  private static final Queue<DatagramSocket> RESERVATIONS = new ConcurrentLinkedQueue<>();
+
   private FreePorts() {}
 
-  /** Returns the first of {@code portCount} consecutive ports that are free now. */
+  /** Returns the first of {@code portCount} consecutive ports that are free now, and reserves them. */
   public static int findBasePort(int portCount) throws IOException {
     int endPort = readFirstEphemeralPort();
     int startPort = Math.max(FIRST_UNPRIVILEGED_PORT, endPort - CANDIDATE_COUNT);
     for (int attempt = 0; attempt < MAX_ATTEMPTS && startPort + portCount < endPort; attempt++) {
       int basePort = ThreadLocalRandom.current().nextInt(startPort, endPort - portCount);
-      if (IntStream.range(basePort, basePort + portCount).allMatch(FreePorts::isFree)) {
+      basePort -= basePort % BLOCK_SIZE;
+      if (IntStream.range(basePort, basePort + portCount).allMatch(FreePorts::isFree) && tryReserve(basePort, portCount)) {
         return basePort;
       }
     }
     throw new IOException(
         "found no %d consecutive free ports below the ephemeral range, which starts at %d"
             .formatted(portCount, endPort));
+  }
+
+  private static boolean tryReserve(int basePort, int portCount) {
+    List<DatagramSocket> sockets = new ArrayList<>();
+    try {
+      for (int port = basePort; port < basePort + portCount; port += BLOCK_SIZE) {
+        sockets.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
+      }
+    } catch (SocketException _) {
+      sockets.forEach(DatagramSocket::close);
+      return false;
+    }
+    RESERVATIONS.addAll(sockets);
+    return true;
   }
 
   private static int readFirstEphemeralPort() throws IOException {
