@@ -1,18 +1,18 @@
 package dev.tiller.cli.dev;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
-import java.util.List;
-import java.util.ArrayList;
-import java.net.SocketException;
-import java.net.DatagramSocket;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.SocketException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
 import java.util.Scanner;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
@@ -36,14 +36,17 @@ public final class FreePorts {
 
   private FreePorts() {}
 
-  /** Returns the first of {@code portCount} consecutive ports that are free now, and reserves them. */
+  /**
+   * Returns the first of {@code portCount} consecutive ports that are free now, and reserves them.
+   */
   public static int findBasePort(int portCount) throws IOException {
     int endPort = readFirstEphemeralPort();
     int startPort = Math.max(FIRST_UNPRIVILEGED_PORT, endPort - CANDIDATE_COUNT);
     for (int attempt = 0; attempt < MAX_ATTEMPTS && startPort + portCount < endPort; attempt++) {
       int basePort = ThreadLocalRandom.current().nextInt(startPort, endPort - portCount);
       basePort -= basePort % BLOCK_SIZE;
-      if (IntStream.range(basePort, basePort + portCount).allMatch(FreePorts::isFree) && tryReserve(basePort, portCount)) {
+      if (IntStream.range(basePort, basePort + portCount).allMatch(FreePorts::isFree)
+          && tryReserve(basePort, portCount)) {
         return basePort;
       }
     }
