@@ -40,6 +40,10 @@ The replayer has a window of 4,096 unanswered requests, and blocks when it is fu
 and delay the other jobs inside the harness. A 429 also makes the Java client queue all its writes. So each condition
 has its own client, window and sending thread. They share the token, which is the harder case for the servers.
 
+That was not enough: the wave still waited for its window on the thread that replays the trace, so every condition's requests were late
+whenever the wave's were. Under `all` on ten machines the median delay was 4.0 s, and the probe measured the replayer. Now a request of the wave that finds
+its window full waits on a thread of its own.
+
 Readers use the JDK's HTTP client, because the Java client hides a 429 and the time of the first byte. The wave's jobs
 have no ports, so discovery would have scanned everything and returned nothing; the condition adds 20,000 targets.
 
@@ -63,6 +67,11 @@ if it also fits nowhere without the tasks of lower priority. Otherwise it still 
 
 **Drains.** One job can have hundreds of tasks on the drained racks, and moves them one at a time. `drain_excess_ms`
 allows 20 ms for each move of the job that has the most.
+
+`drain_ms` is infinite in `wave --with zone-loss,drain`, and neither the servers nor the figure are wrong. The two conditions leave 84% of the workers for
+85% of the CPU. In one run at `--scale 0.1 --rate 0.5 --seed 5`, 1,544 tasks had to move. 220 were left at 13 s, 203 at 29 s, just before the leases expired, and
+30 at 44 s, a second before the first drain was cancelled. Those 30 belonged to two jobs of priority 20. Each had an unavailable slot in every second from 13 to 44 s, so `max_unavailable: 1`
+forbade a move, as documented. Leaving such waits out of the figure was rejected: the drain did not finish, and this combination has no target.
 
 ## Link delay without netem
 
@@ -95,3 +104,34 @@ not check that capacity is accumulated for a large task behind small ones.
 
 `long-lease` at a twentieth of the size had no stopped task in two minutes without servers, and every job had its full
 count 20.1 s after it lost its workers.
+
+## Namespaces, the probe and real packet loss
+
+Shares are by namespace, so a condition that used the wave's token could not show them. Generated traces now give each
+condition a namespace and a token. That is a field of `configure`, because the traces of other programs may name conditions
+that are no valid namespace, or depend on jobs across them. Plain `wave` stays in `default`, so its figures remain comparable.
+
+The first `mixed-wave` left 8% of its slots empty, and a system job with a template was "running" with no task. We
+suspected the secrets key, and then our template. The benchmark's workers had never reported `capability.inputs`, so no
+benchmark had ever run a secret or a template.
+
+A rendered file's age could be measured by sending each version to the replayer, but `templates` has 8,000 files of 100 KB. A fleet
+sends only the highest task id in the file. Ids increase, so the file is stale from the first start of a higher id. That misses a
+file that is stale only by a removal; in a rollout a start follows each removal at once.
+
+For packet loss we considered a namespace and a veth pair for each server. Their addresses would not be loopback, so the HTTP API
+would use TLS, and the other three faults of the scenario would change too. Instead the whole run moves into one namespace, and nftables
+recognizes a server's sockets by their group id. Ports would not do, since a server also opens connections. The rule marks on output and
+drops on input, so the sender learns of a loss only as it would on a network.
+
+## What the benchmark itself cost
+
+Profiles of the replayer and the fleets at full size showed five faults. Only the first was timed again.
+
+| Fault | Its cost | Change |
+|---|---|---|
+| A fleet of `mixed-wave` keeps 2.3 GiB, above its collector's soft limit | 1.7 to 1.9 cores for each fleet; afterwards 0.4 to 1.0 | Local fleets get 1.25 MiB for each worker |
+| The fleets' and the client's threads faulted in their heaps | 8% of the fleets' threads | Both heaps are pre-touched. On a host with slow page faults that takes 85 s in `large-fleet` |
+| A blocked link was polled every 20 ms | 7% of the fleets' threads in `all` | 200 ms for a worker's link |
+| The agent counted a rendered file's bytes character by character, twice | 24% of the fleets' threads in `all` | Once, with the vectorized encoder |
+| `readers` listed workers with `namespace=*` | A third of its list loops got 400, so **earlier runs with `readers` or `all` had less load than documented** | The parameter is omitted, and a test counts failed reads |

@@ -46,6 +46,29 @@ A superseded task is left out only if it never started. Leaving out every task w
 hide an outage on exactly the hottest jobs. Even so, an exclusion can hide a wait, so the result reports
 the longest (`superseded_max_wait_ms`).
 
+## Extra slots and scale-ups on a starved machine
+
+`mixed-wave --scale 0.3` at `d0278e05` reported `needless_extra_slot` three times, without records. In the trace, each of the two jobs had just raised its count
+above a slot that could have been extra. `mixed-wave --scale 0.1 --rate 8 --duration 45` on four shared cores (start p50 46 s) gave records for three versions of the checker:
+
+| Checker | `needless_extra_slot` | `healthy_task_stopped` |
+|---|---|---|
+| Before | 58 | 7 |
+| An adopted slot does not count toward `max_surge` | 1 | 7 |
+| The next task's id also bounds the time of an order to stop | 1 | 0 |
+
+**An adopted slot with an outdated task still counted as extra.** The checker knew adoption only for a task of the current revision. Any other stays until the rollout
+reaches it, which was hidden while that took less than 5 s. Now a slot does not count if it is below the count of the version that placed the new extra task. That needs no margin.
+
+**A late stop looked like the stop of an adopted task.** The seven extra tasks stopped 1.1 to 1.8 s after a scale-up was acknowledged, and the margin is 1 s. It stays 1 s.
+But an order to stop precedes the placement of the slot's next task, and so the start of any task with a higher id. That puts all seven orders within the margin.
+
+`AvailabilityRulesTest` has both outcomes of each rule. In a doctored copy of the records, three of those tasks were stopped and replaced 5 s later, with the ids of that time,
+and one job got a second extra task. The checker reported all four.
+
+The remaining report is not resolved. A job with `max_surge: 1` was scaled from 15 to 9 during a rollout. Its extra slot 15 ran for 11.7 s more, and the new extra slot 9 started meanwhile.
+`SlotDecisions.stopExtraTasks` keeps such a slot while regular ones are unavailable, which would explain it; the leader's state was not recorded.
+
 ## Recognizing a preemption
 
 A worker is not told why it must stop a task, and the checker does not ask the servers. The first rule

@@ -43,7 +43,7 @@ that improved after the snapshot. A joining worker is matched against all classe
 later jobs until then, for at most 100 ms.
 
 The periodic search would hide a lost wake-up from any test that waits. So the simulator's `FairnessChecker` counts log
-entries: a blocked job that fits must be placed within three, and no later job may take that capacity. It found what my
+entries: a blocked job that fits must be placed within three (apart from those of bulk work that it waits for), and no later job may take that capacity. It found what my
 own tests had not:
 
 | Found | Cause |
@@ -52,6 +52,9 @@ own tests had not:
 | 1 of 8,000 | A new leader cannot know what improved before its term, so it repeats a search from an older snapshot. It trusted the repeat even if that was as old. |
 | 1 of 8,000 | A slot avoided a worker for failures of a revision that it no longer ran. |
 | 1 of 98,000 | A system job's reason was recorded one search before its refused slots were offered again. |
+| Seed 51056402 | A service became a system job while its slot 4 had a stopping task on worker 1. That task's exit made worker 4 usable for the job, but changed only worker 1, so a later job's plan could take worker 4 before the next pass. The end of such a task now queues the worker of the slot's index. |
+
+In that seed both tasks fitted, so the checker looked too strict. It was right: in `FairnessTest` the later task fills the worker, and the system job gets none.
 
 ## Holds in the log
 
@@ -128,3 +131,36 @@ Its planner now answers only the previewed job.
 Every task that ended on a reserved worker counted as progress, and progress renews a reservation. In simulator seed 1406430 a task kept
 restarting in place there, so a job that could never fit kept a small one waiting for good. Progress now means that the worker has fewer
 slots than at any time since the reservation began. That seed and three others with an empty slot pass since; their schedules may also have shifted.
+
+## Six seeds in which a task that fitted was not placed
+
+Each was replayed at `3d02ebf` with a print of every search, plan and offer. They had four causes, and one showed a fifth.
+Each has a case in `BlockedJobTest` that fails on that commit.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 1053400, 1197698, 7031199 | The leader's `matcher` thread was stalled. A worker with new attributes was withheld from the blocked jobs until its match. The timeout of 100 ms opened it to new jobs, but queued no offer | The leader matches a worker itself while that costs under 0.3 ms for a step. Beyond that the thread does, and its timeout queues the worker |
+| 1342771 | An evaluation lists the workers that a `distinct_hosts` job occupies. The job's task ended after that list was made but before the planner's snapshot, so the change counted as known | Missed changes count from the older of the two |
+| 1511536 | A job was quarantined during a task's `shutdown_delay`, which then never ended. A second job held that worker, and a third job's last attempt waited for the same capacity | The delay ends under quarantine too. `ProgressChecker` now requires that |
+| The same | Two slots that were not on their last attempt shared a request with two that were, and so avoided their worker. In the reverse order, a last attempt took the worker that it had just failed on | Last attempts are requested, and filled, after the other slots |
+| 1333566 | A reservation waited for services that never end, for as long as its job had waited: over a minute | See below |
+
+The notes on these seeds had said that most have a failed rollout. The rollout played no part in any of the six.
+The simulator's clusters are so small that they no longer reach the `matcher` thread; `BlockedJobTest` does, with 100 regexps.
+
+The reservation was the documented policy, so there was a choice:
+
+| Option | Verdict |
+|---|---|
+| A fixed limit | Not built. A large job would starve wherever services turn over more slowly than the limit |
+| Let batch tasks use the worker meanwhile | Not built. A later service would still wait for a day |
+| Grow the period with each overtaking | Not built. One service that starts in spare capacity would count as turnover |
+| **Grow it only up to the last time that a service left the worker** | Chosen. It applies only if the job cannot fit by the end of batch tasks alone |
+
+`FairnessTest` still passes with a service that ends every 100 s. Beside services that never end, a later job now waits at most 20 s.
+
+## The placer's structure
+
+The reconciler called the placer, which called the reconciler through the class that runs both. The reconciler now writes to `PlacementQueue`,
+and the `Placer` reads that and calls `GuardedReconciler`. Four fields of `WaitingJob` encoded its search; `SearchState` has three cases,
+and only `Searches` changes it. That showed one branch, for a plan that was rolled back, to be unreachable.

@@ -1,6 +1,6 @@
 # Sharing the leader among small changes and bulk work
 
-This replaces the pacing of large-jobs.md.
+This replaces the pacing of large-jobs.md. The fixed shares of each round have since given way to [shares by flow](leader-shares.md).
 
 ## Problem
 

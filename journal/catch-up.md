@@ -44,3 +44,28 @@ reload the damage. A source now sends only a state that a majority has confirmed
 review also found that a snapshot could store a state that was ahead of its log index.
 
 A restart of the whole cluster has no source, and still replays.
+
+## Overlapping the steps of a fetch
+
+On real machines a restart under the wave took 4.7 to 6.2 s. One such start, with the duration of each step logged:
+
+| Step | s |
+|---|---|
+| The JVM, the configuration and the files, until the peers are connected | 1.7 |
+| The source confirms and writes a snapshot | 0.9 |
+| 34 MB arrive, at 512 KiB for each round trip | 1.2 |
+| Parsing | 1.3 |
+| Replaying what committed meanwhile, and keeping up for 0.3 s | 1.2 |
+
+The start-up syncs and the epoch probe added nothing visible: from the first log line to service, 0.2.0 took 4.1 s and this
+version 3.5 and 3.6 s, in one run and two.
+
+- The source encodes on four threads while a peer is far behind. The run above already has this change.
+- A request yields four chunks. A source of 0.2.0 ignores the count and sends one.
+- The parser runs beside the transfer. It is fed bytes instead of reading a stream, because the simulator cannot block a thread.
+  The state is installed only once the file is verified and durable.
+- A fetch ends when the replay overtakes it. One had continued for 11 s after its server was serving.
+- The lag at which a fetch starts grows by one entry for each 32 KiB of content. Fetching the 600 MB of `large-specs` took
+  28 s until service, and replaying 19 s. The constant is an estimate from those two runs, and was [later lowered](restart-phases.md#changes).
+
+A fetch that transfers only the chunks that the receiver lacks would remove most of both. It is not built.

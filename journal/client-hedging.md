@@ -93,3 +93,67 @@ fell 7 s or more behind; in two cold runs, at load averages of 85 and 200, most 
 A profile of a client that was catching up showed 183 of 750 samples in Netty visiting every open stream
 whenever the socket crossed its 64 KiB water mark. A mark of 16 MiB left about 1 of 450. The cold start was
 no faster for it.
+
+## Ordered changes, slow servers and probes
+
+The rule above compares requests, and fails where there is nothing to compare. A job that changes often stays on one server,
+so a client with only that job never saw another server answer. A server that was slow, but answered, passed its
+readiness probe after 200 ms and got its full share back. `ClientFailoverTest` showed both, with the shipped client in the simulator:
+500 changes a second, five servers, and two followers faulty at once. Each cell is the slowest acknowledgement in ms, for one job and for 200.
+
+| Fault | Before | After |
+|---|---|---|
+| Killed | 3, 3 | 3, 3 |
+| Power loss, a pause, or no packet sent | 53 to 55, 20 to 21 | 35 to 36, 18 to 20 |
+| Cut off from the other servers only | 52, 22 | 35, 20 |
+| A stuck replica thread | 54, 52 | 35, 18 |
+| Sent packets delayed by 60 to 300 ms | 250, 94 | 35, 18 |
+| 10 to 30% of the sent packets lost | 86, 54 | 20, 18 |
+| A slow processor | 42, 38 | 44, 43 |
+| No packet received | 19, 20 | 36, 20 |
+
+After the leader's silent failure, the backlog was answered 24 to 30 ms after the new leader's first commit, and now 19 to 23 ms.
+35 ms is two hedge delays: the first hedge went to the other faulty server. These changes went in together.
+
+- **Probes compare servers without the leader.** A late request makes the client probe its server, and if that probe is late
+  too, all others. The server is avoided once its probe trails an answered one by the hedge delay and two round trips. This works during an election
+  and under overload, when no request is answered soon. With all servers at 300 ms and one paused, the slowest request fell from 908 ms to under 750.
+  Probing all servers at the first late request would save half a hedge delay, but makes each CLI open five connections whenever the cluster is slow.
+- **One rule moves requests.** A call is sent again whenever it has no attempt on a server that the client trusts. Successors
+  follow only then, or when their predecessor's hedge has evidence or has won; before, each hedge took up to 128 along.
+- **A server returns after four prompt probes**, and its share then rises over 2 s. Two servers that stayed slow for 10 s got no request.
+- **Evidence is kept for each flow**: reads, and the writes to each namespace. The leader serves reads first, so under overload an answered read had
+  "overtaken" every write.
+
+On real machines (`wave`, two followers faulty, round trips of 1.8 ms, one run at the first of these commits), the slowest acknowledgement was
+104 ms with 100 ms of delay, 85 with 15% loss, 114 when cut off, 83 when cut off from the servers only, and 109 after a power loss.
+Without a fault it was 67 ms.
+
+### A wrong guess: 80 ms is late under any load
+
+The first version avoided a server whose probe was 80 ms late, and moved all its requests. On real machines under overload, with
+latencies of 600 ms and collections of 60 ms, that made 63,393 hedges for 600,000 changes: exactly the budget. Two servers
+had almost no refusals and three had 6,000 each, so two seem to have been avoided for most of the run. Two tests reproduce it.
+
+| Case, at 2,000 requests a second | Hedges, first version | Now |
+|---|---|---|
+| All servers take 600 ms, and one after another pauses for 150 ms | 3,253 | Under 50 |
+| The servers take 200 to 800 ms | 2,110 | Under 100 |
+
+A delay below a third of the cluster's latency now avoids no server. A request stays on an avoided server until it is as old as a typical
+answer, since its copy would join the end of the same queue. And a server that still answers is compared with its own recent latency too. That
+last rule came from the simulator: a saturated leader answers its own clients later than the followers do, which had caused 1,239 hedges in 2 s.
+
+That was not enough. The next run on real machines still had 39,719 hedges for 300,000 changes, and the simulator had none, also with collections.
+Counting resends by cause, on overloaded processes of one machine, showed 3,800 hedges of requests that had waited about twice the smoothed latency, on servers
+that had been silent for 80 ms. Overloaded servers answer in bursts, and the smoothed latency remembers only the last eight answers. The hedges that won
+got 21 servers avoided, and with 21 verdicts of probes moved 15,000 more requests. So a second average now spans 0.5 s, which an election's backlog hardly raises.
+While it exceeds 40 ms, a request whose server has since passed a probe is hedged only after eight times the excess. In a test in which
+one server after another takes 900 ms and the rest 150, hedges fell from 2,038 to under 100. The cost: under overload, a server that is cut off from the others only
+holds its requests until it says that it is unavailable, or for that longer delay.
+
+### A registry's 503
+
+A 503 meant "this server is unavailable", so one submission with a failing registry made the client avoid every server. It also
+retried until its timeout, when a lookup was in flight, and so reported an unknown outcome for a write that nothing had accepted. The problem document now names the field
+`image`. Such a call backs off by itself, is not hedged again, and ends as refused once less time is left than 1.5 lookups took.

@@ -74,3 +74,17 @@ does not give. Training in the background at first start would run a second clus
 host unasked, and training before each start would add a minute to an outage after a Java upgrade. So
 it is one step of the installation, `tiller train`, and a server works without it. The rehearsal stays,
 because a follower does not initialize the controller's classes.
+
+## Whether the rehearsal still pays
+
+With the trained cache, on real machines, the same seed and a leader that is killed in second 15. One run each, in ms.
+
+| Rehearsal | Second 0: p50, p99 | Second 15: p50, p99, max |
+|---|---|---|
+| On | 14, 48 | 44, 215, 261 |
+| Off | 14, 44 | 142, 335, 414 |
+
+The cache alone covers the start of a wave. A new leader's first second was three times as slow at the median without the
+rehearsal, so it stays. The evidence is weak: a later run with the rehearsal had a maximum of 510 ms.
+With the cache, the library preloader still takes 0.17 CPU-s off the main thread of a starting server (one run), so it stays too.
+The warm-up code of the client, the CLI and the benchmark was not measured again.

@@ -74,6 +74,15 @@ election took one term. `ElectionTest` asserts these bounds.
 992 ms, because a heartbeat that was still in transit restored the follower's trust. Real servers have two connections, so
 the same race exists there. A closed connection now outweighs that leader's messages for two heartbeat intervals.
 
+## A server that was added again never caught up
+
+Simulator seed 22305167, one in 240,000, removed a server and added it again within one term. The addition hung, and every later change of
+the membership waited behind it. A follower answers with the highest replication session that it has seen in the term, and the leader's new
+replication started again at 1, so it ignored every answer while the server did not count as silent either. Session numbers now increase throughout
+a term. That also keeps a delayed answer to the earlier replication from counting for the new one. The first guess, that a removed server
+stops following, was wrong: printing the leader's view showed fresh answers with a match index of 0. The seed reached this case through a
+fault of the simulated operator, which kept repeating an addition from before a forced recovery beside the removal; it no longer does, and `MembershipTest` has the case.
+
 ## Rejected
 
 Followers could learn of a commit from each other's acknowledgements, half a round trip earlier. But a follower would then

@@ -56,3 +56,14 @@ overrides the budget. The intervals have been the same since `2d9b5f2`, and no o
 
 One gap remains: until a full pass, a server can act on a primary record that changed in place. Hashing the records that each
 decision reads would close it, and was not built ([simulator](simulator.md#not-covered)).
+
+## A reload that waited for ever
+
+Seed 1336117 was first put down to two voters that disagree. It had three. Server 1 had diverged, and waited for a snapshot. Server 2 had set a corrupt disk aside
+without a restart, and asked the leader for a snapshot no older than its state in memory. A new snapshot needs a majority's confirmation, which
+only server 2 could have completed, by applying entries again. An intact state needs no such snapshot: the leader's stored one is a base for the log, and
+the replay skips what the state has. That change alone makes the seed pass at `3d02ebf`.
+
+Two voters that really disagree did stop, with "no leader has applied its requests". They now say which servers differ, and what to do. The advice names a restart
+first, which rebuilds the state from a confirmed snapshot and loses nothing, and `cluster recover` only after that. Restarting by themselves was rejected: a divergence
+that repeats would restart both servers for ever. `DivergenceTest` follows both pieces of advice.

@@ -60,4 +60,4 @@ sequence of the last change of epoch or members, orders histories. A worker move
 a higher generation and the worker has had no grant for five seconds. So a mistaken `cluster recover` on one server takes
 no worker from four healthy ones.
 
-**Limit.** The position lives in the agent's memory. An agent that restarts follows the first gateway that grants it.
+In version 0.2.0 the position lived only in the agent's memory. It is now [stored](former-majority.md#the-workers-history).

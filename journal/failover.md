@@ -91,3 +91,11 @@ worst start was 1.2 and 1.5 s in one run on each of two machines.
 
 Starting an election through JRaft's `TimeoutNow` when the connection closes skips the pre-vote, and
 needed extra terms in 9 of 15 trials.
+
+## The status after a transfer
+
+A follower acknowledged a transfer as soon as it knew the new leader, but published that leader only with its next periodic status. So the next read could name the former
+leader, which `ServerLifecycleTest` showed intermittently, and at once with six transfers between the other two servers.
+
+The follower now changes the leader in its published status first. Broadcasting a whole status at that point was the other option, and was not built: it would also move
+the status timer and send attestations. Another server can still name the former leader until the new one's status reaches it.

@@ -107,3 +107,45 @@ Removing the smaller steps may have been a mistake on some hosts. On the shared 
 
 So it is no regression against 1c4bd55, and the runs are too few to rank the two settings. On an idle host the default steps gave 5.1 to 5.5 s and the small
 ones 4.7 to 5.1 s. A step size in between, tested with `quorum-loss` and `large-fleet` too, is the next experiment.
+
+## A young generation that grows with the heap
+
+The runs of this section had 24 cores of a virtual machine whose other eight ran builds, and whose host withheld 2 to 9% of the CPU. They are single runs, and rank only large differences.
+
+Two causes made pauses long. In the wave, a young collection took 5 to 9 ms, but 25 to 40 when it copied into pages that had never been touched.
+In `mixed-wave`, G1 marked every five seconds, and its mixed collections took 41 to 81 ms at the median. Each scans the cards that point into its regions, and in a persistent trie those are everywhere.
+
+| Servers' heap | Fleets' soft limit | Workload | Start p50, p99, ms |
+|---|---|---|---|
+| Young 96 MiB | 2 GiB | 2,000 changes/s of the wave | 6.2, 29 |
+| Young 800 MiB of 2 GiB | | | 5.7, 43; pauses of 55 to 110 |
+| The same, pre-touched | | | 5.6, 18.8; pauses of about 15 |
+| Young 96 MiB | 2 GiB | `mixed-wave` | 140, 575 |
+| The same in 2.4 GiB, pre-touched, with a pause goal of 8 ms and 64 mixed collections | 5 GiB | | 177, 3,267; mixed pauses still took 52 to 71 |
+| Generational Shenandoah, pre-touched, without the trained cache | 6 GiB | | 76, 551; RSS 4.6 GiB |
+| Young 768 MiB of 2.5 GiB, pre-touched | 8 GiB | | 20, 136 |
+
+A young generation of 96 MiB promoted about 22 MiB, and one of 560 about 75. So the larger one pauses a sixth as often, and fills the old generation little more than half as fast.
+The rows of `mixed-wave` do not separate that gain from the fleets', whose collectors had taken 3.6 cores, and now took 0.8.
+
+| Way to get such a heap | Verdict |
+|---|---|
+| `-Xms2500m` | Fails with a user's smaller `-Xmx`, and a small cluster would take the memory too |
+| `-XX:+AlwaysPreTouch` | Adds 0.7 to 2.1 s to a start, and touches later growth inside a pause |
+| **`HeapSizer` raises `MinHeapFreeRatio` while young collections are frequent, and a thread populates the new pages with `madvise`** | Chosen. It replaces `HeapGrowthLimit`. The young generation is 28% of the heap |
+
+With it, the wave's heap is about 2 GiB. A server has 14 to 21 pauses a minute, of 12 to 20 ms for a young collection and about 30 for a mixed one.
+In [three alternate runs](one-machine-runs.md#a-second-series) of `leader-kill`, p99 fell from 44, 30 and 29 ms to 32, 26 and 24, together with changes to the failover. **The RSS doubled**, from 1.2 to 2.5 GiB.
+
+Each connection's chunk ids moved into primitive arrays (`ChunkIndex`), which removes 1.15 million objects from a server in `mixed-wave`.
+I expected those references to be the cause of the slow mixed collections. They were not: no pause got measurably shorter.
+
+Not kept: `G1OldCSetRegionThresholdPercent=2` gave 12 to 18 mixed pauses a minute in the wave, each as long as before, and `G1MixedGCLiveThresholdPercent=65` showed no gain.
+`G1HeapWastePercent=12` and a heap that is a third larger together left two such pauses. A run with one survivor age lost a third of its CPU to the host, and says nothing.
+
+### What it costs, and what remains
+
+- **Fresh memory can be very slow.** On the same virtual machine, whose host takes back free pages, the pause in which the heap grew took 106 to 308 ms. A server that restarted in `mixed-wave`
+  took 8 s to fill its new young generation, beside a busy prefaulting thread, and served after 17.8 s. That thread then started at the low end of the heap, while G1 takes young regions from the high end. It now starts there too, which was not measured.
+  On a host that keeps the guest's memory, restarts got no slower.
+- `mixed-wave` still marks every 6 to 12 s in a heap of 2.3 GiB, and the leader pauses for 1.3% of the time. That alone keeps its p99 above the length of a pause.

@@ -1,5 +1,7 @@
 # Leaving a paused gateway
 
+[Redundant paths](redundant-paths.md) later added further standbys, which deliver assignments too, and changed the delays of their replacement.
+
 ## Problem
 
 Each of five servers is the gateway of a fifth of the workers. A killed server closes its connections, but a

@@ -199,6 +199,48 @@ of a scale-down while any slot was empty; the simulator skipped a check of P3 wh
 - `ProgressChecker` accepts an extra slot that the job needs, an outdated task whose budget is spent, and a schedule or dependent job that waits for an earlier child. The documents allow each.
 - The 0.4 s added in `LeaderChangeTest` equals the shortest election of the former model of the log.
 
+## The check of version 0.3.0
+
+The client, fault driver and checker were written a third time. Five real servers and three real workers run with TLS, each in its own network namespace.
+They share four cores of a machine with a load average of 60 to 90 on 32 cores, and the servers use only the first compiler tier. The check judges no latency.
+22 client threads use two namespaces, with equal job names and a token each. A third namespace is deleted and created again every few seconds.
+
+| Target | Faults |
+|---|---|
+| One or two servers, mostly with the leader | SIGKILL, SIGTERM, SIGSTOP, a lost mark; cuts in one or both directions, 20% loss; an empty, old or bit-flipped directory; a transfer |
+| Three or five servers | SIGKILL, SIGSTOP or cuts; SIGKILL of all five with the loss of every mark |
+| A bare majority | Two servers miss 4 s of writes. They then reach only a third, whose disk is empty or old |
+| At the same time, a worker | Cuts; a drain; SIGKILL or SIGSTOP of the agent or the supervisor |
+
+| Promise | Check |
+|---|---|
+| P1 | Ten jobs with skewed traffic are registers. A version has one value, versions follow real time, and every server ends with the last. Repeats return the first result. A refused write never appears, and one that ended with 504 overtakes no later write |
+| Ordered writes | Chains of five `Tiller-After` writes go to random servers in random order. Each success has a higher version than its predecessor |
+| P2 | Reads, compare-and-set and lists are linearizable |
+| P3 | No two tasks of a slot overlap, also across rollouts, extra slots, purges and changes between `service` and `system`. Ids increase, and no task starts twice. A cut-off task is gone within its lease and 0.2 s |
+| P4, F2 | Only this part: an invalid item, an absent job or a repeated delete fails no other item of its batch. `cluster repairs` stays empty |
+| P5, F3 | Nothing succeeds without a quorum, or on a cut-off server. An unchanged service loses a task only in an outage or a fault of its worker. Fingerprints are equal |
+| F1 | Only progress: every batch job completes, and all servers and workers return within 150 s. The running tasks are exactly the live processes |
+| Namespaces | A token gets 403 in another namespace, and 401 once its own is deleted. The successor of a namespace sees none of its tasks or events |
+
+| Commit | Faults | Outages | Requests | Acknowledged writes | Ordered successes | Tasks | Tasks with an expired lease | Violations |
+|---|---|---|---|---|---|---|---|---|
+| `ab21b50c` | 122 | 11 | 162,632 | 44,339 | 12,360 | 1,118 | 159 | 0 |
+| `8c101d7c` | 105 | 8 | 171,220 | 40,860 | 11,810 | 1,148 | 102 | 0 |
+| `bde30c39` | 107 | 7 | 169,982 | 46,244 | 13,473 | 1,172 | 97 | 0 |
+| `5ef1630d` | 88 | 6 | 151,194 | 43,036 | 12,279 | 1,057 | 53 | 0 |
+
+Each of 25 edits of the first record raised the expected violation. A trial run before these showed two errors of the client: it misread the list of events, and did not expect
+400 for scaling a system job. Tasks record their time every 50 ms, so a shorter overlap can escape. Only four writes were seen to apply after a 504.
+
+Not covered: separate machines, power losses, full disks, overload, the delays of F1, damaged records and false reports, changes of the membership, forced recovery, restores,
+the upgrade from 0.2.0, the Java client, preemption, schedules, secrets, volumes, containers and cgroups.
+
+| # | Found by | Fault | Fix |
+|---|---|---|---|
+| 19 | Reviewing `7904df19` | A new namespace still saw the deletion of its predecessor's job. The test for that compared a run id with a sequence, but a run id also includes the last task id, so it held only in a cluster with few tasks | `ab21b50c`. A job that is created in the same entry as the new namespace still counts as its own |
+| 20 | Reviewing `55adf945` | A worker stayed [reserved for a job that could no longer use it](simulator.md) | `aa55aaba` |
+
 ## The review of `0b6f009`
 
 A model that did not write the commit read it, and ran its two directed tests with the checks that they guard removed.

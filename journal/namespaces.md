@@ -39,4 +39,9 @@ The controller decides the command, compares the usage before and after, and rol
 The usage is a derived record. It is in no digest and no invariant, so a stale one cannot reject an entry. It is compared only as a
 difference, so a stale one cannot refuse a stop, a scale-down or an update of equal size. The scrubber sums the usage of the jobs that changed, and rebuilds
 the record if the two differ, within about 3 s. Until then, growth may be refused or admitted wrongly. Recounting before each refusal would close
-half of that gap, but lets any client make the leader visit every job. Deleting a namespace does read the jobs themselves.
+half of that gap, but lets any client make the leader visit every job. Deleting a namespace reads an index of its visible jobs, not the count.
+
+## The leader checks a secret's namespace too
+
+The leader compared a command's token with its namespace only for jobs. A token that loses a deleted namespace but has another stays valid,
+so a secret write that a lagging server had admitted could apply in the successor of that name. `TokenRemovalTest` shows it.

@@ -54,3 +54,8 @@ program that repeats its own key after a restart would otherwise get a 400.
 
 A generation of records ended at 200,000 keys, which is 10 s at 20,000 changes a second, and less than a client's timeout of 15 s.
 It now lasts 30 s at least, up to 1,000,000 keys.
+
+## Under overload
+
+The rules of the client above have since changed: successors follow a hedge only with evidence, and fewer than 128 are in flight
+while the leader is overloaded. See [the client's window](client-window.md).

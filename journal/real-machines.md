@@ -4,7 +4,99 @@
 
 On one machine all servers share a clock, a disk cache and loopback, so no run there loses an unsynced write or pays for
 a round trip. And one `chaos` run takes three minutes, so rare failures need many machines at once.
-[docs/performance.md](../docs/performance.md#on-many-machines) has the method. Every run here predates the consensus core of version 0.2.0.
+[docs/performance.md](../docs/performance.md#on-many-machines) has the method. The next section is about version 0.3.0. Every run after it predates the consensus core of version 0.2.0.
+
+## Ten machines, from 0.2.0 to 0.3.0
+
+### Method
+
+Four sets of ten machines, A to D, ran at once, each with five servers, a replayer and four fleet hosts. Sets differ by more than most
+changes gain: the wave's p50 was about 10 ms on C and 14 on D. So figures compare only within a set, and even there the leader's
+machine decides: two waves on C, of nearly the same code, had p99 51 and 37. Unless a row says otherwise it is **one run**, and a difference below a third is noise.
+Times are in ms, as p50/p99/max where there are three.
+
+A run with its setup takes two minutes, and training a build's cache one more. So `--duration` extends the wave over several faults,
+and `external_faults` reports each. That also shows what single faults hide: each fault meets a cluster that the previous one has just left.
+
+The machines have no `netem`. A program on a TUN device delays or drops a server's outgoing packets, and nftables drops the incoming ones. With it,
+0.2.0 gave maxima of 587, 758, 2,530 and 3,357 for the first four faults below, against 534, 828, 3,422 and 3,753 measured
+earlier with faults from outside the machines. Workers and the client come from the benchmark's build, so servers of 0.2.0 ran with those of
+`855cae36` or shortly before, which predate the changes below.
+
+### Each change under faults
+
+The wave's maximum. The faults lasted 12 to 15 s. "Cut off" is the leader and a follower, from everyone; "split" is the same, from the other servers only.
+
+| Build | Set | Power loss | Delay | Loss | Cut off | Split |
+|---|---|---|---|---|---|---|
+| 0.2.0 | D | 587 | 758 | 2,530 | 3,357 | 7,307 |
+| `855cae36`, before the changes | C | 528 | 756 | 3,181 | 3,947 | 6,535 |
+| The health table and the pre-vote on the first silence | B | 489 | 416 | 92 | 428 | 7,077 |
+| and stalled links count as lossy | B | 462 | 388 | 227 | 3,579 | 6,542 |
+| and three gateways, which all send (`36be88fe`) | D | 597 | 404 | 117 | 1,676 | 5,506 |
+| The same, but standbys send only a version (not kept) | D | 1,263 | 895 | 564 | 1,593 | 6,023 |
+| All send, with the new client and the new leader's backlog first (`738eb98b`) | A | 415 | 446 | 2,142 | 400 | 4,295 |
+
+- The health table removed the faults that the servers themselves had not noticed: the lossy leader is now replaced. The 428 of its first run was probably luck in
+  which two servers were cut off, since workers still had two gateways.
+- With three gateways the 1,676 of "cut off" was the client's: the slowest acknowledgement was 1,682. With the new client it was 364.
+- "Split" follows "cut off" by 12 s, and its slowest starts were on a few workers whose changes had been acknowledged within 50 ms. So those workers
+  evidently had not yet replaced the connections that the previous fault had cost them.
+- Two faulty followers, with the new client and two gateways (B): 627 delayed, 2,435 lossy and 3,550 cut off, although no acknowledgement
+  took over 114. With three gateways (`738eb98b`, D): 158, 149 and 166.
+
+### Each change under load
+
+| Change | Set | Workload | Before | After |
+|---|---|---|---|---|
+| From 0.2.0 to `96bcddb4`, with no work on speed (profiled) | A | `throughput`, changes/s | 4,632 | 5,685 |
+| The client's send window and retry budget | A | `throughput`, changes/s; retries | 5,685; 518,697 | 6,442; 14,153 |
+| The same, with its shorter pipeline, on later servers | D | `throughput` for 30 s | 4,819; 305,473 | 5,708; 5,067 |
+| Fewer cache misses, and entries encoded beside the leader's thread | A | `throughput` | 5,685 | 8,260 |
+| The same | B | `mixed-wave` | 46/190/362 | 38/165/432 |
+| Planning on the follower that takes the change | C | `wave` | 10.0/36/100 | 8.7/32/70 |
+| A young generation of 1 GiB (not kept) | C | `wave` | 9.9/37/106 | 9.6/58/132, with pauses of 52 to 77 at the median |
+| ZGC, with a cache trained under it (not kept) | C | `wave` | 9.9/37/106 | 10.3/161/439 |
+| No rehearsal of changes in the warm-up (not kept) | B | The leader is killed: max; serving | 261; 4.8 s | 414; 6.0 s |
+| One share of the leader for each flow | B, then C | `wave --with flood` | 1,056/12,792/35,306 | 27/116/426 |
+| Instead, 16 write permits for the flood (an experiment) | B | `wave --with flood` | 1,056/12,792/35,306 | 19/97/319, with a third of the flood's writes of the row above |
+
+In every profile of `throughput` and `mixed-wave` the leader's replica thread used 66 to 85% of a core, and its collector about 40% more. At three times the rate,
+`mixed-wave` saturated at 2,212 changes/s before the changes (B). The first three runs of `flood` had medians of 3 to 9 s and are void: see below.
+
+### What the runs found
+
+- **Healthy tasks stopped, with no fault.** While the setup started 250,000 tasks with large specs, leases expired: 1,603 tasks in `large-specs` at `72a09bc9`, and 599 in
+  `mixed-wave` at `738eb98b`. In both, the reported worker's tasks stopped 16.4 s after its first one had started, so it got no grant during the whole burst. The first guess was
+  the fleet hosts, which ran 2,000 workers on two threads; but only some 20 to 50 workers were affected.
+- **A false violation.** `mixed-wave` reported 4 `unexpected_task`, and 3,267 when overloaded. In the three that were traced, each was an extra task of a job that was purged and submitted again
+  within 100 ms. Versions start again after a purge, and the checker took the new job's state of the same version. It now matches the revision too (`5315a1d6`).
+- **`flood` measured the replayer.** Its 3,900 connections of the JDK's HTTP client took all eight cores for their handshakes, and stalled the wave's client in the same process (`069a22bf`).
+- **A fault that was not in force.** The first run with delay and loss showed no effect of either on 0.2.0. The TUN device was down. Only the known figures of that version exposed it, so run a fault
+  on a build that it must hurt before trusting a good result.
+
+### Later runs, with faults from outside the machines
+
+Five more sets, one run each. The network between the machines caused the faults, and a power loss dropped unsynced writes. Ten pings a second from the replayer and from
+one server showed that each fault was in force, and the logs that it hit the leader. None of the runs that finished had a violation. The maximum of each fault:
+
+| Build | Workload | Power loss | Delay | Loss | Cut off | Split | Serving after the restart |
+|---|---|---|---|---|---|---|---|
+| `681e731a` | `wave` | 468 | 487 | 170 | 498 | 596 | 3.7 s |
+| `ee8a2784` | `wave` | 375 | 437 | 1,091 | 462 | 510 | 5.4 s |
+| `ee8a2784` | `mixed-wave` | 3,895 | 7,121 | 314 | 1,411 | 1,026 | 9.5 s |
+
+- **Split.** It again followed "cut off" by 12 s, and fell from 4,295 to under 600 now that workers replace lost connections within that time (`8a33957b`).
+- **Loss still has an outlier.** The three slowest starts were of one change, scheduled in the fault's first second and acknowledged after 38 ms. They started at the same moment through three
+  different gateways, so the wait was probably before the placement and not on the path to the workers. [Late evaluations](late-evaluations.md) has the likely cause.
+- **`mixed-wave` has little spare capacity.** Under the delay its median was 910, and acknowledgements were as slow as starts. The leader changed once more just after that fault had ended.
+- **No lease expired in a setup** of `mixed-wave` (twice) or `large-specs` (once), since grants no longer wait behind launches (`08efd8e3`).
+- **Overlaps in the simulated fleet.** Two earlier runs with expired leases also had `slot_overlap`. A simulated worker ends its tasks on a thread that it shares with hundreds of agents, and
+  `SimulatedRuntime.armWatchdog` does nothing, so a thread that is later than the lease's margin records a late stop. A real supervisor is a process apart from its agent, and arms a kill timer.
+  That fits an artifact of the fleet, but the overlaps did not recur, so it is unproven. The checker still reports them.
+- **`all --weight 20` finishes**, without an unrequested election or an unexplained stop, against 8 and 332 at `738eb98b`. The probe's p99 fell from 26 to 6.9 s, and the replayer's own send delay had a p99 of 6.8 s.
+  A profiled run at `681e731a` replaced its leader as a slow processor, and was ended before it had a result: `large-jobs` alone takes about three minutes.
+- **A Flight Recorder flag at the start disables the trained cache**, so profiled runs do not compare with others.
 
 ## Earlier runs
 

@@ -16,4 +16,4 @@ Its gateway would also have sent the snapshot's assignments to a revoked worker 
 | **Store the remaining tokens' hashes before acting on a revocation** | One synced write for each revocation, and none otherwise |
 
 Until a read barrier has passed once, the server treats a token that this file lacks as unknown (503), reports its counts as null and its
-state's metrics as NaN, and sends no assignments. If the file cannot be written, the server exits instead of publishing the revocation.
+state's metrics as NaN, and sends no assignments. If the file cannot be written, it is [truncated](copied-files-and-full-disks.md#a-revocation-on-a-full-disk).

@@ -43,4 +43,4 @@ left as it was, so an agent that restarts finds the same difference.
 
 That made a relative of an earlier fault visible: six restarts pushed the previous release out of the history. A restart no longer counts as a release.
 
-**Not measured:** the input thread's cost with thousands of distinct templates.
+Later entries bound [the memory of rendered inputs](rendered-inputs.md), and decide [which addresses are listed](listed-addresses.md).

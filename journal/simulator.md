@@ -199,18 +199,105 @@ cut history, one of them P3 (1372936). Commit `9d05cb5` addresses them, and none
 
 | Seeds at `9ca8ec1` | Failure | State |
 |---|---|---|
-| 1286755, 1333566, 1511536; after a cut 1128138, 1133616, 1173186, 1384304, 1406430, 1460994, 1462450 | A slot stays empty although it fits | Not diagnosed. Most have a failed rollout |
-| 1053400, 1197698, 1342771, 1417001 | A job stays blocked for more than three entries although it fits | Not diagnosed |
-| 1259488 | A lease lapses | A leader with up to 2 s of jitter is reported as slow and stalled, but not replaced in time |
-| 1101327, 1321162 | A lease lapses | Two faulty servers of five, and no working leader for 3 to 7 s. A guess: an election can go to a server whose replica thread is stuck, since a small backlog does not rank it last |
+| 1286755, 1333566, 1511536; after a cut 1128138, 1133616, 1173186, 1384304, 1406430, 1460994, 1462450 | A slot stays empty although it fits | [Fixed](blocked-jobs.md#six-seeds-in-which-a-task-that-fitted-was-not-placed) for 1333566 and 1511536; the others were not replayed |
+| 1053400, 1197698, 1342771, 1417001 | A job stays blocked for more than three entries although it fits | [Fixed](blocked-jobs.md#six-seeds-in-which-a-task-that-fitted-was-not-placed); 1417001 was not replayed |
+| 1259488 | A lease lapses | Fixed; see [replacing a faulty leader](leader-replacement.md) |
+| 1101327, 1321162 | A lease lapses | Fixed; see [replacing a faulty leader](leader-replacement.md) |
 | 1103383, 1423021 | A server refuses to start, because its log names another server with its id at another address | Fixed: the check now compares incarnations |
-| 1150680 | A server that was added again is not a member | Not diagnosed |
-| 1336117 | A diverged server never reloads | It is one of two voters, so no majority confirms either state |
+| 1150680 | A server that was added again is not a member | Fixed: [a late removal](delayed-messages.md#age-in-time) |
+| 1336117 | A diverged server never reloads | Fixed: [a deadlock with a second server](damaged-state.md#a-reload-that-waited-for-ever) |
 | 1001393 | A task beyond the count stays, after injected damage | A later commit addresses it |
 | 1484874 | A job does not settle in 120 s | Its slots are still using up their attempts |
 
 In both stalls of the core (117770 and 368352), a voter's directory seems to have been replaced while another was recovering.
 Three or four voters do not tolerate that, so the schedule should not expect progress there.
+
+### New seeds for 0.3.0
+
+120,000 seeds at "Keep bulk work's capacity, and place every task that fits" had 2 failures, and 240,000 at "Keep room for the system tasks of a worker that joins" had 8.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 10801591 | A leader's wall clock was 70 s ahead. Its correction lapsed when the peers fell silent, it passed a drain's deadline, and the entry committed later | Without a majority, a clock that is ahead yields to the last confirmed time |
+| 21405636 | The wall clock stepped back between a decision and the sealing of its entry, whose time the checker reads | An entry's time is not before its decisions |
+| 21607774 | The searches for a rebalance and for an update cancelled each other, 2.7 million times in 120 s | An update uses the rebalance's search |
+| 20103190, 21204400; probably 20702921 and 22305205 | A task that a scale-down removed became an extra slot for a waiting move, but was not marked as one | It is marked |
+| 21500939 | A new [claim](capacity-claims.md#what-the-first-version-missed) let a later job go first | See there |
+| 10804817 | A lease lapsed, before the fixes of lateness | Not diagnosed |
+| 22305167 | A server that was removed and added again in one term never caught up | [Session numbers increase throughout a term](consensus-core.md#a-server-that-was-added-again-never-caught-up) |
+
+The first two tests for 21607774 passed without its fix: any write in the pass starts the rebalance's search last, and so ends the loop.
+
+504,000 seeds from 30,000,000, before the work on speed, had two failures:
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 30800839 | A follower's wall clock stepped 25 hours ahead, and it was elected while one of three voters was silent. It had confirmed no time, because only leaders did, and set a drain's deadline a day late. The checker then also took the system task on that worker for a stuck rollout | Every server confirms its time. An exemption for that task in the checker was removed again, because it would have hidden this fault |
+| 30024502 | The test's fault: two jobs that always fail shared one core, and their attempts, one after another, took 125 s. The core was never idle. Seed 1484874 looks the same | The time in which such attempts run in turn does not count towards the 120 s, up to 120 s more, and for those jobs only. A job that is stuck still fails |
+
+Seeds 51057606 (at `681e731a`) and 52098545 (at `8dbf5d47`) had one cause. `WorkerWatcher` ran once at the start of a round, but users' commands are decided between the round's passes.
+
+| Case | What happened | Fix |
+|---|---|---|
+| 51057606 | A drain was cancelled after its deadline. The next pass still had the flag `EVICTED`, and stopped a healthy task as `REBALANCED` | The watcher runs after each step that changes a worker |
+| 52098545 | A drain began and ended in one round. The watcher saw no difference, but a pass in between had dropped the worker's slot from a system job. The restore and the failed slot played no part | The same |
+| Found by reading | The watcher invalidates about 830 slots in a round. A pass ahead of its backlog counted tasks on disconnected workers as available, and exceeded the budget | During a backlog, an active job with an older table defers its stops and its rollout's status. Starts go on |
+| Found by reading | A renewal and a disconnection between two rounds left the status equal, and the slot silent | Any new record of a worker that is not ready invalidates its slots |
+
+Emptying the backlog before each pass was rejected as an unbounded step, and postponing the whole pass because it would delay restarts. An extra slot can still start
+on an outdated flag during a backlog; the deferred pass stops it. Both seeds take another path with the fix, so the evidence is `WorkerChangeTest` and one case of `ExtraSlotTest`, which failed before it.
+The first test for 52098545 passed without the fix: its worker had room, and an offer classifies the slot again. 3,000 seeds from 61,000,000 had no failure.
+
+The deferral does not ask whether a job has a task on a changed worker. When 1,000 workers with 100,000 tasks disconnected or began to drain at once, the scale-down of
+a job of 300 tasks on other workers waited 112 to 116 rounds, or 95 to 97 ms of counted work; with 20 system jobs, 168 rounds and 135 ms. It ended with the backlog in each case.
+
+Seed 54005265 (at `81b654c9`, one of 100,000) was the simulator's fault: its socket rebuilt each message of reports without the worker's position, which disabled the
+gateway's check of the history. So a deposed leader recorded a report about task 7 of the new leader as the start of its own, uncommitted task 7, and a forced recovery kept that entry.
+With only the position restored, the trace is equal up to those reports, and the seed passes. `GatewayTest.reportsFromAnotherHistoryAreNotForwarded` tests the check itself.
+
+Seed 55044335 (at `7925a940`) was the checker's fault, of the same kind as 30024502. The children of one template shared one worker, which was busy from second 30 on, and each attempt
+exceeded its `timeout`. The checker did not count such an attempt as bound to fail, so it granted no extension. It does now, with the same limit, and the seed settled after 221 s.
+
+The review of that change found a fault of the scheduler in the same trace. The worker was idle from second 10.6 to 30.2, reserved for a job whose new constraint excluded it: the job kept its rank,
+so the hold lasted until it expired. A hold now ends once its job no longer matches the worker or exceeds its capacity (`FairnessTest`). No checker bounds such idle time.
+
+Seed 55220183 (at `7925a940`) was the checker's fault too. A scale-up adopted an extra slot with an outdated task after the rollout had succeeded, and its other new slot fitted nowhere.
+With `max_surge` the task rightly keeps running until an extra slot is healthy, but the checker knew only the budget of `max_parallel`. It now accepts the wait
+while a regular slot is vacant; it checks separately that such a slot fits on no worker.
+
+Seed 57069531 (at `806f3fa5`) was the same fault of the checker without a vacancy: every regular slot had a task, and the extra slot that the adopted task needed fitted nowhere.
+The checker now also accepts the wait if no extra slot has a task, the job is blocked, and its own test finds no worker that fits. One healthy extra slot suffices to replace
+the outdated tasks in turn, so a second one that fits nowhere is not accepted as a cause. `ProgressCheckerTest` covers the wait, the replacement, and the report when the slot fits.
+A further false report was reproduced by a directed run but by no seed: the rule for `max_parallel` counted only vacant slots that have a record, and a slot that was never placed has none.
+It now counts every regular slot without a task, and no longer counts vacant extra slots. `ProgressCheckerTest` has the case, which failed before.
+
+Six jobs of 1,200 tasks on 80 workers with room for 5,120 failed with "stays blocked, although it fits" in 4 of 4 seeds. That was the checker's fault: it allowed three entries, but a large job is
+placed over dozens, and later jobs wait for its claim. The delayed messages of that test are not needed; both cases of `LargeJobFairnessTest` failed without any fault.
+An entry now does not count if it changes slots, a large job got a task within the last 8 entries, and the blocked job is large itself or every worker that it fits is needed by an earlier large job.
+Without a large job the rule is unchanged, and so is the check for overtaking. It still fails a build without bulk offers, and one that loses the wake-ups of one worker.
+
+120 throwaway variants on 24 workers passed, each with 14 random steps: jobs of 520 to 1,019 tasks, small and system jobs, three priorities, stops, scaling, drains and leader changes. At most 2 entries passed without a placement.
+They missed a fault of the scheduler that was found by reading: [a scale-down did not wake the jobs that a claim had refused](capacity-claims.md#what-the-first-version-missed).
+The checker does not know a refused job that has no blocked reason.
+
+## Failures after a shift of the schedules
+
+A snapshot preload added two tasks to `RaftLog.start`, which changed every schedule, and four directed cases failed. Three were faults of the product.
+
+| Case | Cause | Change |
+|---|---|---|
+| A reload's incident was never recorded | It was submitted once, with the snapshot's sequence 171. The leader accepted none below 190, so all five copies were late. A partition that outlasted the command lost an incident too | An undecided incident is submitted again every 500 ms, with the same key and the current sequence, while entries apply |
+| A report took 146 ms (`RedundantPathsTest`, seed 1) | A lossy primary answered after 50 and 48 ms, which raised the timeout for hedging to 145 ms | The timeout leaves its minimum only after two consecutive latencies above it |
+| A report took 97 ms (seed 10) | A lossy standby took over from a paused primary after 46 ms, which restarted the report's timeout | The repeated requests keep the deadline, unless the new primary gave the latest answer to a report |
+| `LateCommandTest` found no worker | Its setup assumed that the first follower is the primary of a worker | It selects a follower that is |
+
+`DamagedStateTest` and `RedundantDeliveryTest` each have two new cases, which failed before. With the preload and these changes, 150 seeds of `faultsOfTwoFollowersDelayNoAssignment` pass.
+
+What remains open:
+
+- The changes to hedging were not benchmarked. A cluster whose latency varies around 50 ms gets more duplicate reports than before.
+- A primary that twice answers just after 50 ms, but before a standby, still raises the timeout. The worker does not measure the standby's later answer.
+- A server keeps at most 200 undecided incidents, in memory, so a restart loses them. One whose result is lost until its key has expired is recorded twice.
 
 ## Not covered
 

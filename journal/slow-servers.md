@@ -1,5 +1,7 @@
 # Slow servers
 
+This is the first design. [The health table](health-table.md) keeps its signals and backoffs, and replaces its messages and its transfer.
+
 ## Problem
 
 The detectors knew only alive and silent. A leader whose packets took 100 ms longer stayed leader, and jobs waited up to
@@ -28,6 +30,10 @@ evaluations, and as leader it transfers leadership. A minority's reports exclude
 It returns after 2 s without such a majority, and each relapse doubles that, up to 64 s. If the successor of a slow leader
 is found slow within 5 s, it stays: the cause is then the load. The first version missed that case in the simulator,
 because it looked for the slow leader once per tick, and a transfer takes less than one.
+
+That tolerance had no end: a successor that was slow for a moment stayed for as long as it was later slow, unless it had been well for 64 s. It is now a backoff
+of 2, 8, 32 and 128 s for slow leaders in a row, and ends early after 4 s without a report. In the simulator, slowness that follows the leadership moves it 4 times in
+169 s instead of once; doubling would move it 7 times. That is the price of replacing a successor that really is slow within 2.5 s.
 
 ## Results
 

@@ -76,3 +76,19 @@ next run counted 630 ms where 400 are expected and 4,000 are unlimited. The like
 The old code recognized `-c` only after lower-case options. The new rule errs on one side: an argument that may be code is
 left alone, which is harmless, because the shell expands `${NAME}` itself. Of the 23 spellings in `TaskEnvironmentTest`, the old
 code failed 18.
+
+## When a task counts as started
+
+`DevClusterTest` once found no process right after `job run` had returned. The launch shell prints an
+empty line and then calls exec, and the supervisor took that line for the start. The shell is already in the
+task's cgroup, and `cpu: 10m` is 1 ms in every 100 ms, so it can be throttled between the two.
+On a loaded machine, 27 of 112 runs of `job run` returned while the process was still
+`/bin/sh -s`, and the program appeared up to 709 ms later.
+
+| Option | Result |
+|---|---|
+| Let the test wait for the process | Rejected: `min_healthy` and the delay of file signals would still count from before the exec |
+| A close-on-exec pipe | Not built: `ProcessBuilder` passes three descriptors only |
+| After the line, poll `/proc/PID/cmdline` at intervals from 0.1 to 10 ms | Chosen |
+
+A container counts as started when runc writes its PID file, which does not wait for the exec either. That is unchanged.

@@ -31,6 +31,7 @@ The 90 launches now take under 300 KiB in all, and 18 MiB for an old worker, in 
 An agent that reports protocol level 1 gets only the tasks that changed since the last assignment on that connection. A delta names its
 base. I first wanted to accept any version between the base and the delta's own, but a task that came and went in between would be missed. On any
 other version the agent asks for a full assignment, which happens only when an assignment of its previous gateway arrives late.
+[Redundant paths](redundant-paths.md#three-streams-of-deltas) later found a way to accept such a delta.
 
 A worker's tasks were four parallel arrays, which each write copied. They are now such arrays up to 64 tasks, and a hash trie of them
 beyond. The gateway and the scrubber compare two versions by skipping shared nodes. `WorkerStateTest` checks that a write at 20,000 tasks allocates

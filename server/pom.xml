@@ -7,9 +7,14 @@
   <parent>
     <groupId>dev.tiller</groupId>
     <artifactId>tiller</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>tiller-server</artifactId>
+
+  <properties>
+    <!-- One test JVM for every 8 cores. -->
+    <forkCount>0.125C</forkCount>
+  </properties>
 
   <dependencies>
     <dependency>

@@ -41,11 +41,11 @@ export function encodePath(strings, ...segments) {
 export async function sendRequest(
   method,
   path,
-  { parameters = {}, body, secret = getSession()?.secret } = {},
+  { parameters = {}, headers, body, secret = getSession()?.secret } = {},
 ) {
   const response = await fetch(path + formatQuery(parameters), {
     method,
-    headers: { authorization: `Bearer ${secret}`, "content-type": "application/json" },
+    headers: { authorization: `Bearer ${secret}`, "content-type": "application/json", ...headers },
     body: JSON.stringify(body),
     cache: "no-store",
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),

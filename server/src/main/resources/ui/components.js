@@ -12,6 +12,7 @@ const STATUSES_BY_TONE = {
     "disconnected",
     "draining",
     "faulty",
+    "disk_pressure",
     "stopping",
     "awaiting_promotion",
     "not_serving",

@@ -52,6 +52,13 @@ const VERSION_COLUMNS = [
       revision.restart && createElement("div", {}, "Restarts the tasks"),
       revision.reverted_to_version &&
         createElement("div", {}, `Restores version ${revision.reverted_to_version}`),
+      revision.deleted_version_count > 0 &&
+        createElement(
+          "div",
+          {},
+          `${revision.deleted_version_count} earlier versions are no longer kept; ` +
+            "these changes include theirs, by any token",
+        ),
       revision.changes.map(createFieldChange),
     ],
   },
@@ -128,7 +135,8 @@ function createJobSummary(detail, revisions) {
 function defineJobActions(path, title) {
   const sendChange = (job, method, suffix, body) =>
     sendRequest(method, path + suffix, {
-      parameters: { namespace: job.namespace, expected_version: job.version },
+      parameters: { namespace: job.namespace },
+      headers: { "if-match": job.entityTag },
       body,
     });
   const isStopped = (job) => job.status === "stopped" || job.status === "stopping";
@@ -216,11 +224,16 @@ export function createJobPage(context, name) {
   let shownHistory = null;
 
   async function refreshJob() {
-    const [detail, { items: revisions }] = await Promise.all(
-      [path, `${path}/versions`].map((target) => fetchJson(target, { namespace })),
-    );
+    const [response, { items: revisions }] = await Promise.all([
+      sendRequest("GET", path, { parameters: { namespace } }),
+      fetchJson(`${path}/versions`, { namespace }),
+    ]);
+    const detail = await response.json();
     patchChildren(summary, createJobSummary(detail, revisions));
-    actions.showSubject({ job: detail.summary, revisions });
+    // A compressing proxy marks the tag as weak, and If-Match matches no weak tag.
+    const entityTag = response.headers.get("etag").replace("W/", "");
+    const job = { ...detail.summary, entityTag };
+    actions.showSubject({ job, revisions });
     patchChildren(definition, JSON.stringify(detail.definition, null, 2));
     // Comparing long files is slow, so only a changed history is rendered.
     const historyKey = revisions.map((item) => [item.version, item.created_at, item.stable]).join();

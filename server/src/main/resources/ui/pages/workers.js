@@ -37,6 +37,8 @@ const createStatusBadges = (worker) => [
   worker.drain !== "none" && createBadge(worker.drain),
   " ",
   worker.faulty && createBadge("faulty"),
+  " ",
+  worker.disk_pressure && createBadge("disk_pressure"),
 ];
 
 function createAllocation(used, total, formatAmount) {

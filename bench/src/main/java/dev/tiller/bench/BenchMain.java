@@ -1,16 +1,22 @@
 package dev.tiller.bench;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import dev.tiller.bench.fleet.FleetCommand;
+import dev.tiller.bench.history.ExternalFault;
+import dev.tiller.bench.history.History;
 import dev.tiller.bench.history.RecordsWriter;
 import dev.tiller.bench.replay.BenchmarkRun;
+import dev.tiller.bench.replay.PrivateNetwork;
 import dev.tiller.bench.replay.ReplayOptions;
 import dev.tiller.bench.report.Report;
 import dev.tiller.bench.search.SearchCommand;
 import dev.tiller.bench.trace.Trace;
 import dev.tiller.bench.trace.TraceJson;
 import dev.tiller.cli.support.CommandException;
+import dev.tiller.client.TillerException;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStreamWriter;
@@ -19,12 +25,15 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.ScopeType;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The {@code tiller-bench} command. */
@@ -47,7 +56,10 @@ public final class BenchMain {
 
   private final PrintWriter output;
 
-  private BenchMain(PrintWriter output) {
+  private final String[] arguments;
+
+  private BenchMain(PrintWriter output, String[] arguments) {
+    this.arguments = arguments;
     this.output = output;
   }
 
@@ -58,7 +70,7 @@ public final class BenchMain {
 
   static int executeCommand(PrintWriter output, String... arguments) {
     int status =
-        new CommandLine(new BenchMain(output))
+        new CommandLine(new BenchMain(output, arguments))
             .setOut(output)
             .setExecutionExceptionHandler((error, command, _) -> printError(error, command))
             .execute(arguments);
@@ -77,7 +89,12 @@ public final class BenchMain {
       @Mixin OutputOptions outputOptions,
       @Mixin ReplayOptions replayOptions)
       throws IOException, InterruptedException {
-    return replayTrace(Trace.readTrace(traceFile), null, outputOptions, replayOptions);
+    Trace trace = Trace.readTrace(traceFile);
+    checkArgument(
+        Files.isRegularFile(traceFile) || !PrivateNetwork.shouldCreate(trace, replayOptions),
+        "a trace with packet_loss is read twice, so %s must be a regular file",
+        traceFile);
+    return replayTrace(trace, null, outputOptions, replayOptions);
   }
 
   @Command(name = "run", description = "Generate a scenario's trace and replay it.")
@@ -95,6 +112,9 @@ public final class BenchMain {
       OutputOptions outputOptions,
       ReplayOptions replayOptions)
       throws IOException, InterruptedException {
+    if (PrivateNetwork.shouldCreate(trace, replayOptions)) {
+      return PrivateNetwork.runCommand(BenchMain.class, arguments, output);
+    }
     if (outputOptions.recordsFile != null) {
       // An unwritable file must fail now, not after the run.
       Files.writeString(outputOptions.recordsFile, "");
@@ -104,6 +124,9 @@ public final class BenchMain {
       BenchmarkRun.Outcome outcome = run.replayTrace(trace);
       if (outputOptions.recordsFile != null) {
         RecordsWriter.writeRecords(outcome.history(), outputOptions.recordsFile);
+      }
+      if (outputOptions.externalFaultsFile != null) {
+        addExternalFaults(outcome.history(), outputOptions.externalFaultsFile);
       }
       report = new Report(outcome.history(), outcome.measurements());
       if (report.listViolationExamples().isEmpty()) {
@@ -117,6 +140,8 @@ public final class BenchMain {
     if (outputOptions.timeline) {
       report.printTimeline(output);
     }
+    printObjects(output, "failover: ", result.get("failovers"));
+    printObjects(output, "slow start: ", result.get("slowest_starts"));
     report.listViolationExamples().forEach(violation -> output.println("VIOLATION " + violation));
     result
         .get("targets_met")
@@ -128,9 +153,30 @@ public final class BenchMain {
     return report.listViolationExamples().isEmpty() ? 0 : EXIT_VIOLATION;
   }
 
+  private static void printObjects(PrintWriter output, String prefix, JsonNode objects) {
+    for (JsonNode object : objects) {
+      output.println(
+          object
+              .propertyStream()
+              .map(field -> field.getKey() + "=" + field.getValue())
+              .collect(joining(" ", prefix, "")));
+    }
+  }
+
+  /** The labels are optional, so a bad file does not discard the finished run. */
+  private static void addExternalFaults(History history, Path file) {
+    try {
+      history.externalFaults.addAll(ExternalFault.readFaults(file));
+    } catch (JacksonException e) {
+      LoggerFactory.getLogger(BenchMain.class)
+          .error("--external-faults={} is ignored: {}", file, e.getMessage());
+    }
+  }
+
   private static int printError(Exception error, CommandLine command) {
     if (error instanceof IllegalArgumentException
         || error instanceof CommandException
+        || error instanceof TillerException
         || error instanceof IOException) {
       // The message of a FileSystemException is only the path.
       command

@@ -12,6 +12,12 @@ final class OutputOptions {
       description = "Write what clients and workers saw.")
   @Nullable Path recordsFile;
 
+  @Option(
+      names = "--external-faults",
+      paramLabel = "FILE",
+      description = "Label slow starts with the faults in FILE, which is read after the run.")
+  @Nullable Path externalFaultsFile;
+
   @Option(names = "--timeline", description = "Print latency and each process's CPU use by second.")
   boolean timeline;
 }

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import com.sun.management.OperatingSystemMXBean;
 import dev.tiller.bench.scenario.Condition;
 import dev.tiller.bench.scenario.Scenario;
+import dev.tiller.bench.scenario.Variant;
 import dev.tiller.bench.trace.Trace;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -46,11 +47,43 @@ final class ScenarioOptions {
       description = "Add work beside the scenario's: ${COMPLETION-CANDIDATES}.")
   List<String> conditionNames = new ArrayList<>();
 
+  @Option(
+      names = "--rate",
+      paramLabel = "F",
+      description = "Multiplies the wave's changes per second. Default: 1.")
+  double rate = 1;
+
+  @Option(
+      names = "--duration",
+      paramLabel = "SECONDS",
+      description = "The wave's duration. Default: the scenario's.")
+  int waveSeconds;
+
+  @Option(
+      names = "--weight",
+      paramLabel = "N",
+      description = "Give the wave's namespace this weight. Default: none is sent.")
+  int weight;
+
+  @Option(
+      names = "--sustained-rate",
+      paramLabel = "N",
+      description =
+          "The changes per second at which `throughput` saturated; `overload` must reach 90%% of it.")
+  int sustainedChangesPerSecond;
+
   Trace generateTrace() {
     return scenario.generateTrace(
         scale,
         seed,
-        conditionNames.stream().flatMap(name -> parseConditions(name).stream()).collect(toSet()));
+        new Variant(
+            conditionNames.stream()
+                .flatMap(name -> parseConditions(name).stream())
+                .collect(toSet()),
+            rate,
+            waveSeconds,
+            weight,
+            sustainedChangesPerSecond));
   }
 
   private static Set<Condition> parseConditions(String name) {

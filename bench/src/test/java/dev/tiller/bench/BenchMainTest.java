@@ -2,12 +2,16 @@ package dev.tiller.bench;
 
 import static dev.tiller.bench.trace.TraceEvent.Phase.SETUP;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tiller.bench.trace.TraceJson;
-import dev.tiller.cli.dev.FreePorts;
 import dev.tiller.cli.dev.JavaCommand;
 import dev.tiller.cli.dev.JvmProfile;
 import dev.tiller.cli.dev.LocalCluster;
+import dev.tiller.client.Api;
+import dev.tiller.client.TillerClient;
+import dev.tiller.client.model.JobSummary;
+import dev.tiller.protocol.transport.FreePorts;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -38,7 +42,6 @@ class BenchMainTest {
 
   @Test
   void guaranteesHoldThroughFaults() throws IOException {
-    Path records = directory.resolve("records.jsonl");
     String faults =
         """
         {"at_ms":500,"phase":"measure","op":"fault","kind":"corrupt","target":"job:j1"}
@@ -52,16 +55,16 @@ class BenchMainTest {
         {"at_ms":0,"phase":"setup","op":"configure","scenario":"custom","round_trip_ms":2}
         {"at_ms":0,"phase":"measure","op":"submit","job":{"id":"far","datacenters":["dc9"],"count":1,"cpu":100,"memory_mb":64,"condition":"remote"}}
         {"at_ms":0,"phase":"measure","op":"await_reason","job_id":"far"}
-        {"at_ms":0,"phase":"measure","op":"readers","kind":"list","loops":1,"duration_ms":200}
+        {"at_ms":0,"phase":"measure","op":"readers","kind":"list","loops":3,"duration_ms":200}
         """;
 
-    JsonNode result =
-        replayTrace(SETUP + faults + createLoad(120), "--records=" + records, "--hops");
+    JsonNode result = replayTrace(SETUP + faults + createLoad(120), "--hops");
 
     assertThat(result.get("changes").asInt()).isEqualTo(123);
     assertThat(result.get("blocked").asInt()).isEqualTo(1);
     assertThat(result.at("/conditions/remote/reason_ms/max").asDouble()).isBetween(1.0, 120_000.0);
     assertThat(result.at("/readers/responses").asInt()).isPositive();
+    assertThat(result.at("/readers/failed").asInt()).isZero();
     assertThat(result.get("plans_by_server")).hasSize(5);
     JsonNode hops = result.at("/hops_ms/update");
     assertThat(Stream.of("accepted", "started").map(hop -> hops.at("/" + hop + "/p50").asDouble()))
@@ -71,9 +74,11 @@ class BenchMainTest {
         .as("client, peer and worker links are delayed")
         .isGreaterThan(4);
     assertThat(result.get("elections").asInt()).isPositive();
+    assertThat(result.get("failovers").values())
+        .anyMatch(failover -> failover.get("election_ms").asInt() > 0);
     assertThat(result.get("server_rss_mib").asDouble()).isPositive();
     assertThat(result.get("serving_after_start_ms").asDouble()).isPositive();
-    assertThat(Files.readAllLines(records))
+    assertThat(Files.readAllLines(getRecordsFile()))
         .anyMatch(line -> line.contains("\"job\":\"j2\"") && line.contains("\"completed\""))
         .filteredOn(line -> line.contains("\"type\":\"fault\""))
         .hasSize(8);
@@ -107,12 +112,48 @@ class BenchMainTest {
         options.add("--fleet=127.0.0.1:" + port);
       }
 
-      JsonNode result = replayTrace(SETUP + createLoad(10), options.toArray(String[]::new));
+      String tenants =
+          """
+          {"at_ms":0,"phase":"setup","op":"configure","scenario":"custom","namespace":"team"}
+          {"at_ms":0,"phase":"setup","op":"submit","job":{"id":"backend","count":1,"cpu":10,"memory_mb":16,"ports":["http"],"condition":"other"}}
+          {"at_ms":0,"phase":"setup","op":"submit","job":{"id":"proxy","count":1,"cpu":10,"memory_mb":16,"secret":"key","renders":"backend","condition":"other"}}
+          {"at_ms":100,"phase":"measure","op":"scale","job_id":"backend","count":2}
+          {"at_ms":0,"phase":"measure","op":"flood","kind":"jobs","connections":2,"duration_ms":4000}
+          {"at_ms":0,"phase":"measure","op":"flood","kind":"secrets","connections":1,"duration_ms":4000}
+          """;
+      JsonNode result =
+          replayTrace(SETUP + tenants + createLoad(10), options.toArray(String[]::new));
 
-      assertThat(result.get("changes").asInt()).isEqualTo(12);
+      assertThat(result.get("changes").asInt()).isEqualTo(13);
+      assertThat(result.at("/conditions/other/file_age_ms/max").asDouble()).isPositive();
+      assertThat(result.get("flood").findValues("writes_per_s"))
+          .hasSize(2)
+          .allMatch(rate -> rate.asDouble() > 0);
+      try (var client = new TillerClient(cluster.getClientConfig())) {
+        assertThat(client.listAll(Api.listJobs(null, null, null).withNamespace("other")))
+            .map(JobSummary::name)
+            .containsExactlyInAnyOrder("backend", "proxy");
+      }
       assertThat(result.get("clock_error_ms").asDouble()).isPositive();
+      assertThat(result.get("round_trip_ms").asDouble()).isPositive();
       assertThat(result.get("server_rss_mib").isNull()).isTrue();
     }
+  }
+
+  @Test
+  void packetLossDropsRealPacketsInANetworkNamespace() throws IOException, InterruptedException {
+    assumeTrue(
+        new ProcessBuilder("sh", "-c", "unshare --net nft list tables").start().waitFor() == 0,
+        "needs root and nftables");
+    String fault =
+        """
+        {"at_ms":0,"phase":"measure","op":"fault","kind":"packet_loss","target":"leader","duration_ms":2000}
+        """;
+
+    JsonNode result = replayTrace(SETUP + fault + createLoad(20));
+
+    assertThat(result.get("dropped_packets").asInt()).isPositive();
+    assertThat(result.get("skipped_faults").asInt()).isZero();
   }
 
   @Test
@@ -142,6 +183,7 @@ class BenchMainTest {
     List<String> arguments =
         new ArrayList<>(
             List.of("replay", file.toString(), "--work-dir=" + directory.resolve("work")));
+    arguments.add("--records=" + getRecordsFile());
     arguments.addAll(List.of(options));
     var output = new StringWriter();
 
@@ -152,6 +194,33 @@ class BenchMainTest {
     JsonNode result = TraceJson.MAPPER.readTree(output.toString().lines().toList().getLast());
     assertThat(result.get("never_started").asInt()).isZero();
     assertThat(result.get("placements").asInt()).isPositive();
+    assertThat(output.toString().lines().filter(line -> line.startsWith("slow start: ")))
+        .hasSize(10);
+    assertGatewaysAreReported(result.get("slowest_starts"));
     return result;
+  }
+
+  /** A superseded sample can lack a task, and after an outage all of the slowest samples can. */
+  private void assertGatewaysAreReported(JsonNode slowestStarts) throws IOException {
+    List<JsonNode> tasks =
+        Files.readAllLines(getRecordsFile()).stream()
+            .map(TraceJson.MAPPER::readTree)
+            .filter(record -> record.get("type").asString().equals("task"))
+            .toList();
+    assertThat(tasks).anyMatch(task -> task.path("gateway").asInt(0) > 0);
+    assertThat(slowestStarts.values())
+        .filteredOn(
+            start -> start.has("worker") || start.get("outcome").asString().equals("started"))
+        .map(BenchMainTest::describePlacement)
+        .isSubsetOf(tasks.stream().map(BenchMainTest::describePlacement).toList());
+  }
+
+  private static String describePlacement(JsonNode fields) {
+    return "job=%s worker=%s gateway=%d"
+        .formatted(fields.get("job"), fields.get("worker"), fields.path("gateway").asInt(0));
+  }
+
+  private Path getRecordsFile() {
+    return directory.resolve("records.jsonl");
   }
 }

@@ -1,12 +1,20 @@
 package dev.tiller.cli;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import dev.tiller.core.commands.TaskReports;
+import dev.tiller.core.model.Task;
+import dev.tiller.core.model.TaskEnd;
+import dev.tiller.core.model.TaskReport;
+import dev.tiller.server.http.views.TaskText;
+import dev.tiller.server.http.views.Visibility;
 import dev.tiller.server.jvm.PeriodicTasks;
 import java.util.Set;
 import java.util.concurrent.Executors;
@@ -22,6 +30,10 @@ class ArchitectureTest {
   private static final String[] DETERMINISTIC_PACKAGES = {
     "dev.tiller.core..",
     "dev.tiller.raft..",
+    "dev.tiller.server.admission..",
+    "dev.tiller.server.apply..",
+    "dev.tiller.server.health..",
+    "dev.tiller.server.leader..",
     "dev.tiller.server.replica..",
     "dev.tiller.server.gateway..",
     "dev.tiller.server.concurrent..",
@@ -76,13 +88,39 @@ class ArchitectureTest {
   }
 
   @Test
+  void packagesOfCoreAndWorkerHaveNoCycle() {
+    slices().matching("dev.tiller.core.(*)..").should().beFreeOfCycles().check(CLASSES);
+    slices().matching("dev.tiller.worker.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  /** The excepted packages make up one server node, and do depend on each other. */
+  @Test
+  void serverPackagesHaveNoCycleOutsideTheNode() {
+    var isInNode =
+        resideInAPackage("dev.tiller.server.[admission|apply|gateway|health|leader|replica]..");
+    slices()
+        .matching("dev.tiller.server.(**)")
+        .should()
+        .beFreeOfCycles()
+        .ignoreDependency(isInNode, isInNode)
+        .check(CLASSES);
+  }
+
+  @Test
   void applyDoesNotDependOnPolicy() {
     noClasses()
         .that()
         .resideInAnyPackage("dev.tiller.core.model..", "dev.tiller.core.state..")
         .should()
         .dependOnClassesThat()
-        .resideInAnyPackage("dev.tiller.core.controller..", "dev.tiller.core.scheduler..")
+        .resideInAnyPackage(
+            "dev.tiller.core.commands..",
+            "dev.tiller.core.controller..",
+            "dev.tiller.core.decision..",
+            "dev.tiller.core.leases..",
+            "dev.tiller.core.placement..",
+            "dev.tiller.core.planner..",
+            "dev.tiller.core.reconcile..")
         .check(CLASSES);
   }
 
@@ -126,6 +164,42 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .resideInAPackage("io.vertx..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void serversReadTextFromTasksOnlyThroughTaskText() {
+    Set<String> getters = Set.of("TaskEnd.getDetail", "Task.getActivity", "TaskReport.getDetail");
+    noClasses()
+        .that()
+        .resideInAnyPackage("dev.tiller.core..", "dev.tiller.server..")
+        .and()
+        .doNotBelongToAnyOf(
+            TaskText.class, TaskReports.class, Task.class, TaskEnd.class, TaskReport.class)
+        .should()
+        .accessTargetWhere(
+            DescribedPredicate.describe(
+                "the target returns text from a task",
+                access ->
+                    getters.contains(
+                        access
+                                .getTargetOwner()
+                                .getName()
+                                .replaceAll(".*\\.|OrBuilder$|\\$Builder$", "")
+                            + "."
+                            + access.getName().replaceFirst("Bytes$", ""))))
+        .check(CLASSES);
+  }
+
+  @Test
+  void endpointsTakeTheirVisibilityFromTheToken() {
+    noClasses()
+        .that()
+        .resideInAPackage("dev.tiller.server.http..")
+        .and()
+        .doNotBelongToAnyOf(Visibility.class, TaskText.class)
+        .should()
+        .accessField(Visibility.class, "FULL")
         .check(CLASSES);
   }
 

@@ -95,6 +95,18 @@ final class Browser implements AutoCloseable {
     driver.executeCdpCommand("Network.setBlockedURLs", Map.of("urls", List.of(patterns)));
   }
 
+  /** Marks each response's ETag as weak, as a compressing proxy does, until the next page load. */
+  void weakenEntityTags() {
+    driver.executeScript(
+        """
+        const getHeader = Headers.prototype.get;
+        Headers.prototype.get = function (name) {
+          const value = getHeader.call(this, name);
+          return name === "etag" && value ? `W/${value}` : value;
+        };
+        """);
+  }
+
   void signIn(String token) {
     findElement("#token").clear();
     findElement("#token").sendKeys(token, Keys.ENTER);

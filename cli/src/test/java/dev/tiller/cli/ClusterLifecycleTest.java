@@ -4,7 +4,6 @@ import static dev.tiller.cli.DevCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
-import dev.tiller.cli.dev.FreePorts;
 import dev.tiller.cli.dev.JavaCommand;
 import dev.tiller.cli.dev.JvmProfile;
 import dev.tiller.cli.dev.LocalCluster;
@@ -13,6 +12,7 @@ import dev.tiller.cli.support.ExitCodes;
 import dev.tiller.cli.support.ServerPorts;
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.model.ClusterStatus;
+import dev.tiller.protocol.transport.FreePorts;
 import dev.tiller.server.admin.ClusterFiles;
 import java.io.IOException;
 import java.nio.file.Files;

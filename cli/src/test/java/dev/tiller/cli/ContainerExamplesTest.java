@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.base.Splitter;
-import dev.tiller.cli.dev.FreePorts;
+import dev.tiller.protocol.transport.FreePorts;
 import dev.tiller.worker.supervisor.Linux;
 import dev.tiller.worker.supervisor.Programs;
 import java.io.IOException;

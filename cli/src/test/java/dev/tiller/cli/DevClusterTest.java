@@ -3,7 +3,7 @@ package dev.tiller.cli;
 import static dev.tiller.cli.DevCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tiller.cli.dev.FreePorts;
+import dev.tiller.protocol.transport.FreePorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,8 +2,8 @@ package dev.tiller.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tiller.cli.dev.FreePorts;
 import dev.tiller.client.model.TaskAddress;
+import dev.tiller.protocol.transport.FreePorts;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;

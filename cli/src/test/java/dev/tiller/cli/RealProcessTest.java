@@ -3,8 +3,8 @@ package dev.tiller.cli;
 import static dev.tiller.cli.DevCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tiller.cli.dev.FreePorts;
 import dev.tiller.cli.support.ExitCodes;
+import dev.tiller.protocol.transport.FreePorts;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;

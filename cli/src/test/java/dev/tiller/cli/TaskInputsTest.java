@@ -3,7 +3,7 @@ package dev.tiller.cli;
 import static dev.tiller.cli.DevCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tiller.cli.dev.FreePorts;
+import dev.tiller.protocol.transport.FreePorts;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;

@@ -2,8 +2,8 @@ package dev.tiller.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tiller.cli.dev.FreePorts;
 import dev.tiller.cli.support.ExitCodes;
+import dev.tiller.protocol.transport.FreePorts;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;

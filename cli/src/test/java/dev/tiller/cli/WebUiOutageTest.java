@@ -3,11 +3,11 @@ package dev.tiller.cli;
 import static dev.tiller.cli.Browser.waitForAssertion;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tiller.cli.dev.FreePorts;
 import dev.tiller.cli.dev.LocalCluster;
 import dev.tiller.cli.support.ServerPorts;
 import dev.tiller.core.model.Member;
 import dev.tiller.protocol.tls.Identity;
+import dev.tiller.protocol.transport.FreePorts;
 import dev.tiller.server.TillerServer;
 import dev.tiller.server.admin.ClusterFiles;
 import dev.tiller.server.admin.ClusterInitializer;

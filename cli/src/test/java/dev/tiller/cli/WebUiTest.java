@@ -4,7 +4,7 @@ import static dev.tiller.cli.Browser.waitForAssertion;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tiller.cli.dev.FreePorts;
+import dev.tiller.protocol.transport.FreePorts;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -266,6 +266,7 @@ class WebUiTest {
     switchToken("team-ci", "--role=deploy", "--namespace=team");
     browser.clickLink("Jobs");
     browser.waitForText("[name=namespace]", "team");
+    browser.weakenEntityTags();
     browser.clickLink("team/owned");
 
     browser.clickButton("Scale");

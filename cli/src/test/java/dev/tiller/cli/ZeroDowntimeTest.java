@@ -4,11 +4,11 @@ import static dev.tiller.cli.DevCluster.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tiller.cli.dev.FreePorts;
 import dev.tiller.client.Api;
 import dev.tiller.client.ClientConfig;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.model.TaskAddress;
+import dev.tiller.protocol.transport.FreePorts;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;

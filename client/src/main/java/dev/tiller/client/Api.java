@@ -44,6 +44,7 @@ import dev.tiller.client.model.TokenRole;
 import dev.tiller.client.model.TransferLeaderRequest;
 import dev.tiller.client.model.VolumeInfo;
 import dev.tiller.client.model.WorkerDetail;
+import dev.tiller.client.model.WorkerRemoval;
 import dev.tiller.client.model.WorkerStatus;
 import dev.tiller.client.model.WorkerSummary;
 import java.time.Duration;
@@ -130,6 +131,11 @@ public final class Api {
     return createJobChange("POST", name, "/scale", new ScaleRequest(count));
   }
 
+  /** Also limits the shutdown delay and the stop timeout, even if the job is stopped already. */
+  public static ApiRequest<JobChange> forceStopJob(String name, boolean purge) {
+    return stopJob(name, purge).withParameter("force", true);
+  }
+
   /** Stops a job's tasks; {@code purge} also removes the job. An absent job is UNCHANGED. */
   public static ApiRequest<JobChange> stopJob(String name, boolean purge) {
     return createJobChange("DELETE", name, "", null).withParameter("purge", purge);
@@ -200,6 +206,11 @@ public final class Api {
         .withServerTime(Duration.ofSeconds(2));
   }
 
+  /** Also limits the shutdown delay and the stop timeout, even if the task is stopping already. */
+  public static ApiRequest<Acknowledgement> forceStopTask(long id) {
+    return stopTask(id).withParameter("force", true);
+  }
+
   /** Stops a task, which its job then replaces. One that has stopped already is UNCHANGED. */
   public static ApiRequest<Acknowledgement> stopTask(long id) {
     return createWrite("POST", "/v1/tasks/" + id + "/stop", null, Acknowledgement.class)
@@ -263,14 +274,14 @@ public final class Api {
   }
 
   /** Removes a worker that is down. */
-  public static ApiRequest<Acknowledgement> removeWorker(String name) {
-    return createWrite("DELETE", getWorkerPath(name), null, Acknowledgement.class);
+  public static ApiRequest<WorkerRemoval> removeWorker(String name) {
+    return createWrite("DELETE", getWorkerPath(name), null, WorkerRemoval.class);
   }
 
   /**
    * Removes a worker whose machine is off, and frees its slots without waiting for their leases.
    */
-  public static ApiRequest<Acknowledgement> forceRemoveWorker(String name) {
+  public static ApiRequest<WorkerRemoval> forceRemoveWorker(String name) {
     return removeWorker(name).withParameter("force", true);
   }
 
@@ -338,7 +349,7 @@ public final class Api {
         CreatedToken.class);
   }
 
-  /** Lists the slots that have volumes, also those of purged jobs. */
+  /** Lists the volumes of slots, also of purged jobs, and the unclaimed ones. */
   public static ApiRequest<Page<VolumeInfo>> listVolumes(@Nullable String job) {
     return createList("/v1/volumes", VolumeInfo.class)
         .withServerTime(SCAN_TIME)
@@ -348,6 +359,20 @@ public final class Api {
   /** Deletes the data of a slot that has no live task. */
   public static ApiRequest<Acknowledgement> deleteVolume(String job, int slot) {
     return createWrite("DELETE", getJobPath(job) + "/volumes", null, Acknowledgement.class)
+        .withParameter("slot", slot);
+  }
+
+  /** {@code worker} is needed only if several hold a volume with this id. */
+  public static ApiRequest<Acknowledgement> deleteVolumeById(long id, @Nullable String worker) {
+    return createWrite("DELETE", "/v1/volumes/" + id, null, Acknowledgement.class)
+        .withParameter("worker", worker);
+  }
+
+  /** Gives an unclaimed volume to a slot of its job: by default, to the one that it came from. */
+  public static ApiRequest<Acknowledgement> adoptVolume(
+      long id, @Nullable String worker, @Nullable Integer slot) {
+    return createWrite("POST", "/v1/volumes/" + id + "/adopt", null, Acknowledgement.class)
+        .withParameter("worker", worker)
         .withParameter("slot", slot);
   }
 

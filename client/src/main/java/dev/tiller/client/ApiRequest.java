@@ -151,6 +151,10 @@ public final class ApiRequest<T> {
     return options.serverTime;
   }
 
+  @Nullable String getNamespace() {
+    return options.namespace;
+  }
+
   @Nullable String getIdempotencyKey() {
     return options.idempotencyKey;
   }

@@ -1,8 +1,7 @@
 package dev.tiller.client;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.model.Problem;
 import java.security.cert.CertificateException;
 import java.util.ArrayList;
@@ -12,386 +11,498 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
 
-/** One request, through all its attempts. Confined to the thread of its dispatcher. */
+/**
+ * One request, through all its attempts. An attempt is live while the client expects its server to
+ * answer; the sequence sends a call again whenever it has no live attempt.
+ */
 final class Call {
-  private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(40);
-  private static final long MAX_UNAVAILABLE_BACKOFF_NANOS = MILLISECONDS.toNanos(300);
-  private static final long MAX_OVERLOAD_BACKOFF_NANOS = MILLISECONDS.toNanos(2000);
   private static final int PREDECESSOR_UNKNOWN_STATUS = 424;
 
+  /** Increases in the order of submission. */
+  final long number;
+
+  final RequestFlow flow;
+  final CallSequence sequence;
   private final Dispatcher dispatcher;
   private final ApiRequest<?> request;
-  private @Nullable String idempotencyKey;
-  // The request as it is sent, which may name a predecessor.
-  private ApiRequest<?> sentRequest;
   private final CompletableFuture<HttpReply> result;
-  private final long deadlineNanos;
+  private final long startNanos;
+  private final long serverTimeNanos;
   private final List<Attempt> inFlight = new ArrayList<>(2);
-  private long retryDueNanos = Long.MAX_VALUE;
-  private int backoffCount;
+  private final Backoff backoff;
+  private @Nullable String idempotencyKey;
+
+  /** The request as it is sent under the current key, which may name a predecessor. */
+  private @Nullable ApiRequest<?> sentRequest;
+
+  /** The predecessor's key for which the cluster has refused this call. */
+  private @Nullable String refusedPredecessorKey;
+
+  private boolean sent;
+  private boolean queued;
+  private boolean resendCharged;
+  private boolean occupiesWindow;
+  private boolean finished;
+  private boolean behindUnknownOutcome;
+  private boolean endedAttemptMayTakeEffect;
   private int certificateFailureCount;
   private int goneCount;
-  private boolean endedAttemptMayTakeEffect;
-  private @Nullable Problem lastProblem;
-  private String lastFailure = "no server responded";
 
-  // The rest concerns the order of one job's changes.
-  @Nullable CallSequence sequence;
-  private boolean released;
-  private boolean behindUnknownOutcome;
-  private @Nullable Attempt followedAttempt;
+  /** The longest time that a server took to report that a registry is unavailable, or 0. */
+  private long registryFailureNanos;
+
+  private @Nullable AttemptFailure lastFailure;
 
   Call(
       Dispatcher dispatcher,
+      long number,
       ApiRequest<?> request,
       @Nullable String idempotencyKey,
+      RequestFlow flow,
+      CallSequence sequence,
       CompletableFuture<HttpReply> result) {
     this.dispatcher = dispatcher;
+    this.number = number;
     this.request = request;
-    this.sentRequest = request;
     this.idempotencyKey = idempotencyKey;
+    this.flow = flow;
+    this.sequence = sequence;
     this.result = result;
-    this.deadlineNanos =
-        dispatcher.clock.getAsLong()
-            + dispatcher.timeout.toNanos()
-            + request.getServerTime().toNanos();
+    this.startNanos = dispatcher.clock.getAsLong();
+    this.serverTimeNanos = request.getServerTime().toNanos();
+    this.backoff = new Backoff(dispatcher.random);
   }
 
-  /** Lets the first attempt be sent, behind {@code predecessor} if that is not null. */
-  void release(@Nullable Call predecessor) {
-    released = true;
-    sentRequest =
-        predecessor == null
-            ? request
-            : request.withPredecessor(Objects.requireNonNull(predecessor.idempotencyKey));
-    if (request.write && !dispatcher.refusedCalls.isEmpty()) {
-      lastProblem = dispatcher.refusedCalls.getFirst().lastProblem;
-      lastFailure = dispatcher.refusedCalls.getFirst().lastFailure;
-      backOffFromOverload();
-    } else if (predecessor == null) {
-      sendToAnyServer();
-    }
+  boolean isFinished() {
+    return finished;
   }
 
-  boolean isReleased() {
-    return released;
+  boolean isInFlight() {
+    return !inFlight.isEmpty();
   }
 
-  /**
-   * Sends this call to the server of {@code predecessor}'s latest attempt, so that the two arrive
-   * in order. Returns false if it has to wait.
-   */
-  @SuppressWarnings("ReferenceEquality")
-  boolean followCall(Call predecessor) {
-    // A refusal for the predecessor is final for a key, so only a generated key may risk one.
-    boolean mayRelease =
-        request.getIdempotencyKey() == null
-            && request.getPredecessorKey() == null
-            && !Objects.equals(predecessor.idempotencyKey, sentRequest.getPredecessorKey());
-    if (predecessor.inFlight.isEmpty() || (!released && !mayRelease)) {
-      return false;
-    }
-    if (!released) {
-      release(predecessor);
-    }
-    Attempt latest = predecessor.inFlight.getLast();
-    if (latest != followedAttempt && !dispatcher.refusedCalls.contains(this)) {
-      followedAttempt = latest;
-      if (!isInFlightOn(latest.route)) {
-        retryDueNanos = Long.MAX_VALUE;
-        transmitAttempt(latest.route);
+  boolean mayTakeEffect() {
+    return request.write && (endedAttemptMayTakeEffect || isInFlight());
+  }
+
+  /** Returns the server of the newest live attempt, or null. */
+  @Nullable ServerRoute findLiveRoute() {
+    Attempt live = findLiveAttempt();
+    return live == null ? null : live.route;
+  }
+
+  private @Nullable Attempt findLiveAttempt() {
+    for (int index = inFlight.size() - 1; index >= 0; index--) {
+      Attempt attempt = inFlight.get(index);
+      if (!attempt.abandoned && (!attempt.route.isAvoided() || isExemptFromFailover(attempt))) {
+        return attempt;
       }
     }
+    return null;
+  }
+
+  private boolean isExemptFromFailover(Attempt attempt) {
+    // In a slow cluster, a resend would join the end of the queue that the attempt may be in.
+    return !dispatcher.pool.hasHealthyRoute()
+        || dispatcher.clock.getAsLong() - getWaitStartNanos(attempt)
+            < flow.hedgePolicy.getLatencyNanos();
+  }
+
+  /** Returns since when neither a predecessor nor the request's design explains the wait. */
+  private long getWaitStartNanos(Attempt attempt) {
+    return Math.max(attempt.sentNanos, sequence.getFirstSinceNanos()) + serverTimeNanos;
+  }
+
+  private @Nullable Attempt findAttempt(ServerRoute route) {
+    for (Attempt attempt : inFlight) {
+      if (attempt.route.equals(route)) {
+        return attempt;
+      }
+    }
+    return null;
+  }
+
+  private boolean isInFlightOn(ServerRoute route) {
+    return findAttempt(route) != null;
+  }
+
+  void abandonAttempt(ServerRoute route) {
+    Attempt attempt = findAttempt(route);
+    if (attempt != null) {
+      attempt.abandoned = true;
+    }
+  }
+
+  /** Gives this call a live attempt, unless it has to wait. {@code predecessor} has one. */
+  boolean trySend(@Nullable Call predecessor, boolean admitted) {
+    long nowNanos = dispatcher.clock.getAsLong();
+    ServerRoute route = predecessor == null ? null : predecessor.findLiveRoute();
+    if (queued
+        || finished
+        || (predecessor != null
+            && (route == null || route.isAvoided() || !mayFollow(predecessor)))) {
+      return false;
+    }
+    if (sent && !resendCharged && !backoff.tryAcquireResend(dispatcher, nowNanos)) {
+      return false;
+    }
+    resendCharged = sent;
+    // Successors that are in flight must not occupy the slot that their predecessor needs.
+    if (isWindowed()
+        && !(admitted || occupiesWindow || flow.window.isOpen())
+        && !(sent && sequence.hasSuccessorInFlight(this))) {
+      queued = true;
+      flow.window.enqueueCall(this, nowNanos);
+      return false;
+    }
+    resendCharged = false;
+    if (sentRequest == null) {
+      sentRequest =
+          predecessor == null
+              ? request
+              : request.withPredecessor(Objects.requireNonNull(predecessor.idempotencyKey));
+    }
+    if (predecessor == null) {
+      inFlight.forEach(replaced -> sequence.abandonRoute(replaced.route));
+    }
+    sendAttempt(route == null ? selectRoute(nowNanos) : route, nowNanos);
     return true;
+  }
+
+  private ServerRoute selectRoute(long nowNanos) {
+    ServerRoute answered = sequence.answeredRoute;
+    return answered != null && isInFlight() && !answered.isAvoided() && !isInFlightOn(answered)
+        ? answered
+        : dispatcher.pool.selectRoute(this::isInFlightOn, nowNanos);
+  }
+
+  /** A refusal for the predecessor is final for a key, so only a generated key may risk one. */
+  private boolean mayFollow(Call predecessor) {
+    return sentRequest != null
+        || (request.getIdempotencyKey() == null
+            && request.getPredecessorKey() == null
+            && !Objects.equals(predecessor.idempotencyKey, refusedPredecessorKey));
+  }
+
+  /** A request that is slow by design would occupy its slot without loading the cluster. */
+  private boolean isWindowed() {
+    return request.write && serverTimeNanos == 0;
+  }
+
+  void handleDequeue() {
+    queued = false;
+    if (!finished) {
+      sequence.sendReadyCalls(this);
+    }
+  }
+
+  private void sendAttempt(ServerRoute route, long nowNanos) {
+    Attempt existing = findAttempt(route);
+    if (existing != null) {
+      existing.abandoned = false;
+      return;
+    }
+    if (sent) {
+      (isInFlight() ? dispatcher.hedgeCount : dispatcher.retryCount).incrementAndGet();
+    } else {
+      dispatcher.recordFirstAttempt(this);
+    }
+    var attempt = new Attempt(this, route, nowNanos, sent, !sequence.isFirst(this));
+    sent = true;
+    inFlight.add(attempt);
+    updateWindowSlot();
+    route.transport.sendRequest(Objects.requireNonNull(sentRequest), idempotencyKey, attempt);
+  }
+
+  private void updateWindowSlot() {
+    boolean needsSlot = isWindowed() && isInFlight() && !finished;
+    if (needsSlot && !occupiesWindow) {
+      flow.window.acquireSlot();
+    } else if (!needsSlot && occupiesWindow) {
+      flow.window.releaseSlot();
+    }
+    occupiesWindow = needsSlot;
   }
 
   /** An earlier change may still take effect, so this one is not sent without a predecessor. */
   void markBehindUnknownOutcome() {
     behindUnknownOutcome = true;
-    if (!released) {
+    if (sentRequest == null) {
       failCall(
           "%s was refused: an earlier change of the job has an unknown outcome".formatted(request),
           false);
     }
   }
 
-  /** The cluster has refused this key for good, so the call waits to start again with another. */
-  private void handleUnknownPredecessor() {
-    inFlight.clear();
-    dispatcher.refusedCalls.remove(this);
-    endedAttemptMayTakeEffect = false;
-    retryDueNanos = Long.MAX_VALUE;
-    followedAttempt = null;
-    released = false;
-    idempotencyKey = UUID.randomUUID().toString();
-    dispatcher.retryCount.incrementAndGet();
-    if (behindUnknownOutcome) {
-      markBehindUnknownOutcome();
-    } else {
-      Objects.requireNonNull(sequence).sendReadyCalls();
-    }
+  /** Is false for every later call too, and then {@link #checkDeadline} does nothing. */
+  boolean mayHaveExpired(long nowNanos) {
+    return nowNanos - startNanos >= dispatcher.timeout.toNanos() / 4 * 3;
   }
 
-  boolean isInFlightOn(ServerRoute route) {
-    for (Attempt attempt : inFlight) {
-      if (attempt.route == route) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  boolean mayTakeEffect() {
-    return request.write && (endedAttemptMayTakeEffect || !inFlight.isEmpty());
-  }
-
-  void sendToAnyServer() {
-    ServerRoute route = dispatcher.selectRoute(this, false);
-    route = route == null ? dispatcher.selectRoute(this, true) : route;
-    if (route != null) {
-      sendAttempt(route);
-    }
-  }
-
-  private void sendAttempt(ServerRoute route) {
-    transmitAttempt(route);
-    if (sequence != null) {
-      sequence.sendReadyCalls();
-    }
-  }
-
-  private void transmitAttempt(ServerRoute route) {
-    var attempt = new Attempt(this, route, dispatcher.clock.getAsLong());
-    inFlight.add(attempt);
-    route.transport.sendRequest(sentRequest, idempotencyKey, attempt);
-  }
-
-  void handleTimers(long nowNanos) {
-    if (!dispatcher.activeCalls.contains(this)) {
+  void checkDeadline(long nowNanos) {
+    if (finished) {
       return;
     }
-    if (nowNanos >= deadlineNanos) {
-      inFlight.forEach(attempt -> attempt.route.markAvoided(nowNanos));
+    long remainingNanos = getRemainingNanos(nowNanos);
+    if (remainingNanos <= 0) {
       failCall(
           "%s timed out after %d ms: %s"
               .formatted(
                   request,
-                  dispatcher.timeout.plus(request.getServerTime()).toMillis(),
-                  lastFailure),
+                  dispatcher.timeout.plusNanos(serverTimeNanos).toMillis(),
+                  getLastFailure().message()),
           mayTakeEffect());
-    } else if (released && retryDueNanos == Long.MAX_VALUE) {
-      // A call that waits for its predecessor says nothing about its server.
-      if (!inFlight.isEmpty() && (sequence == null || sequence.isFirst(this))) {
-        hedgeIfDue(inFlight.getLast(), nowNanos);
-      }
-    } else if (released && !dispatcher.refusedCalls.contains(this)) {
-      retryIfDue(nowNanos);
-    } else if (inFlight.isEmpty() && deadlineNanos - nowNanos < dispatcher.timeout.toNanos() / 4) {
+    } else if (request.write
+        && !isInFlight()
+        && remainingNanos < dispatcher.timeout.toNanos() / 4
+        && (dispatcher.pool.hasHealthyRoute() || !sequence.isFirst(this))) {
       // Sent this late, it would probably time out with an unknown outcome.
-      failCall("%s was refused: %s".formatted(request, lastFailure), mayTakeEffect());
+      failAsRefused();
+    }
+    if (finished) {
+      sequence.sendReadyCalls();
     }
   }
 
-  void retryIfDue(long nowNanos) {
-    if (nowNanos >= retryDueNanos && dispatcher.tryAcquireRetry(nowNanos)) {
-      retryNow();
-    }
+  private long getRemainingNanos(long nowNanos) {
+    return startNanos + dispatcher.timeout.toNanos() + serverTimeNanos - nowNanos;
   }
 
-  void backOffFromOverload() {
-    // A server refuses reads separately, so a refused read must not delay the writes.
-    if (request.write && dispatcher.activeCalls.contains(this)) {
-      dispatcher.refusedCalls.add(this);
-    }
-    scheduleRetry(MAX_OVERLOAD_BACKOFF_NANOS);
-  }
-
-  private void retryNow() {
-    dispatcher.refusedCalls.remove(this);
-    retryDueNanos = Long.MAX_VALUE;
-    dispatcher.retryCount.incrementAndGet();
-    sendToAnyServer();
-  }
-
-  private void hedgeIfDue(Attempt latest, long nowNanos) {
-    long dueNanos = latest.sentNanos + request.getServerTime().toNanos();
-    if (latest.overtakenNanos == Long.MAX_VALUE
-        && dispatcher.hedgePolicy.hasServedSince(dueNanos)) {
-      latest.overtakenNanos = nowNanos;
-    }
-    if (nowNanos - dueNanos < dispatcher.hedgePolicy.getDelayNanos() * inFlight.size()
-        || inFlight.size() == dispatcher.routes.size()) {
+  void handleTimers(long nowNanos) {
+    // A call that waits for its predecessor says nothing about its server.
+    if (finished || !sequence.isFirst(this)) {
       return;
     }
-    // The delay is this server's if it has served nothing newer, although another server overtook
-    // it and a whole round trip has completed since.
-    if (latest.route.newestServedNanos < dueNanos
-        && dispatcher.hedgePolicy.hasServedSince(latest.overtakenNanos)) {
-      latest.route.markAvoided(nowNanos);
-    } else if (!dispatcher.hedgePolicy.tryAcquireToken(nowNanos)) {
-      return;
+    Attempt live = findLiveAttempt();
+    if (live != null) {
+      probeIfLate(live, nowNanos);
+      hedgeIfDue(live, nowNanos);
+    } else if (registryFailureNanos > 0
+        && !isInFlight()
+        && getRemainingNanos(nowNanos) < registryFailureNanos * 3 / 2) {
+      failAsRefused();
     }
-    dispatcher.hedgeCount.incrementAndGet();
-    sendToAnyServer();
+    sequence.sendReadyCalls();
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  private void handleReply(Attempt attempt, HttpReply reply) {
-    long nowNanos = dispatcher.clock.getAsLong();
-    int status = reply.status();
+  private void probeIfLate(Attempt attempt, long nowNanos) {
+    long ageNanos = nowNanos - attempt.sentNanos - serverTimeNanos;
+    long delayNanos = flow.hedgePolicy.getDelayNanos();
+    if (ageNanos >= Math.max(delayNanos, 2 * attempt.probedAgeNanos)) {
+      attempt.probedAgeNanos = ageNanos;
+      dispatcher.prober.probeRoute(attempt.route, delayNanos, nowNanos);
+    }
+  }
+
+  private void hedgeIfDue(Attempt attempt, long nowNanos) {
+    Attempt latest = inFlight.getLast();
+    RetryBudget.Cause cause =
+        flow.hedgePolicy.findHedgeCause(latest, getWaitStartNanos(latest), nowNanos);
+    // Attempts on a majority include one on a healthy server.
+    if (cause == null
+        || registryFailureNanos > 0
+        || inFlight.size() > Math.max(1, dispatcher.pool.routes.size() / 2)) {
+      return;
+    }
+    ServerRoute route =
+        dispatcher.pool.selectHedgeRoute(
+            this::isInFlightOn, flow.hedgePolicy::getNewestAnsweredNanos);
+    if (route == null) {
+      return;
+    }
+    cause = route.isAvoided() ? RetryBudget.Cause.SPECULATION : cause;
+    if (dispatcher.retryBudget.tryAcquire(cause, nowNanos)) {
+      if (cause == RetryBudget.Cause.DELAY) {
+        sequence.abandonRoute(attempt.route);
+      }
+      sendAttempt(route, nowNanos);
+    }
+  }
+
+  void handleReply(Attempt attempt, HttpReply reply) {
+    // An attempt is missing if it had a key that the cluster has refused.
     if (!inFlight.remove(attempt)) {
-      // It had the key that the cluster refused.
       return;
     }
+    updateWindowSlot();
+    long nowNanos = dispatcher.clock.getAsLong();
+    if (reply.status() == 429 || reply.status() >= 500) {
+      handleTransientProblem(attempt, reply, nowNanos);
+    } else {
+      recordAnswer(attempt, nowNanos);
+      if (!finished) {
+        handleAnswer(attempt, reply);
+      }
+    }
+    sendReadyCalls();
+  }
+
+  private void handleTransientProblem(Attempt attempt, HttpReply reply, long nowNanos) {
+    Problem problem = recordProblem(attempt, reply);
+    int status = reply.status();
     if (status == 429 || status == 503) {
       (status == 429 ? dispatcher.overloadedCount : dispatcher.unavailableCount).incrementAndGet();
     }
-    if (status == 429 || status >= 500) {
-      Problem problem = recordProblem(attempt, reply);
-      if (status == 429) {
-        backOffFromOverload();
-      } else if (status == 500 || status == 502) {
-        failCall(problem.detail(), mayTakeEffect());
-      } else {
-        retryElsewhere(attempt.route);
+    if ((status == 429 || status == 503) && problem.field() != null) {
+      // The cause is what the field names, such as an image's registry. The server is healthy.
+      registryFailureNanos = Math.max(registryFailureNanos, nowNanos - attempt.sentNanos + 1);
+      // The other attempts are likely to end the same way, so wait for them.
+      inFlight.forEach(other -> other.abandoned = false);
+      backoff.recordOwnRefusal(nowNanos);
+    } else if (status == 429) {
+      flow.lastFailure = getLastFailure();
+      if (isWindowed() && !backoff.hasOwnRefusals()) {
+        flow.window.recordRefusal(attempt.sentNanos, nowNanos);
       }
-      return;
-    }
-    attempt.route.newestServedNanos = Math.max(attempt.route.newestServedNanos, attempt.sentNanos);
-    if (request.getServerTime().isZero()) {
-      dispatcher.hedgePolicy.recordServed(attempt.sentNanos, nowNanos);
-    }
-    if (!dispatcher.activeCalls.contains(this)) {
-      return;
-    }
-    for (Attempt other : inFlight) {
-      if (other.sentNanos < attempt.sentNanos && other.route.newestServedNanos < other.sentNanos) {
-        other.route.markAvoided(nowNanos);
-      }
-    }
-    if (status < 300) {
-      dispatcher.removeCall(this, false);
-      if (!dispatcher.refusedCalls.isEmpty()) {
-        dispatcher.refusedCalls.getFirst().retryNow();
-      }
-      result.complete(reply);
-    } else if (status == PREDECESSOR_UNKNOWN_STATUS && sentRequest != request) {
-      recordProblem(attempt, reply);
-      handleUnknownPredecessor();
-    } else if (status == 410 && ++goneCount < dispatcher.routes.size()) {
-      // A server that has loaded a snapshot retains fewer events than the others.
-      sendToAnyServer();
+      backoff.recordOverload(nowNanos);
+    } else if (status == 500 || status == 502) {
+      failCall(problem.detail(), mayTakeEffect());
     } else {
-      // Any other refusal is the same for every attempt with this idempotency key, but a token
-      // can have been revoked, or have expired, after an earlier attempt took effect.
-      failCall(recordProblem(attempt, reply).detail(), status == 401 && mayTakeEffect());
+      recordServerFailure(attempt, nowNanos);
     }
   }
 
-  private void handleFailure(Attempt attempt, Throwable cause, boolean sent) {
+  private void recordAnswer(Attempt attempt, long nowNanos) {
+    dispatcher.newestAnsweredNanos = Math.max(dispatcher.newestAnsweredNanos, attempt.sentNanos);
+    if (serverTimeNanos == 0) {
+      flow.hedgePolicy.recordAnswer(attempt, nowNanos);
+    }
+    if (request.write
+        && dispatcher.pool.isDegraded()
+        && attempt.sentNanos > attempt.route.getAvoidedNanos()) {
+      dispatcher.pool.restoreRoute(attempt.route, nowNanos);
+    }
+    if (finished) {
+      return;
+    }
+    sequence.answeredRoute = attempt.route;
+    if (attempt.behindPredecessor) {
+      flow.recordSuccessorLatency(nowNanos - attempt.sentNanos, sequence.size());
+    }
+    boolean duplicated = false;
+    for (Attempt other : inFlight) {
+      if (other.sentNanos < attempt.sentNanos) {
+        handleLostRace(other, attempt, nowNanos);
+      }
+      duplicated |= !other.route.isAvoided();
+    }
+    dispatcher.retryBudget.recordAnswer(attempt.resend && !duplicated);
+    if (isWindowed()) {
+      flow.window.recordAnswer();
+    }
+  }
+
+  private void handleLostRace(Attempt loser, Attempt winner, long nowNanos) {
+    if (winner.behindPredecessor
+        || flow.hedgePolicy.getNewestAnsweredNanos(loser.route) > loser.sentNanos) {
+      return;
+    }
+    // A speculative hedge proves little: after an election, either attempt may be answered first.
+    if (!loser.abandoned) {
+      sequence.abandonRoute(loser.route);
+    } else if (nowNanos - loser.sentNanos > dispatcher.getNegligibleDelayNanos()) {
+      dispatcher.pool.markSlow(loser.route, nowNanos);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void handleAnswer(Attempt attempt, HttpReply reply) {
+    int status = reply.status();
+    if (status < 300) {
+      finishCall(false);
+      result.complete(reply);
+      return;
+    }
+    Problem problem = recordProblem(attempt, reply);
+    if (status == PREDECESSOR_UNKNOWN_STATUS && sentRequest != request) {
+      replaceKey();
+    } else if (status != 410 || ++goneCount >= dispatcher.pool.routes.size()) {
+      // After a 410 another server may retain more events. Any other refusal is the same for every
+      // attempt with this idempotency key, but a token can have been revoked, or have expired,
+      // after an earlier attempt took effect.
+      failCall(problem.detail(), status == 401 && mayTakeEffect());
+    }
+  }
+
+  /** The cluster has refused this key for good, so the call waits to start again with another. */
+  private void replaceKey() {
+    inFlight.clear();
+    updateWindowSlot();
+    endedAttemptMayTakeEffect = false;
+    refusedPredecessorKey = Objects.requireNonNull(sentRequest).getPredecessorKey();
+    sentRequest = null;
+    idempotencyKey =
+        UUID.nameUUIDFromBytes(Objects.requireNonNull(idempotencyKey).getBytes(UTF_8)).toString();
+    if (behindUnknownOutcome) {
+      markBehindUnknownOutcome();
+    }
+  }
+
+  void handleFailure(Attempt attempt, Throwable cause, boolean transmitted) {
     if (!inFlight.remove(attempt)) {
       return;
     }
-    endedAttemptMayTakeEffect |= sent;
-    String message =
-        attempt.route.name
-            + ": "
-            + Objects.requireNonNullElse(cause.getMessage(), cause.toString());
-    if (lastProblem == null) {
-      lastFailure = message;
+    updateWindowSlot();
+    long nowNanos = dispatcher.clock.getAsLong();
+    endedAttemptMayTakeEffect |= transmitted;
+    if (lastFailure == null || lastFailure.problem() == null) {
+      lastFailure = AttemptFailure.fromException(attempt.route, cause);
     }
     if (ExceptionUtils.indexOfType(cause, CertificateException.class) >= 0) {
       certificateFailureCount++;
     }
-    if (certificateFailureCount >= dispatcher.routes.size()) {
+    if (certificateFailureCount >= dispatcher.pool.routes.size()) {
       failCall(
           "TLS handshake failed; check the CA certificate (TILLER_CA_FILE): %s: %s"
               .formatted(attempt.route.name, ExceptionUtils.getRootCause(cause).getMessage()),
           mayTakeEffect());
     } else {
-      retryElsewhere(attempt.route);
+      recordServerFailure(attempt, nowNanos);
     }
+    sendReadyCalls();
+  }
+
+  private void recordServerFailure(Attempt attempt, long nowNanos) {
+    flow.lastFailure = getLastFailure();
+    // The failure of an attempt from before the server's last avoidance is already accounted for.
+    if (attempt.sentNanos >= attempt.route.getAvoidedNanos()) {
+      dispatcher.pool.markFailed(attempt.route, nowNanos);
+    }
+    backoff.recordServerFailure(nowNanos);
+  }
+
+  private void sendReadyCalls() {
+    sequence.sendReadyCalls();
+    flow.window.sendQueuedCalls();
   }
 
   private Problem recordProblem(Attempt attempt, HttpReply reply) {
-    Problem problem = parseProblem(reply);
-    lastProblem = problem;
-    lastFailure = attempt.route.name + ": " + problem.detail();
+    Problem problem = AttemptFailure.parseProblem(reply);
+    lastFailure = new AttemptFailure(attempt.route.name + ": " + problem.detail(), problem);
     endedAttemptMayTakeEffect |= problem.outcome() == Problem.Outcome.UNKNOWN;
     return problem;
   }
 
-  /** Retries at once while a server is left that has not failed, and otherwise after a backoff. */
-  private void retryElsewhere(ServerRoute failed) {
-    failed.markAvoided(dispatcher.clock.getAsLong());
-    if (!dispatcher.activeCalls.contains(this)
-        || inFlight.stream().anyMatch(other -> !other.route.isAvoided())) {
-      return;
-    }
-    ServerRoute route = dispatcher.selectRoute(this, false);
-    if (route == null) {
-      scheduleRetry(MAX_UNAVAILABLE_BACKOFF_NANOS);
-    } else {
-      dispatcher.retryCount.incrementAndGet();
-      sendAttempt(route);
-    }
+  private AttemptFailure getLastFailure() {
+    return lastFailure != null ? lastFailure : sent ? AttemptFailure.NO_RESPONSE : flow.lastFailure;
   }
 
-  private void scheduleRetry(long maxBackoffNanos) {
-    long backoffNanos =
-        Math.min(MIN_BACKOFF_NANOS << Math.min(backoffCount++, 10), maxBackoffNanos);
-    retryDueNanos =
-        dispatcher.clock.getAsLong() + dispatcher.random.nextLong(backoffNanos / 2, backoffNanos);
+  private void failAsRefused() {
+    failCall("%s was refused: %s".formatted(request, getLastFailure().message()), mayTakeEffect());
   }
 
   void failCall(String message, boolean outcomeUnknown) {
+    if (!finished) {
+      finishCall(outcomeUnknown);
+      result.completeExceptionally(
+          new TillerException(message, getLastFailure().problem(), outcomeUnknown));
+    }
+  }
+
+  private void finishCall(boolean outcomeUnknown) {
+    finished = true;
+    updateWindowSlot();
     dispatcher.removeCall(this, outcomeUnknown);
-    result.completeExceptionally(new TillerException(message, lastProblem, outcomeUnknown));
-  }
-
-  private static Problem parseProblem(HttpReply reply) {
-    try {
-      Problem problem = ApiJson.MAPPER.readValue(reply.body(), Problem.class);
-      if (problem != null && problem.detail() != null && problem.outcome() != null) {
-        return problem;
-      }
-    } catch (JacksonException _) {
-      // The reply is not Tiller's, for example a proxy's; it is described below.
-    }
-    return new Problem(
-        "about:blank",
-        "Unexpected response",
-        reply.status(),
-        "HTTP status %d without a problem document".formatted(reply.status()),
-        reply.status() < 500 ? Problem.Outcome.REFUSED : Problem.Outcome.UNKNOWN,
-        null);
-  }
-
-  /** One transmission of a request. A losing attempt is left to end, as it cannot be recalled. */
-  private static final class Attempt implements Transport.Listener {
-    private final Call call;
-    private final ServerRoute route;
-    private final long sentNanos;
-
-    /** When a later attempt was first seen to have been served. */
-    private long overtakenNanos = Long.MAX_VALUE;
-
-    Attempt(Call call, ServerRoute route, long sentNanos) {
-      this.call = call;
-      this.route = route;
-      this.sentNanos = sentNanos;
-    }
-
-    @Override
-    public void onReply(HttpReply reply) {
-      call.handleReply(this, reply);
-    }
-
-    @Override
-    public void onFailure(Throwable cause, boolean sent) {
-      call.handleFailure(this, cause, sent);
-    }
   }
 }

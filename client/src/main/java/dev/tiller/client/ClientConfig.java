@@ -26,7 +26,7 @@ public record ClientConfig(
     @Nullable String namespace) {
   public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(15);
 
-  private static final Duration DEFAULT_MIN_HEDGE_DELAY = Duration.ofMillis(15);
+  static final Duration DEFAULT_MIN_HEDGE_DELAY = Duration.ofMillis(15);
   private static final Pattern TOKEN = Pattern.compile("[!-~]+");
 
   public ClientConfig {

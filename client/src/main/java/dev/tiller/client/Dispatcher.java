@@ -1,43 +1,56 @@
 package dev.tiller.client;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Spreads requests over the servers, and retries and hedges them. Confined to one thread. */
+/**
+ * Spreads requests over the servers, and retries and hedges them. It has no I/O, thread or clock of
+ * its own, and is confined to one thread together with all that it refers to.
+ */
 final class Dispatcher {
   private static final int MAX_ACTIVE_CALLS = 100_000;
+  private static final int MAX_IDLE_FLOWS = 256;
+  private static final long MIN_TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-  /** While every server is avoided, the other retries wait for a readiness probe to pass. */
-  private static final int OUTAGE_RETRIES_PER_SECOND = 20;
-
-  final List<ServerRoute> routes;
   final Duration timeout;
   final LongSupplier clock;
   final RandomGenerator random;
-  final HedgePolicy hedgePolicy;
-  private final TokenBucket outageRetryTokens = new TokenBucket(OUTAGE_RETRIES_PER_SECOND, 0);
-  final Set<Call> activeCalls = new LinkedHashSet<>();
-
-  // Writes that back off after a 429, and those that began behind them, oldest first. Each
-  // success sends one of them at once, and each tick at most one more.
-  final SequencedSet<Call> refusedCalls = new LinkedHashSet<>();
-
-  private final Map<String, CallSequence> sequencesByJob = new HashMap<>();
-  private int nextRouteIndex;
+  final ServerPool pool;
+  final ReadinessProber prober;
+  final RetryBudget retryBudget = new RetryBudget();
   final AtomicLong retryCount = new AtomicLong();
   final AtomicLong hedgeCount = new AtomicLong();
   final AtomicLong overloadedCount = new AtomicLong();
   final AtomicLong unavailableCount = new AtomicLong();
+
+  /** The send time of the newest attempt, of any flow, that was answered. */
+  long newestAnsweredNanos = -1;
+
+  private final Duration minHedgeDelay;
+  // Oldest first.
+  private final Set<Call> activeCalls = new LinkedHashSet<>();
+
+  /** Includes finished calls, until the next tick. */
+  private final List<Call> sentCalls = new ArrayList<>();
+
+  private final Map<String, CallSequence> sequencesByJob = new HashMap<>();
+  private final RequestFlow readFlow;
+  private final Map<String, RequestFlow> writeFlowsByNamespace = new LinkedHashMap<>();
+  private long callCount;
+  private boolean closed;
 
   /** {@code clock} returns monotonic nanoseconds that are not negative. */
   Dispatcher(
@@ -46,42 +59,70 @@ final class Dispatcher {
       Duration minHedgeDelay,
       LongSupplier clock,
       RandomGenerator random) {
-    this.routes = routes;
     this.timeout = timeout;
-    this.hedgePolicy = new HedgePolicy(minHedgeDelay);
+    this.minHedgeDelay = minHedgeDelay;
     this.clock = clock;
     this.random = random;
-    this.nextRouteIndex = random.nextInt(routes.size());
+    this.pool = new ServerPool(routes, random.nextInt(routes.size()));
+    this.prober = new ReadinessProber(clock, pool, minHedgeDelay);
+    this.readFlow = new RequestFlow(minHedgeDelay);
   }
 
   /** Completes {@code result} with a successful reply or a {@link TillerException}. */
   void start(
       ApiRequest<?> request, @Nullable String idempotencyKey, CompletableFuture<HttpReply> result) {
-    var call = new Call(this, request, idempotencyKey, result);
-    if (activeCalls.size() >= MAX_ACTIVE_CALLS) {
-      call.failCall(
-          "the client already has %d requests in flight".formatted(MAX_ACTIVE_CALLS), false);
+    if (closed || activeCalls.size() >= MAX_ACTIVE_CALLS) {
+      String message =
+          closed
+              ? TillerClient.CLOSED_MESSAGE
+              : "the client already has %d requests in flight".formatted(MAX_ACTIVE_CALLS);
+      result.completeExceptionally(new TillerException(message, null, false));
       return;
     }
-    activeCalls.add(call);
     String orderingKey = request.getOrderingKey();
-    if (orderingKey == null) {
-      call.release(null);
-    } else {
-      sequencesByJob.computeIfAbsent(orderingKey, CallSequence::new).addCall(call);
+    CallSequence sequence =
+        orderingKey == null
+            ? new CallSequence(null)
+            : sequencesByJob.computeIfAbsent(orderingKey, CallSequence::new);
+    RequestFlow flow = request.write ? getWriteFlow(request) : readFlow;
+    var call = new Call(this, ++callCount, request, idempotencyKey, flow, sequence, result);
+    flow.activeCallCount++;
+    activeCalls.add(call);
+    sequence.addCall(call);
+  }
+
+  /** Runs the timers. Call it every {@link #getTickNanos} while calls are active. */
+  void handleTimers() {
+    long nowNanos = clock.getAsLong();
+    prober.handleTimers(getNegligibleDelayNanos(), nowNanos);
+    activeCalls.stream()
+        .takeWhile(call -> call.mayHaveExpired(nowNanos))
+        .toList()
+        .forEach(call -> call.checkDeadline(nowNanos));
+    sentCalls.removeIf(Call::isFinished);
+    for (Call call : sentCalls.toArray(Call[]::new)) {
+      call.handleTimers(nowNanos);
+    }
+    for (RequestFlow flow : writeFlowsByNamespace.values()) {
+      flow.window.handleTimers(flow.hedgePolicy.getLatencyNanos(), nowNanos);
     }
   }
 
-  /** Runs the timers. Call it every few milliseconds while calls are active. */
-  void handleTimers() {
-    long nowNanos = clock.getAsLong();
-    routes.forEach(route -> route.probeIfDue(nowNanos));
-    for (Call call : List.copyOf(activeCalls)) {
-      call.handleTimers(nowNanos);
+  /** A tick visits every call that has been sent, so its interval grows with their number. */
+  long getTickNanos() {
+    return (long) (MIN_TICK_NANOS * Math.max(1, Math.sqrt(sentCalls.size()) / 12));
+  }
+
+  /** No server is avoided for a delay that is small beside the latency of the slowest flow. */
+  long getNegligibleDelayNanos() {
+    long latencyNanos = 0;
+    for (RequestFlow flow : writeFlowsByNamespace.values()) {
+      if (flow.activeCallCount > 0) {
+        latencyNanos = Math.max(latencyNanos, flow.hedgePolicy.getLatencyNanos());
+        latencyNanos = Math.max(latencyNanos, flow.hedgePolicy.getSustainedLatencyNanos());
+      }
     }
-    if (!refusedCalls.isEmpty()) {
-      refusedCalls.getFirst().retryIfDue(nowNanos);
-    }
+    return latencyNanos / 3;
   }
 
   int getActiveCallCount() {
@@ -93,46 +134,37 @@ final class Dispatcher {
         retryCount.get(), hedgeCount.get(), overloadedCount.get(), unavailableCount.get());
   }
 
-  void failAll(String reason) {
+  /** Fails the active calls and all later ones. */
+  void close() {
+    closed = true;
     // Newest first, so that no end of a call sends its successor.
     List.copyOf(activeCalls)
         .reversed()
-        .forEach(call -> call.failCall(reason, call.mayTakeEffect()));
+        .forEach(call -> call.failCall(TillerClient.CLOSED_MESSAGE, call.mayTakeEffect()));
   }
 
-  boolean tryAcquireRetry(long nowNanos) {
-    return !areAllRoutesAvoided() || outageRetryTokens.tryAcquire(nowNanos);
+  void recordFirstAttempt(Call call) {
+    sentCalls.add(call);
   }
 
-  /** Forgets {@code call}, and lets the later changes of its job continue. */
   void removeCall(Call call, boolean outcomeUnknown) {
-    refusedCalls.remove(call);
-    if (activeCalls.remove(call) && call.sequence != null) {
-      call.sequence.removeCall(call, outcomeUnknown);
-      if (call.sequence.isEmpty()) {
-        sequencesByJob.remove(call.sequence.orderingKey, call.sequence);
-      }
+    activeCalls.remove(call);
+    if (activeCalls.isEmpty()) {
+      sentCalls.clear();
+    }
+    call.flow.activeCallCount--;
+    call.sequence.removeCall(call, outcomeUnknown, clock.getAsLong());
+    if (call.sequence.isEmpty() && call.sequence.orderingKey != null) {
+      sequencesByJob.remove(call.sequence.orderingKey, call.sequence);
     }
   }
 
-  private boolean areAllRoutesAvoided() {
-    for (ServerRoute route : routes) {
-      if (!route.isAvoided()) {
-        return false;
-      }
+  private RequestFlow getWriteFlow(ApiRequest<?> request) {
+    String namespace = Objects.requireNonNullElse(request.getNamespace(), "default");
+    if (writeFlowsByNamespace.size() >= MAX_IDLE_FLOWS
+        && !writeFlowsByNamespace.containsKey(namespace)) {
+      writeFlowsByNamespace.values().removeIf(flow -> flow.activeCallCount == 0);
     }
-    return true;
-  }
-
-  /** Returns the next server in turn that has no attempt of {@code call} in flight. */
-  @Nullable ServerRoute selectRoute(Call call, boolean includeAvoided) {
-    for (int i = 0; i < routes.size(); i++) {
-      ServerRoute route = routes.get(nextRouteIndex);
-      nextRouteIndex = (nextRouteIndex + 1) % routes.size();
-      if ((includeAvoided || !route.isAvoided()) && !call.isInFlightOn(route)) {
-        return route;
-      }
-    }
-    return null;
+    return writeFlowsByNamespace.computeIfAbsent(namespace, _ -> new RequestFlow(minHedgeDelay));
   }
 }

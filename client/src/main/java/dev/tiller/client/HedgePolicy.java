@@ -3,47 +3,89 @@ package dev.tiller.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when an unanswered attempt is duplicated on another server; see
- * journal/client-hedging.md. A hedge helps only if the delay is that one server's, so it needs
- * either evidence of that or one of a few tokens.
+ * Decides from the answers to comparable requests when an unanswered attempt is duplicated on
+ * another server. See journal/client-hedging.md.
  */
 final class HedgePolicy {
   private static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(80);
-  private static final int TOKENS_PER_SECOND = 10;
 
-  // The smoothed latency and its deviation, as in TCP's retransmission timer (RFC 6298).
-  private long latencyNanos = MAX_DELAY_NANOS;
-  private long deviationNanos;
-  private long newestServedNanos = -1;
-  private final TokenBucket tokens = new TokenBucket(TOKENS_PER_SECOND, 0);
+  /** A latency that stays above this is mostly queueing, and varies by several times its mean. */
+  private static final long MAX_UNLOADED_LATENCY_NANOS = MILLISECONDS.toNanos(40);
+
+  private static final int QUEUEING_DELAY_FACTOR = 8;
 
   private final long minDelayNanos;
+  private final AnswerHistory history;
+  private final Map<ServerRoute, AnswerHistory> historiesByRoute = new HashMap<>();
 
   HedgePolicy(Duration minDelay) {
     minDelayNanos = minDelay.toNanos();
+    history = new AnswerHistory(minDelayNanos, MAX_DELAY_NANOS);
   }
 
+  /** Returns the time after which an attempt is late, however slow the cluster is. */
   long getDelayNanos() {
-    return Math.max(
-        minDelayNanos, Math.min(2 * latencyNanos + 4 * deviationNanos, MAX_DELAY_NANOS));
+    return Math.max(minDelayNanos, Math.min(history.getLatencyBoundNanos(), MAX_DELAY_NANOS));
   }
 
-  void recordServed(long sentNanos, long nowNanos) {
-    long sampleNanos = Math.min(nowNanos - sentNanos, MAX_DELAY_NANOS);
-    deviationNanos += (Math.abs(sampleNanos - latencyNanos) - deviationNanos) / 4;
-    latencyNanos += (sampleNanos - latencyNanos) / 8;
-    newestServedNanos = Math.max(newestServedNanos, sentNanos);
+  long getLatencyNanos() {
+    return history.getLatencyNanos();
   }
 
-  /** Returns true if some server has served an attempt that was sent after {@code timeNanos}. */
-  boolean hasServedSince(long timeNanos) {
-    return newestServedNanos > timeNanos;
+  long getSustainedLatencyNanos() {
+    return history.getSustainedLatencyNanos();
   }
 
-  /** Permits a hedge without evidence, which is all that a client with one request can have. */
-  boolean tryAcquireToken(long nowNanos) {
-    return tokens.tryAcquire(nowNanos);
+  void recordAnswer(Attempt attempt, long nowNanos) {
+    history.recordAnswer(attempt, nowNanos);
+    getHistory(attempt.route).recordAnswer(attempt, nowNanos);
+  }
+
+  long getNewestAnsweredNanos(ServerRoute route) {
+    return getHistory(route).getNewestAnsweredNanos();
+  }
+
+  /**
+   * Returns the cause for a hedge of {@code attempt}, which has waited since {@code startNanos}, or
+   * null. While answers arrive in order, the delay is the cluster's, and a hedge would add to it.
+   */
+  RetryBudget.@Nullable Cause findHedgeCause(Attempt attempt, long startNanos, long nowNanos) {
+    if (attempt.overtakenNanos == Long.MAX_VALUE && history.getNewestAnsweredNanos() > startNanos) {
+      attempt.overtakenNanos = nowNanos;
+    }
+    long waitNanos = nowNanos - startNanos;
+    if (waitNanos < getDelayNanos()) {
+      return null;
+    }
+    long queueingNanos = history.getSustainedLatencyNanos() - MAX_UNLOADED_LATENCY_NANOS;
+    if (attempt.route.newestPassedProbeNanos > attempt.sentNanos
+        && waitNanos < QUEUEING_DELAY_FACTOR * queueingNanos) {
+      return null;
+    }
+    // A server that still answers may only have a longer queue than the others.
+    AnswerHistory own = getHistory(attempt.route);
+    if (own.getSilenceNanos(nowNanos) < getDelayNanos()
+        && waitNanos < Math.max(own.getLatencyBoundNanos(), history.getLatencyBoundNanos())) {
+      return null;
+    }
+    if (history.getNewestAnsweredNanos() > attempt.overtakenNanos) {
+      // A later attempt was answered, and a whole round trip has completed since.
+      return waitNanos >= 2 * getLatencyNanos() ? RetryBudget.Cause.DELAY : null;
+    }
+    // A client with few requests can have no such evidence.
+    boolean overtaken = attempt.overtakenNanos != Long.MAX_VALUE;
+    long stalledNanos =
+        overtaken ? waitNanos : Math.min(waitNanos, history.getSilenceNanos(nowNanos));
+    return stalledNanos >= history.getLatencyBoundNanos() ? RetryBudget.Cause.SPECULATION : null;
+  }
+
+  private AnswerHistory getHistory(ServerRoute route) {
+    return historiesByRoute.computeIfAbsent(
+        route, _ -> new AnswerHistory(minDelayNanos, MAX_DELAY_NANOS));
   }
 }

@@ -3,28 +3,23 @@ package dev.tiller.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-/**
- * One server and whether the client avoids it. An avoided server gets requests again only after it
- * has answered a readiness probe, so that no request pays for finding out.
- */
-final class ServerRoute implements Transport.Listener {
-  private static final long MIN_AVOIDANCE_NANOS = MILLISECONDS.toNanos(200);
+/** One server, whether the client avoids it, and its share of the requests after it returns. */
+final class ServerRoute {
+  private static final long MIN_AVOIDANCE_NANOS = MILLISECONDS.toNanos(100);
   private static final long MAX_AVOIDANCE_NANOS = SECONDS.toNanos(5);
-  private static final long PROBE_TIMEOUT_NANOS = SECONDS.toNanos(10);
-  private static final ApiRequest<Integer> PROBE =
-      new ApiRequest<>("GET", "/health/ready", null, HttpReply::status, false);
+  private static final long RAMP_NANOS = SECONDS.toNanos(2);
 
   final String name;
   final Transport transport;
 
-  /** The send time of the newest attempt that this server has served. */
-  long newestServedNanos = -1;
+  /** The send time of the newest probe that found the server ready. */
+  long newestPassedProbeNanos = -1;
 
   private boolean avoided;
   private long avoidanceNanos = MIN_AVOIDANCE_NANOS;
-  private long lastAvoidedNanos = -MAX_AVOIDANCE_NANOS;
-  private long probeDueNanos;
-  private boolean probing;
+  private long avoidedNanos;
+  private long restoredNanos = Long.MIN_VALUE / 2;
+  private double turnCredit;
 
   ServerRoute(String name, Transport transport) {
     this.name = name;
@@ -35,40 +30,38 @@ final class ServerRoute implements Transport.Listener {
     return avoided;
   }
 
-  /** A server that fails again soon after it passed a probe is avoided twice as long. */
+  /** Returns when the current or latest avoidance began. */
+  long getAvoidedNanos() {
+    return avoidedNanos;
+  }
+
+  /** Returns the least duration of the avoidance while enough other servers are healthy. */
+  long getAvoidanceNanos() {
+    return avoidanceNanos;
+  }
+
+  /** A server that fails again soon after its return is avoided twice as long. */
   void markAvoided(long nowNanos) {
-    if (avoided) {
-      return;
-    }
-    boolean repeated = nowNanos - lastAvoidedNanos < avoidanceNanos + SECONDS.toNanos(1);
+    boolean repeated = nowNanos - restoredNanos < RAMP_NANOS;
     avoidanceNanos =
         repeated ? Math.min(2 * avoidanceNanos, MAX_AVOIDANCE_NANOS) : MIN_AVOIDANCE_NANOS;
     avoided = true;
-    lastAvoidedNanos = nowNanos;
-    probeDueNanos = nowNanos + avoidanceNanos;
+    avoidedNanos = nowNanos;
   }
 
-  void probeIfDue(long nowNanos) {
-    if (!avoided || nowNanos < probeDueNanos) {
-      return;
+  void markRestored(long nowNanos) {
+    avoided = false;
+    restoredNanos = nowNanos;
+    turnCredit = 0;
+  }
+
+  /** Returns false for a share of the calls that falls from all to none after a return. */
+  boolean tryTakeTurn(long nowNanos) {
+    turnCredit += Math.min(1, (double) (nowNanos - restoredNanos) / RAMP_NANOS);
+    if (turnCredit < 1) {
+      return false;
     }
-    if (!probing) {
-      probing = true;
-      probeDueNanos = nowNanos + MIN_AVOIDANCE_NANOS;
-      transport.sendRequest(PROBE, null, this);
-    } else if (nowNanos - probeDueNanos > PROBE_TIMEOUT_NANOS) {
-      transport.closeConnection();
-    }
-  }
-
-  @Override
-  public void onReply(HttpReply reply) {
-    probing = false;
-    avoided = reply.status() != 200;
-  }
-
-  @Override
-  public void onFailure(Throwable cause, boolean sent) {
-    probing = false;
+    turnCredit--;
+    return true;
   }
 }

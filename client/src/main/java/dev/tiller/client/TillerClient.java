@@ -41,7 +41,8 @@ import org.jspecify.annotations.Nullable;
  * }
  */
 public final class TillerClient implements AutoCloseable {
-  private static final long TICK_MILLIS = 4;
+  static final String CLOSED_MESSAGE = "the client is closed";
+
   private static final Duration LARGE_PAGE_TIME = Duration.ofSeconds(5);
 
   /** Larger replies are decoded on the common pool, so that they delay no other reply. */
@@ -54,7 +55,6 @@ public final class TillerClient implements AutoCloseable {
   private final String keyPrefix = UUID.randomUUID() + "-";
   private final AtomicLong keyCounter = new AtomicLong();
   private boolean tickScheduled;
-  private boolean closed;
 
   /** Connects to each server when it is first used. */
   public TillerClient(ClientConfig config) {
@@ -99,7 +99,7 @@ public final class TillerClient implements AutoCloseable {
       eventLoop.execute(
           () -> startCall(request.withDefaultNamespace(namespace), idempotencyKey, result));
     } catch (RejectedExecutionException _) {
-      failAsClosed(result);
+      result.completeExceptionally(new TillerException(CLOSED_MESSAGE, null, false));
     }
     return result.thenCompose(reply -> decodeReply(request, reply));
   }
@@ -153,10 +153,7 @@ public final class TillerClient implements AutoCloseable {
   @SuppressWarnings("FutureReturnValueIgnored") // The event loop is a daemon thread.
   public void close() {
     if (!group.isShuttingDown()) {
-      eventLoop.execute(() -> {
-        closed = true;
-        dispatcher.failAll("the client is closed");
-      });
+      eventLoop.execute(dispatcher::close);
       group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
     }
   }
@@ -198,10 +195,6 @@ public final class TillerClient implements AutoCloseable {
 
   private void startCall(
       ApiRequest<?> request, @Nullable String idempotencyKey, CompletableFuture<HttpReply> result) {
-    if (closed) {
-      failAsClosed(result);
-      return;
-    }
     dispatcher.start(request, idempotencyKey, result);
     scheduleTick();
   }
@@ -218,14 +211,9 @@ public final class TillerClient implements AutoCloseable {
             }
             dispatcher.handleTimers();
           },
-          // A tick visits every active call, so its interval grows with their number.
-          Math.max(TICK_MILLIS, (long) Math.sqrt(dispatcher.getActiveCallCount()) / 2),
-          TimeUnit.MILLISECONDS);
+          dispatcher.getTickNanos(),
+          TimeUnit.NANOSECONDS);
     }
-  }
-
-  private static void failAsClosed(CompletableFuture<?> result) {
-    result.completeExceptionally(new TillerException("the client is closed", null, false));
   }
 
   private static boolean usesTls(URI server) {

@@ -1,8 +1,9 @@
 package dev.tiller.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.client.json.ApiJson;
+import dev.tiller.client.model.Problem;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import java.io.IOException;
 import java.time.Duration;
@@ -12,6 +13,8 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the retry and hedging policy against simulated servers, on a manual clock. */
 class DispatcherTest {
@@ -29,27 +32,47 @@ class DispatcherTest {
           () -> nowMillis * 1_000_000,
           new Random(1));
 
+  private final List<Reply> scheduledReplies = new ArrayList<>();
   private int writeCount;
+  private long registryMillis;
+  private int probeCount;
 
   private record Result(long latencyMillis, TillerException failure) {}
 
   private record Pending(long sentMillis, Transport.Listener listener) {}
 
+  private record Reply(long dueMillis, Runnable delivery) {}
+
   private final class FakeServer implements Transport {
     final List<Pending> pending = new ArrayList<>();
+    final List<Listener> pendingProbes = new ArrayList<>();
     final List<String> receivedKeys = new ArrayList<>();
     long latencyMillis = 3;
     int status = 200;
+    int maxPendingCount = Integer.MAX_VALUE;
     boolean paused;
+    boolean answersProbesAtOnce;
     boolean refusesConnections;
     boolean dropsConnections;
 
     @Override
     public void sendRequest(ApiRequest<?> request, String idempotencyKey, Listener listener) {
       boolean probe = request.target.equals("/health/ready");
-      pending.add(new Pending(nowMillis, listener));
-      if (!probe) {
+      if (probe) {
+        probeCount++;
+      } else {
         receivedKeys.add(idempotencyKey);
+      }
+      if (request.target.contains("tagged")) {
+        scheduleReply(registryMillis, listener, 503, "image");
+      } else if ("flood".equals(request.getNamespace())) {
+        scheduleReply(latencyMillis, listener, 429, null);
+      } else if (!probe && pending.size() >= maxPendingCount) {
+        scheduleReply(1, listener, 429, null);
+      } else if (probe && answersProbesAtOnce) {
+        pendingProbes.add(listener);
+      } else {
+        pending.add(new Pending(nowMillis, listener));
       }
     }
 
@@ -57,6 +80,9 @@ class DispatcherTest {
     public void closeConnection() {}
 
     void sendReply() {
+      while (!paused && !pendingProbes.isEmpty()) {
+        pendingProbes.removeFirst().onReply(createReply(200, null));
+      }
       while (!paused
           && !pending.isEmpty()
           && nowMillis - pending.getFirst().sentMillis() >= latencyMillis) {
@@ -64,10 +90,7 @@ class DispatcherTest {
         if (refusesConnections || dropsConnections) {
           listener.onFailure(new IOException("connection failed"), dropsConnections);
         } else {
-          String body =
-              "{\"status\":%d,\"detail\":\"detail\",\"outcome\":\"%s\"}"
-                  .formatted(status, status == 504 ? "unknown" : "refused");
-          listener.onReply(new HttpReply(status, new DefaultHttp2Headers(), body.getBytes(UTF_8)));
+          listener.onReply(createReply(status, null));
         }
       }
     }
@@ -82,7 +105,7 @@ class DispatcherTest {
   }
 
   @Test
-  void pausedServerDelaysFewRequestsBrieflyAndIsUsedAgainAfterItResumes() {
+  void pausedServerDelaysFewRequestsBrieflyAndReturnsGraduallyAfterItResumes() {
     runLoad(500, 2);
     servers.getFirst().paused = true;
     runLoad(5000, 2);
@@ -92,7 +115,11 @@ class DispatcherTest {
     servers.getFirst().paused = false;
     servers.getFirst().receivedKeys.clear();
     runLoad(1000, 2);
-    assertThat(servers.getFirst().receivedKeys).hasSizeGreaterThan(350);
+    assertThat(servers.getFirst().receivedKeys).hasSizeBetween(20, 150);
+    runLoad(1500, 2);
+    servers.getFirst().receivedKeys.clear();
+    runLoad(1000, 2);
+    assertThat(servers.getFirst().receivedKeys).hasSize(400);
     assertThat(results).allSatisfy(result -> assertThat(result.failure()).isNull());
   }
 
@@ -291,6 +318,153 @@ class DispatcherTest {
     assertThat(servers).allSatisfy(server -> assertThat(server.receivedKeys).hasSize(1));
   }
 
+  @Test
+  void pausedServerIsFoundByProbesWithoutWaitingForASlowCluster() {
+    for (FakeServer server : servers) {
+      server.latencyMillis = 300;
+      server.answersProbesAtOnce = true;
+    }
+    runLoad(1000, 2);
+    servers.getFirst().paused = true;
+    runLoad(1000, 2);
+    runLoad(1000, 0);
+
+    assertThat(results).hasSize(4000);
+    assertThat(getMaxLatencyMillis()).isLessThan(2 * 300 + 150);
+    assertThat(probeCount).isLessThan(3 * 20 * servers.size() + 20);
+  }
+
+  @Test
+  void pausesThatAreShortBesideTheClustersLatencyCauseFewHedges() {
+    for (FakeServer server : servers) {
+      server.latencyMillis = 600;
+      server.answersProbesAtOnce = true;
+    }
+    runLoad(2000, 2);
+    for (int index = 0; index < 20; index++) {
+      servers.get(index % servers.size()).paused = true;
+      runLoad(150, 2);
+      servers.get(index % servers.size()).paused = false;
+      runLoad(150, 2);
+    }
+
+    assertThat(dispatcher.getStatistics().hedgeCount()).isLessThan(50);
+  }
+
+  @Test
+  void unequalQueuesOfOverloadedServersCauseFewHedges() {
+    for (int index = 0; index < servers.size(); index++) {
+      servers.get(index).latencyMillis = 200 + 150L * index;
+      servers.get(index).answersProbesAtOnce = true;
+    }
+    runLoad(2000, 2);
+    long hedgeCount = dispatcher.getStatistics().hedgeCount();
+    runLoad(5000, 2);
+
+    assertThat(dispatcher.getStatistics().hedgeCount() - hedgeCount).isLessThan(100);
+  }
+
+  @Test
+  void overloadedServersThatAnswerInBurstsCauseFewHedges() {
+    servers.forEach(server -> server.answersProbesAtOnce = true);
+    var random = new Random(1);
+    long hedgeCount = 0;
+    for (int index = 0; index < 30; index++) {
+      servers.forEach(server -> server.latencyMillis = 150);
+      servers.get(random.nextInt(servers.size())).latencyMillis = 900;
+      runLoad(index < 3 ? 300 : 700, 1);
+      hedgeCount = index == 3 ? dispatcher.getStatistics().hedgeCount() : hedgeCount;
+    }
+
+    assertThat(dispatcher.getStatistics().hedgeCount() - hedgeCount).isLessThan(100);
+  }
+
+  @Test
+  void twoSlowServersGetNoRequestsForAsLongAsTheyAreSlow() {
+    runLoad(500, 2);
+    servers.subList(0, 2).forEach(server -> server.latencyMillis = 103);
+    runLoad(200, 2);
+    servers.forEach(server -> server.receivedKeys.clear());
+    runLoad(10_000, 2);
+
+    assertThat(servers.subList(0, 2)).allMatch(server -> server.receivedKeys.isEmpty());
+    assertThat(getMaxLatencyMillis()).isLessThan(30);
+  }
+
+  @Test
+  void windowKeepsServersBusyWithFewRefusals() {
+    for (FakeServer server : servers) {
+      server.latencyMillis = 100;
+      server.maxPendingCount = 100;
+      server.answersProbesAtOnce = true;
+    }
+    runLoad(3000, 10);
+
+    assertThat(results).hasSizeGreaterThan(3 * 5000 * 85 / 100);
+    ClientStatistics statistics = dispatcher.getStatistics();
+    assertThat(statistics.retryCount() + statistics.hedgeCount()).isLessThan(results.size() / 20);
+  }
+
+  @Test
+  void resendsThatFailAreLimitedToTheBudget() {
+    for (FakeServer server : servers) {
+      server.status = 504;
+      server.answersProbesAtOnce = true;
+    }
+    runLoad(4000, 2);
+
+    ClientStatistics statistics = dispatcher.getStatistics();
+    assertThat(statistics.retryCount() + statistics.hedgeCount()).isLessThanOrEqualTo(2000 + 50);
+
+    // The budget is empty, and the backlog still drains within a few round trips.
+    servers.forEach(server -> server.status = 200);
+    runLoad(900, 0);
+    assertThat(dispatcher.getActiveCallCount()).isZero();
+  }
+
+  @Test
+  void refusedNamespaceDelaysNoWriteToAnother() {
+    for (int count = 0; count < 100; count++) {
+      dispatcher.start(
+          Api.scaleJob("job-" + count, 1).withNamespace("flood"), "key", new CompletableFuture<>());
+    }
+    runLoad(1000, 2);
+
+    assertThat(getMaxLatencyMillis()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 700, 2600, 4000})
+  void unavailableRegistryEndsAsRefusedAndAvoidsNoServer(int lookupMillis) {
+    registryMillis = lookupMillis;
+    var tagged = new CompletableFuture<HttpReply>();
+    runLoad(100, 2);
+    dispatcher.start(Api.scaleJob("tagged", 1), "tagged-key", tagged);
+    runLoad(TIMEOUT_MILLIS, 2);
+
+    var failure = (TillerException) tagged.exceptionNow();
+    assertThat(failure.getStatus()).isEqualTo(503);
+    assertThat(failure.isOutcomeUnknown()).isFalse();
+    assertThat(getMaxLatencyMillis()).isEqualTo(3);
+    assertThat(servers)
+        .allSatisfy(server -> assertThat(server.receivedKeys).hasSizeBetween(2030, 2050));
+  }
+
+  private void scheduleReply(
+      long delayMillis, Transport.Listener listener, int status, String field) {
+    scheduledReplies.add(
+        new Reply(nowMillis + delayMillis, () -> listener.onReply(createReply(status, field))));
+  }
+
+  private static HttpReply createReply(int status, String field) {
+    Problem.Outcome outcome = status == 504 ? Problem.Outcome.UNKNOWN : Problem.Outcome.REFUSED;
+    return new HttpReply(
+        status,
+        new DefaultHttp2Headers(),
+        ApiJson.MAPPER.writeValueAsBytes(
+            new Problem("about:blank", "title", status, "detail", outcome, field)));
+  }
+
   private TillerException runFailingWrite() {
     startWrite();
     runLoad(TIMEOUT_MILLIS + 10, 0);
@@ -306,6 +480,10 @@ class DispatcherTest {
       }
       nowMillis++;
       servers.forEach(FakeServer::sendReply);
+      List<Reply> due =
+          scheduledReplies.stream().filter(reply -> reply.dueMillis() <= nowMillis).toList();
+      scheduledReplies.removeIf(reply -> reply.dueMillis() <= nowMillis);
+      due.forEach(reply -> reply.delivery().run());
       if (nowMillis % 4 == 0) {
         dispatcher.handleTimers();
       }

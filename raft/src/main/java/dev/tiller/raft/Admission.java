@@ -89,10 +89,14 @@ final class Admission {
   void answerQuery(RaftMessage message) {
     RecoveryAnswer.Builder answer = describeLog(message.hasEpoch());
     if (answer == null) {
+      RaftMessage.Builder pending = EpochProbe.createPendingAnswer(node, message);
+      if (pending != null && node.isAwaitingSurvivors()) {
+        node.sendMessage(pending);
+      }
       return;
     }
     RecoveryQuery query = message.getRecoveryQuery();
-    elections.observeTerm(query.getRequiredTerm());
+    elections.observeTermWithoutCandidate(query.getRequiredTerm());
     answer.setBootId(query.getBootId()).setHasLeader(elections.hasLeader());
     Leader leader = elections.getLeader();
     if (leader != null) {

@@ -31,6 +31,7 @@ final class ElectionTimer {
   private long leaderRejectedUntilMillis;
   private int electionCount;
   private boolean mayDefer = true;
+  private boolean ignoresRank;
   private double worstDelayMillis;
   private long worstDelayAtMillis;
 
@@ -53,7 +54,7 @@ final class ElectionTimer {
 
   /** Records a message from the leader, and returns false if that leader is being replaced. */
   boolean recordLeaderContact() {
-    if (node.getMillis() < leaderRejectedUntilMillis) {
+    if (isLeaderRejected()) {
       return false;
     }
     if (phase == Phase.FOLLOWING) {
@@ -62,6 +63,15 @@ final class ElectionTimer {
     electionCount = 0;
     enterPhase(Phase.FOLLOWING);
     return true;
+  }
+
+  boolean isLeaderRejected() {
+    return node.getMillis() < leaderRejectedUntilMillis;
+  }
+
+  /** A candidate that lacks this server's last entries may fail, so this one does not wait. */
+  void expediteCampaign() {
+    ignoresRank |= mayGrantPreVote();
   }
 
   /** Ends the wait for the leader, and disregards its messages for {@code durationMillis}. */
@@ -77,6 +87,15 @@ final class ElectionTimer {
   void awaitLeader() {
     leaderRejectedUntilMillis = 0;
     enterPhase(Phase.ELECTING);
+  }
+
+  /** Like {@link #awaitLeader}, but the time that has already passed without a leader counts. */
+  void forgetLeader() {
+    leaderRejectedUntilMillis = 0;
+    nextAttemptMillis = 0;
+    if (phase == Phase.FOLLOWING) {
+      phase = Phase.ELECTING;
+    }
   }
 
   /** Records this server's vote. Each election that fails doubles the time for the next. */
@@ -129,7 +148,11 @@ final class ElectionTimer {
 
   /** Returns whether to start a pre-vote now. A voter with a lower {@code rank} starts earlier. */
   boolean pollCampaign(int rank) {
-    if (getSilentMillis() < computeTimeoutMillis() + rank * timing.getCampaignIntervalMillis()) {
+    long rankMillis = ignoresRank ? 0 : rank * timing.getCampaignIntervalMillis();
+    // Voters that deferred to the same candidate would otherwise campaign at once, and split the
+    // vote.
+    if (getSilentMillis() < computeTimeoutMillis() + rankMillis
+        || (!mayDefer && node.getMillis() < nextAttemptMillis + rankMillis)) {
       return false;
     }
     long retryMillis = Math.max(computeTimeoutMillis(), timing.getMinElectionTimeoutMillis());
@@ -167,5 +190,6 @@ final class ElectionTimer {
     phaseStartMillis = node.getMillis();
     nextAttemptMillis = 0;
     mayDefer = true;
+    ignoresRank = false;
   }
 }

@@ -8,6 +8,7 @@ import dev.tiller.raft.model.VoteRequest;
 import dev.tiller.raft.model.VoteResponse;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A server's role, and the elections that change it. */
@@ -23,6 +24,10 @@ final class Elections {
   private long leaderContactMillis;
   private boolean isLeaderConnected;
   private boolean isDeprioritized;
+  private List<Integer> campaignOrder = List.of();
+  // When this server last began to drop the entries of a rejected leader, and in which term.
+  private long rejectedTerm;
+  private long rejectedMillis;
 
   Elections(Node node, ElectionTimer timer, RandomGenerator random) {
     this.node = node;
@@ -70,6 +75,32 @@ final class Elections {
     }
   }
 
+  void rejectLeader() {
+    if (follower == null) {
+      return;
+    }
+    RaftOptions.Timing timing = node.getTiming();
+    timer.suspectLeader(2 * timing.heartbeatMillis());
+    if (rejectedTerm != node.getTerm()
+        || node.getMillis() - rejectedMillis >= timing.getMaxElectionTimeoutMillis()) {
+      rejectedTerm = node.getTerm();
+      rejectedMillis = node.getMillis();
+    }
+  }
+
+  /** If the election fails, the leader's entries count again, because it may be the best left. */
+  boolean isRejectedAppend(RaftMessage message) {
+    return message.hasAppendRequest()
+        && message.getTerm() == rejectedTerm
+        && rejectedTerm == node.getTerm()
+        && timer.isLeaderRejected()
+        && node.getMillis() - rejectedMillis < node.getTiming().getMinElectionTimeoutMillis() / 2;
+  }
+
+  void setCampaignOrder(List<Integer> serverIds) {
+    campaignOrder = serverIds;
+  }
+
   void setDeprioritized(boolean isDeprioritized) {
     this.isDeprioritized = isDeprioritized;
   }
@@ -79,6 +110,21 @@ final class Elections {
     if (term > node.getTerm()) {
       resetRole();
       node.enterTerm(term);
+    }
+  }
+
+  /**
+   * Like {@link #observeTerm}, for a term in which nobody campaigns. The election timer continues,
+   * or a server that restarts again and again would prevent every election.
+   */
+  void observeTermWithoutCandidate(long term) {
+    if (leader == null && term > node.getTerm()) {
+      follower = null;
+      campaign = null;
+      timer.forgetLeader();
+      node.enterTerm(term);
+    } else {
+      observeTerm(term);
     }
   }
 
@@ -147,6 +193,11 @@ final class Elections {
             && (request.getIsPreVote() ? grantPreVote(message) : grantVote(message));
     if (!request.getIsPreVote() && message.getTerm() > node.getTerm()) {
       refuseOlderLog(message.getTerm());
+    }
+    if (request.getIsPreVote()
+        && !campaignsLast()
+        && Positions.isOlder(request.getLastPosition(), node.getLog().getLastPosition())) {
+      timer.expediteCampaign();
     }
     node.sendMessage(
         node.createMessage(candidate)
@@ -244,15 +295,21 @@ final class Elections {
         || Memberships.isVoter(node.getCommittedMembership(), node.getSelf());
   }
 
-  /** Ranks the voters by id, without the leader that has failed. */
+  /** Counts the voters that campaign before this one, without the leader that has failed. */
   private int computeRank() {
     List<Peer> voters = node.getMembership().getVotersList();
     int leaderId = follower == null ? 0 : follower.getLeaderId();
     int selfId = node.getSelf().getId();
-    long rank =
-        voters.stream()
-            .filter(voter -> voter.getId() < selfId && voter.getId() != leaderId)
-            .count();
-    return (int) rank + (isDeprioritized ? voters.size() : 0);
+    Stream<Integer> earlierIds =
+        campaignOrder.contains(selfId)
+            ? campaignOrder.stream().takeWhile(id -> id != selfId)
+            : voters.stream().map(Peer::getId).filter(id -> id < selfId);
+    long rank = earlierIds.filter(id -> id != leaderId).count();
+    return (int) rank + (campaignsLast() ? voters.size() : 0);
+  }
+
+  private boolean campaignsLast() {
+    return isDeprioritized
+        || (!campaignOrder.isEmpty() && !campaignOrder.contains(node.getSelf().getId()));
   }
 }

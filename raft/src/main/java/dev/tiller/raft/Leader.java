@@ -24,6 +24,7 @@ final class Leader {
   private @Nullable Transfer transfer;
   private boolean areReplicationsCurrent;
   private boolean isAnnounced;
+  private long lastSession;
 
   Leader(Node node) {
     this.node = node;
@@ -191,7 +192,8 @@ final class Leader {
         replication.sendRequests();
       }
     }
-    peers.forEach(
-        peer -> replications.computeIfAbsent(peer, _ -> new Replication(node, peer, nextIndex)));
+    peers.forEach(peer ->
+        replications.computeIfAbsent(
+            peer, _ -> new Replication(node, peer, nextIndex, () -> ++lastSession)));
   }
 }

@@ -13,12 +13,15 @@ final class MessageRouter {
   private final Elections elections;
   private final ForkDetector forks;
   private final Admission admission;
+  private final EpochProbe probe;
 
-  MessageRouter(Node node, Elections elections, ForkDetector forks, Admission admission) {
+  MessageRouter(
+      Node node, Elections elections, ForkDetector forks, Admission admission, EpochProbe probe) {
     this.node = node;
     this.elections = elections;
     this.forks = forks;
     this.admission = admission;
+    this.probe = probe;
   }
 
   void routeMessage(RaftMessage message) {
@@ -27,6 +30,9 @@ final class MessageRouter {
       return;
     }
     admission.addContact(message.getFrom());
+    if (message.hasRecoveryAnswer()) {
+      probe.handleAnswer(message);
+    }
     boolean isSameEpoch =
         message.hasEpoch()
             ? message.getEpoch().equals(node.getEpoch()) || admission.adoptEpoch(message)
@@ -56,6 +62,11 @@ final class MessageRouter {
     }
     Position floor = admission.getFloor();
     if (floor == null || forks.getHaltReason() != null) {
+      return;
+    }
+    boolean isElectionMessage =
+        message.hasVoteRequest() || message.hasVoteResponse() || message.hasTimeoutNow();
+    if (isElectionMessage && !probe.allowsElection()) {
       return;
     }
     switch (message.getBodyCase()) {

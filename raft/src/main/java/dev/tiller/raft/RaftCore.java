@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One server's part in consensus. A driver passes it inputs on one thread, and after each batch of
@@ -28,6 +29,7 @@ public final class RaftCore {
   private final Elections elections;
   private final ForkDetector forks;
   private final Admission admission;
+  private final EpochProbe probe;
   private final MessageRouter router;
   private final EntryReader applyReader;
   private long lastNanos;
@@ -43,7 +45,8 @@ public final class RaftCore {
     elections = new Elections(node, timer, random);
     forks = new ForkDetector(node);
     admission = new Admission(node, elections, timer, stored.status(), options.contacts());
-    router = new MessageRouter(node, elections, forks, admission);
+    probe = new EpochProbe(node, admission.isBlank());
+    router = new MessageRouter(node, elections, forks, admission, probe);
     applyReader = new EntryReader(node);
     lastNanos = nowNanos;
     appliedIndex = log.getCommitIndex();
@@ -70,6 +73,7 @@ public final class RaftCore {
             .setSurvivorsHash(survivorsHash)
             .build();
     return stored.hardState().toBuilder()
+        .clearKeepsEpoch()
         .setEpoch(epoch)
         .setForcedMembership(Membership.newBuilder().addAllVoters(voters).setEpoch(epoch))
         .build();
@@ -85,9 +89,18 @@ public final class RaftCore {
   }
 
   public void onMessage(RaftMessage message) {
-    if (forks.getHaltReason() == null) {
+    if (forks.getHaltReason() == null && !elections.isRejectedAppend(message)) {
       router.routeMessage(message);
     }
+  }
+
+  /**
+   * Returns null unless {@code message} is the probe of a starting server. It changes no state, so
+   * the driver may call it while it still withholds all input from a survivor.
+   */
+  public @Nullable RaftMessage createProbeAnswer(RaftMessage message) {
+    RaftMessage.Builder answer = EpochProbe.createPendingAnswer(node, message);
+    return answer == null ? null : answer.build();
   }
 
   /** Reports that {@code write} and all earlier writes are durable. */
@@ -172,6 +185,21 @@ public final class RaftCore {
     }
   }
 
+  /**
+   * Like {@link #replaceLeader}, but only for two heartbeat intervals. At first this server also
+   * drops that leader's entries, which would outdate the candidates.
+   */
+  public void rejectLeader(long term) {
+    if (term == node.getTerm()) {
+      elections.rejectLeader();
+    }
+  }
+
+  /** Voters campaign in this order. One that it omits is deprioritized. If empty, it is by id. */
+  public void setCampaignOrder(List<Integer> serverIds) {
+    elections.setCampaignOrder(serverIds);
+  }
+
   /** A deprioritized server, such as a slow one, campaigns after the others. */
   public void setDeprioritized(boolean isDeprioritized) {
     elections.setDeprioritized(isDeprioritized);
@@ -189,7 +217,11 @@ public final class RaftCore {
       return haltCore(haltReason);
     }
     admission.advanceRecovery();
-    if (admission.isRecovered()) {
+    if (elections.getLeader() != null || elections.getFollower() != null) {
+      probe.recordLeader();
+    }
+    probe.sendQueries();
+    if (admission.isRecovered() && probe.allowsElection()) {
       elections.runTimers();
     }
     Leader leader = elections.getLeader();
@@ -223,6 +255,7 @@ public final class RaftCore {
         node.getMembership(),
         admission.describeRecovery(),
         forks.listForkedPeers(),
+        probe.getLaterEpochMember(),
         followers);
   }
 

@@ -39,6 +39,11 @@ public record RaftOptions(Peer self, List<Peer> contacts, Timing timing, Limits 
       return 40 * heartbeatMillis;
     }
 
+    /** How long a starting server waits for the members' epochs before it joins elections. */
+    public long getProbeTimeoutMillis() {
+      return 20 * heartbeatMillis;
+    }
+
     /** How long a server that is being added may be silent. */
     public long getCatchUpTimeoutMillis() {
       return 5 * getMaxElectionTimeoutMillis();

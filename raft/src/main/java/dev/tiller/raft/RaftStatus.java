@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param membership the newest one, which may be uncommitted or empty
  * @param recovery null once this server has recovered
  * @param forkedPeers the servers whose history is known to have diverged from this server's
+ * @param laterEpochMember null unless this server elects no leader, because that member has
+ *     continued in a later epoch
  * @param followers empty unless this server leads
  */
 public record RaftStatus(
@@ -25,6 +27,7 @@ public record RaftStatus(
     Membership membership,
     @Nullable RecoveryStatus recovery,
     List<Peer> forkedPeers,
+    @Nullable Peer laterEpochMember,
     List<FollowerStatus> followers) {
 
   /** What a recovering server waits for. */

@@ -8,6 +8,7 @@ import dev.tiller.raft.model.SnapshotOffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * The leader's replication to one server. It sends entries without waiting for responses, up to a
@@ -20,10 +21,11 @@ final class Replication {
   private final Node node;
   private final EntryLog log;
   private final Peer peer;
+  private final LongSupplier sessionIds;
   private final EntryReader reader;
   private final Deque<InFlight> inFlight = new ArrayDeque<>();
   private long inFlightBytes;
-  private long session = 1;
+  private long session;
   private long nextIndex;
   private long matchIndex;
   private long sentCommitIndex;
@@ -32,7 +34,13 @@ final class Replication {
   private long responseCount;
   private long recoveringBootId;
 
-  Replication(Node node, Peer peer, long nextIndex) {
+  /**
+   * {@code sessionIds} must increase throughout the term: a follower answers with the highest one
+   * that it has seen, also from before it was removed and added again.
+   */
+  Replication(Node node, Peer peer, long nextIndex, LongSupplier sessionIds) {
+    this.sessionIds = sessionIds;
+    this.session = sessionIds.getAsLong();
     this.node = node;
     this.log = node.getLog();
     this.peer = peer;
@@ -74,7 +82,7 @@ final class Replication {
     if (bootId != recoveringBootId) {
       recoveringBootId = bootId;
       matchIndex = 0;
-      session++;
+      session = sessionIds.getAsLong();
     }
   }
 
@@ -85,7 +93,7 @@ final class Replication {
       return;
     }
     if (response.hasRejectionHint()) {
-      session++;
+      session = sessionIds.getAsLong();
       nextIndex = log.findLastPossibleMatch(response.getRejectionHint()) + 1;
       matchIndex = Math.min(matchIndex, nextIndex - 1);
       sentCommitIndex = 0;

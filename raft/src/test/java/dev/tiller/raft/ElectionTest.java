@@ -24,6 +24,17 @@ class ElectionTest {
   }
 
   @Test
+  void votersThatDeferredToAStalledCandidateCampaignInTurn() {
+    TestCluster cluster = TestCluster.startCluster(5);
+    long term = cluster.getServer(1).leadingTerm;
+    cluster.getServer(2).diskMillis = 1_000;
+    cluster.getServer(1).kill();
+
+    assertThat(cluster.runUntil("a leader", () -> cluster.findLeader() != null)).isLessThan(200);
+    assertThat(cluster.getServer(3).leadingTerm).isEqualTo(term + 1);
+  }
+
+  @Test
   void silentLeaderIsReplacedAfterTheElectionTimeout() {
     TestCluster cluster = TestCluster.startCluster(5);
     cluster.runFor(20_000);
@@ -31,6 +42,20 @@ class ElectionTest {
 
     assertThat(cluster.runUntil("a leader", () -> cluster.findLeader() != null))
         .isBetween(250L, 350L);
+  }
+
+  @Test
+  void recoveringServerThatAdvancesTheTermDoesNotPostponeTheElection() {
+    TestCluster cluster = TestCluster.startCluster(5);
+    cluster.runFor(20_000);
+    long term = cluster.getServer(1).leadingTerm;
+    TestServer wiped = cluster.getServer(5).wipe();
+    cluster.getServer(1).crash();
+    cluster.runFor(210);
+    wiped.start();
+
+    assertThat(cluster.runUntil("a leader", () -> cluster.findLeader() != null)).isLessThan(160);
+    assertThat(cluster.findLeader().leadingTerm).isEqualTo(term + 2);
   }
 
   @Test
@@ -78,6 +103,32 @@ class ElectionTest {
 
     cluster.runFor(60);
     assertThat(cluster.findLeader()).isSameAs(cluster.getServer(3));
+  }
+
+  @Test
+  void rejectedLeaderCannotOutdateTheCandidateWithFurtherEntries() {
+    TestCluster cluster = TestCluster.startCluster(3);
+    TestServer rejected = cluster.getServer(1);
+    long term = rejected.leadingTerm;
+    cluster.listServers(2, 3).forEach(server -> server.runInput(core -> core.rejectLeader(term)));
+    cluster.runFor(1);
+    cluster.blockLink(rejected, cluster.getServer(2));
+    cluster.proposeValue(rejected, "last");
+    cluster.healNetwork();
+    cluster.runFor(20);
+
+    assertThat(cluster.getServer(2).leadingTerm).isEqualTo(term + 1);
+  }
+
+  @Test
+  void followerWithTheLastEntryDoesNotWaitForItsTurn() {
+    TestCluster cluster = TestCluster.startCluster(5);
+    cluster.isolateServers(cluster.listServers(2, 3));
+    cluster.commitValue("last");
+    cluster.healNetwork();
+    cluster.getServer(1).kill();
+
+    assertThat(cluster.runUntil("a leader", () -> cluster.findLeader() != null)).isLessThan(20);
   }
 
   @Test

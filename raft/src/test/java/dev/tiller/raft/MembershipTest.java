@@ -40,6 +40,22 @@ class MembershipTest {
   }
 
   @Test
+  void removedServerIsAddedAgainWithinOneTerm() {
+    TestCluster cluster = TestCluster.startCluster(3);
+    cluster.commitValue("before");
+    // A new server rejects the first request, so its session is no longer the first.
+    TestServer added = cluster.addVoter(4, "s4");
+    cluster.executeOperation(new RemoveServer(4));
+    cluster.commitValue("between");
+
+    long operationId = cluster.submitOperation(cluster.findLeader(), new AddServer(4, "s4", true));
+
+    assertThat(cluster.awaitResult(operationId).outcome()).isEqualTo(Outcome.APPLIED);
+    cluster.runFor(100);
+    assertThat(added.getStatus().membership().getVotersCount()).isEqualTo(4);
+  }
+
+  @Test
   void serverVotesForCandidateThatItsMembershipLacks() {
     TestCluster cluster = TestCluster.startCluster(3);
     cluster.electLeader(cluster.getServer(2));

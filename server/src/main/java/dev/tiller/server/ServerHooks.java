@@ -18,6 +18,11 @@ public interface ServerHooks {
     return System.nanoTime();
   }
 
+  /** The replica's wall clock. */
+  default long readWallMillis() {
+    return System.currentTimeMillis();
+  }
+
   /** Applies to the peer and worker ports, but not to HTTP. */
   default LinkFilter getLinkFilter() {
     return LinkFilter.NONE;

@@ -1,13 +1,15 @@
 package dev.tiller.server;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.tiller.core.controller.StepKind;
+import dev.tiller.core.decision.StepKind;
 import dev.tiller.core.model.Member;
 import dev.tiller.core.state.ListMapper;
-import dev.tiller.protocol.tls.PrivateFiles;
+import dev.tiller.protocol.tls.FileSync;
+import dev.tiller.protocol.transport.LinkStatistics;
 import dev.tiller.protocol.transport.ServerAddresses;
 import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.raft.RaftOptions;
+import dev.tiller.server.admin.IncarnationFile;
 import dev.tiller.server.config.ServerConfig;
 import dev.tiller.server.config.ServerCredentials;
 import dev.tiller.server.config.Timeouts;
@@ -20,17 +22,21 @@ import dev.tiller.server.consensus.storage.DataDirectory;
 import dev.tiller.server.consensus.storage.DirectoryLock;
 import dev.tiller.server.consensus.storage.LocalDisk;
 import dev.tiller.server.consensus.storage.TimelineFile;
+import dev.tiller.server.consensus.storage.UnrevokedTokensFile;
 import dev.tiller.server.http.HttpApiServer;
 import dev.tiller.server.http.routing.RequestLimits;
 import dev.tiller.server.inputs.InputService;
 import dev.tiller.server.jvm.ComponentThread;
-import dev.tiller.server.jvm.HeapGrowthLimit;
+import dev.tiller.server.jvm.HeapSizer;
 import dev.tiller.server.jvm.LibraryPreloader;
 import dev.tiller.server.jvm.ParallelListMapper;
 import dev.tiller.server.jvm.PeriodicTasks;
 import dev.tiller.server.jvm.ThreadSlowdown;
+import dev.tiller.server.jvm.ThreadTimesReader;
 import dev.tiller.server.jvm.WarmUp;
 import dev.tiller.server.metrics.ServerMetrics;
+import dev.tiller.server.metrics.StartupPhases;
+import dev.tiller.server.metrics.StartupPhases.Phase;
 import dev.tiller.server.network.LogRunner;
 import dev.tiller.server.network.ServerNetwork;
 import dev.tiller.server.replica.NodeStatus;
@@ -39,9 +45,9 @@ import dev.tiller.server.replica.ServerEnvironment.Component;
 import dev.tiller.server.replica.ServerNode;
 import dev.tiller.server.secrets.SecretsKeyFile;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -55,6 +61,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -76,6 +83,9 @@ public final class TillerServer implements AutoCloseable {
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("timer").daemon().factory());
+  private final ScheduledExecutorService heapTimer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("heap").daemon().factory());
   private final ComponentThread inputThread =
       new ComponentThread("inputs", (_, error) -> handleFailure("inputs thread", error));
   private final ServerNode node;
@@ -84,12 +94,15 @@ public final class TillerServer implements AutoCloseable {
   private final LogRunner logRunner;
   private final RaftLog log;
   private final ServerMetrics metrics;
+  private final StartupPhases phases;
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private volatile @Nullable HttpApiServer httpServer;
   private boolean closed;
 
-  private TillerServer(ServerConfig config, ServerHooks hooks, DirectoryLock lock)
+  private TillerServer(
+      ServerConfig config, ServerHooks hooks, DirectoryLock lock, StartupPhases phases)
       throws IOException {
+    this.phases = phases;
     this.lock = lock;
     this.config = config;
     this.hooks = hooks;
@@ -110,7 +123,7 @@ public final class TillerServer implements AutoCloseable {
     logRunner =
         new LogRunner(
             new RaftLogOptions(
-                config.readIdentity(),
+                IncarnationFile.readIdentity(config),
                 Peers.toMembership(config.members(), _ -> 0),
                 new LocalDisk(config.getRaftDirectory(), hooks.getMarkDirectory()),
                 hooks.getDiskHook(),
@@ -135,19 +148,25 @@ public final class TillerServer implements AutoCloseable {
     return start(config, ServerHooks.NONE);
   }
 
-  /** Like {@link ServerConfig#loadConfig}, but meanwhile initializes what {@link #start} needs. */
+  /** Loads and syncs the configuration, and meanwhile initializes what {@link #start} needs. */
   public static ServerConfig loadConfig(Path configPath) throws IOException {
     CompletableFuture<Void> libraries = LibraryPreloader.preloadLibraries();
     ServerConfig config = ServerConfig.loadConfig(configPath);
+    FileSync.syncWithAncestors(configPath);
     libraries.join();
     return config;
   }
 
   public static TillerServer start(ServerConfig config, ServerHooks hooks) throws IOException {
+    var phases = new StartupPhases(System::nanoTime);
+    phases.endPhase(Phase.JVM);
     DirectoryLock lock = DirectoryLock.acquireLock(config.getRaftDirectory());
     TillerServer server;
     try {
-      server = new TillerServer(config, hooks, lock);
+      // The log syncs its own files.
+      FileSync.syncWithAncestors(config.tlsDirectory());
+      FileSync.syncWithAncestors(config.dataDirectory());
+      server = new TillerServer(config, hooks, lock, phases);
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;
@@ -210,19 +229,21 @@ public final class TillerServer implements AutoCloseable {
     InetAddress bindAddress = InetAddress.getAllByName(config.bindAddress())[0];
     threads.values().forEach(ComponentThread::start);
     node.start(log);
+    phases.endPhase(Phase.COMPONENTS);
     logRunner.start(new InetSocketAddress(bindAddress, config.getSelf().getPeerPort()), network);
+    phases.endPhase(Phase.FILES);
+    pollStartupPhases();
     var keyFile = new SecretsKeyFile(config.serverId(), config.getSecretsKeyFile());
     var inputs = new InputService(inputThread, node, keyFile);
+    node.setStateListener(inputs::onStateChanged);
     inputThread.start();
     network.openWorkerListener(bindAddress, credentials.getAuthority(), inputs);
     schedulePeriodically(inputs::handleTimer, Duration.ofMillis(InputService.INTERVAL_MILLIS));
     schedulePeriodically(node::handleTimers, TICK_INTERVAL);
     schedulePeriodically(new WarmUp(node), Duration.ofSeconds(1));
     schedulePeriodically(metrics::sampleState, ServerMetrics.SAMPLE_INTERVAL);
-    var heapGrowthLimit = new HeapGrowthLimit();
-    schedulePeriodically(
-        () -> getExecutor(Component.BACKGROUND).execute(heapGrowthLimit::checkCollector),
-        HeapGrowthLimit.CHECK_INTERVAL);
+    PeriodicTasks.scheduleTask(
+        heapTimer, new HeapSizer(), HeapSizer.CHECK_INTERVAL, e -> handleFailure("heap thread", e));
     Member self = config.getSelf();
     HttpApiServer startedHttpServer =
         HttpApiServer.start(
@@ -244,6 +265,16 @@ public final class TillerServer implements AutoCloseable {
         .log("listening");
   }
 
+  private void pollStartupPhases() {
+    phases.recordStatus(log.getStatus(), node.getStatus());
+    if (phases.isComplete()) {
+      long uptimeMillis = ManagementFactory.getRuntimeMXBean().getUptime();
+      logger.info("started: {}", phases.formatDurations(uptimeMillis));
+    } else {
+      var _ = timer.schedule(this::pollStartupPhases, Timeouts.TICK_NANOS, TimeUnit.NANOSECONDS);
+    }
+  }
+
   private void stopParts() {
     HttpApiServer startedHttpServer = httpServer;
     if (startedHttpServer != null) {
@@ -251,6 +282,7 @@ public final class TillerServer implements AutoCloseable {
     }
     logRunner.close();
     timer.shutdownNow();
+    heapTimer.shutdownNow();
     threads.values().forEach(ComponentThread::stop);
     inputThread.stop();
     network.close();
@@ -304,9 +336,11 @@ public final class TillerServer implements AutoCloseable {
   }
 
   private final class Environment implements ServerEnvironment {
-    private final Path tokensFile = config.dataDirectory().resolve("unrevoked-tokens");
-    private final ThreadSlowdown replicaSlowdown =
-        new ThreadSlowdown(Objects.requireNonNull(threads.get(Component.REPLICA)));
+    private final UnrevokedTokensFile tokensFile =
+        new UnrevokedTokensFile(config.dataDirectory(), hooks.getDiskHook());
+    private final ThreadSlowdown replicaSlowdown = new ThreadSlowdown();
+    private final CompletableFuture<ThreadTimesReader> timesReader =
+        CompletableFuture.supplyAsync(ThreadTimesReader::new, getExecutor(Component.BACKGROUND));
     private final TimelineFile timelineFile = new TimelineFile(config.dataDirectory());
 
     @Override
@@ -316,12 +350,12 @@ public final class TillerServer implements AutoCloseable {
 
     @Override
     public byte[] readUnrevokedTokens() throws IOException {
-      return Files.exists(tokensFile) ? Files.readAllBytes(tokensFile) : new byte[0];
+      return tokensFile.readBytes();
     }
 
     @Override
     public void writeUnrevokedTokens(byte[] bytes) throws IOException {
-      PrivateFiles.writeBytes(tokensFile, bytes);
+      tokensFile.writeBytes(bytes);
     }
 
     @Override
@@ -346,12 +380,20 @@ public final class TillerServer implements AutoCloseable {
 
     @Override
     public double sampleReplicaSlowdown() {
-      return replicaSlowdown.takeSample();
+      ComponentThread thread = Objects.requireNonNull(threads.get(Component.REPLICA));
+      return timesReader.isDone()
+          ? replicaSlowdown.takeSample(timesReader.join().readTimes(thread))
+          : 1;
+    }
+
+    @Override
+    public long getReplicaDelayNanos() {
+      return replicaSlowdown.getDelayNanos();
     }
 
     @Override
     public long readWallMillis() {
-      return System.currentTimeMillis();
+      return hooks.readWallMillis();
     }
 
     @Override
@@ -365,6 +407,11 @@ public final class TillerServer implements AutoCloseable {
       if (filteredMessage != null) {
         log.sendMessage(serverId, filteredMessage);
       }
+    }
+
+    @Override
+    public LinkStatistics readLinkStatistics(int serverId) {
+      return logRunner.readLinkStatistics(serverId);
     }
 
     @Override

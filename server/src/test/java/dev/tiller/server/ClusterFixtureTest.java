@@ -20,6 +20,7 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -35,6 +36,10 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class ClusterFixtureTest {
   private static final Path FIXTURE = Path.of("src/test/resources/fixtures/cluster-0.1.0.zip");
+
+  /** Shortly after the files were written. A day later, their finished jobs are deleted. */
+  private static final Instant FIXTURE_TIME = Instant.parse("2027-01-08T15:30:00Z");
+
   private static final String[] JOB_NAMES = {
     "before-snapshots", "between-snapshots", "in-log-only"
   };
@@ -97,7 +102,7 @@ class ClusterFixtureTest {
         ClusterInitializer.restoreCluster(
             directory.resolve("restored"), members, directory.resolve("backup"));
 
-    try (var script = new ClusterScript(directory, new TestCluster(files, members))) {
+    try (var script = new ClusterScript(directory, new TestCluster(files, members, FIXTURE_TIME))) {
       script.assertJobs(List.of(1), JOB_NAMES);
     }
   }
@@ -116,6 +121,6 @@ class ClusterFixtureTest {
           .writeTo(config.tlsDirectory());
       members.add(config.getSelf());
     }
-    return new ClusterScript(directory, new TestCluster(files, members));
+    return new ClusterScript(directory, new TestCluster(files, members, FIXTURE_TIME));
   }
 }

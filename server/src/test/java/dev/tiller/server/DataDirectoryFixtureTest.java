@@ -24,6 +24,7 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -37,6 +38,9 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class DataDirectoryFixtureTest {
   private static final Path FIXTURE = Path.of("src/test/resources/fixtures/server-0.1.0.zip");
+
+  /** Shortly after the files were written. A day later, their finished jobs are deleted. */
+  private static final Instant FIXTURE_TIME = Instant.parse("2027-01-07T22:00:00Z");
 
   @TempDir Path directory;
   private Path fixtureDirectory;
@@ -69,7 +73,7 @@ class DataDirectoryFixtureTest {
     RaftAdmin.forceMembers(
         new DataDirectory.Options(new LocalDisk(config.getRaftDirectory(), directory), 1), members);
 
-    try (var cluster = new TestCluster(files, members)) {
+    try (var cluster = new TestCluster(files, members, FIXTURE_TIME)) {
       assertFixtureJobs(cluster);
       assertThat(cluster.execute(Api.listJobTasks("routes", TaskState.RUNNING)).items())
           .extracting(TaskInfo::slot, TaskInfo::worker)
@@ -93,7 +97,7 @@ class DataDirectoryFixtureTest {
         ClusterInitializer.restoreCluster(
             directory.resolve("cluster"), members, fixtureDirectory.resolve("backup"));
 
-    try (var cluster = new TestCluster(files, members)) {
+    try (var cluster = new TestCluster(files, members, FIXTURE_TIME)) {
       assertFixtureJobs(cluster);
     }
   }

@@ -166,7 +166,7 @@ class RecoveryScheduleTest {
   }
 
   @Test
-  void lostServersThatReturnWithAQuorumDoNotStopTheSurvivor() throws Exception {
+  void lostServersThatReturnWithAQuorumServeOnlyIfTheyKeepTheirEpoch() throws Exception {
     try (var script = ClusterScript.start(directory, 3)) {
       script.killServers(1, 2, 3);
       script.cluster.recoverServer(3, Set.of(3));
@@ -180,6 +180,33 @@ class RecoveryScheduleTest {
           () -> !script.cluster.getServer(3).getLog().getStatus().forkedServerIds().isEmpty());
       script.submitJob(3, "later");
       script.assertJobs(List.of(3), "acknowledged", "later");
+      script.assertRefusing(1, 2);
+      assertThat(script.getStatus(1).unavailableReason()).contains("server 3 has continued");
+
+      for (int serverId : List.of(1, 2)) {
+        script.killServers(serverId);
+        ClusterRecovery.keepEpoch(
+            script.getConfig(serverId), script.faults.getMarkDirectory(serverId));
+        script.startServers(serverId);
+      }
+      script.assertJobs(List.of(1, 2));
+    }
+  }
+
+  @Test
+  void formerMajorityThatStartsTogetherWithTheSurvivorsRefuses() throws Exception {
+    try (var script = ClusterScript.start(directory, 5)) {
+      script.killServers(1, 2, 3, 4, 5);
+      script.cluster.recoverServer(4, Set.of(4, 5));
+      script.cluster.recoverServer(5, Set.of(4, 5));
+
+      script.startServers(4, 1, 2, 3, 5);
+
+      script.submitJob(4, "acknowledged");
+      script.assertJobs(List.of(4, 5), "acknowledged");
+      for (int serverId : List.of(1, 2, 3)) {
+        assertThat(script.getStatus(serverId).unavailableReason()).contains("has continued");
+      }
     }
   }
 

@@ -10,6 +10,7 @@ import dev.tiller.client.ApiRequest;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.model.AddServerRequest;
+import dev.tiller.client.model.ChangeOutcome;
 import dev.tiller.client.model.JobDefinition;
 import dev.tiller.client.model.JobSummary;
 import dev.tiller.client.model.ServerStatus;
@@ -36,6 +37,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -79,6 +81,36 @@ class ServerLifecycleTest {
       assertThat(expectedNames).isNotEmpty();
       for (Member member : List.of(cluster.getMember(2), cluster.getMember(3), added)) {
         assertThat(listJobNames(cluster, member)).isEqualTo(expectedNames);
+      }
+    }
+  }
+
+  @Test
+  void transferOutcomeStatesWhetherLeadershipMoved() throws Exception {
+    try (var cluster = TestCluster.start(directory, 3)) {
+      int targetId = addServer(cluster, true).getId();
+
+      try (TillerClient client = cluster.createClient(List.of(cluster.getMember(1)))) {
+        var first = retryOnConflict(() -> client.execute(Api.transferLeader(targetId)));
+        var second = retryOnConflict(() -> client.execute(Api.transferLeader(targetId)));
+
+        assertThat(first.outcome()).isEqualTo(ChangeOutcome.UPDATED);
+        assertThat(second.outcome()).isEqualTo(ChangeOutcome.UNCHANGED);
+        assertThat(retryOnConflict(() -> client.execute(Api.transferLeader(null))).outcome())
+            .isEqualTo(ChangeOutcome.UPDATED);
+        assertThat(client.execute(Api.getCluster()).leaderId()).isNotNull().isNotEqualTo(targetId);
+      }
+    }
+  }
+
+  @Test
+  void statusNamesTheNewLeaderOnceATransferIsAcknowledged() throws Exception {
+    try (var cluster = TestCluster.start(directory, 3);
+        TillerClient client = cluster.createClient(List.of(cluster.getMember(1)))) {
+      for (int targetId : List.of(2, 3, 2, 3, 2, 3)) {
+        retryOnConflict(() -> client.execute(Api.transferLeader(targetId)));
+
+        assertThat(client.execute(Api.getCluster()).leaderId()).isEqualTo(targetId);
       }
     }
   }
@@ -294,11 +326,15 @@ class ServerLifecycleTest {
 
   /** The leader refuses the request until it has heard that the other servers serve. */
   private static void executeOnceHealthy(TestCluster cluster, ApiRequest<?> request) {
-    await()
+    var _ = retryOnConflict(() -> cluster.execute(request));
+  }
+
+  private static <T> T retryOnConflict(Callable<T> request) {
+    return await()
         .atMost(TestCluster.TIMEOUT)
         .ignoreExceptionsMatching(
             failure -> failure instanceof TillerException refusal && refusal.getStatus() == 409)
-        .until(() -> cluster.execute(request) != null);
+        .until(request, _ -> true);
   }
 
   /** Adds server 4, which no founding server has in its configuration. */

@@ -20,6 +20,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,9 +35,14 @@ import java.util.stream.IntStream;
 public final class TestCluster implements AutoCloseable {
   public static final Duration TIMEOUT = Duration.ofSeconds(60);
 
+  /** Test JVMs that run side by side take ports with different remainders. */
+  private static final int PORT_STRIDE = 4;
+
   /** Below the kernel's ephemeral range, so that no outgoing connection takes a chosen port. */
   private static final AtomicInteger nextPort =
-      new AtomicInteger(ThreadLocalRandom.current().nextInt(20_000, 31_000));
+      new AtomicInteger(
+          PORT_STRIDE * ThreadLocalRandom.current().nextInt(2_500, 4_000)
+              + Integer.getInteger("tiller.forkNumber", 0));
 
   private final ClusterFiles files;
   private final List<Member> members;
@@ -46,9 +52,15 @@ public final class TestCluster implements AutoCloseable {
 
   /** Starts every member from {@code files}, and waits until all serve. */
   public TestCluster(ClusterFiles files, List<Member> members) throws IOException {
+    this(files, members, Instant.now());
+  }
+
+  /** The servers' wall clocks start at {@code wallTime}. */
+  TestCluster(ClusterFiles files, List<Member> members, Instant wallTime) throws IOException {
     this.files = files;
     this.members = members;
     this.faults = new TestFaults(files.directory().resolve("marks"));
+    faults.setWallTime(wallTime);
     for (Member member : members) {
       startServer(member.getId());
     }
@@ -164,7 +176,7 @@ public final class TestCluster implements AutoCloseable {
   private static int findFreePort() {
     while (true) {
       try (var socket =
-          new ServerSocket(nextPort.incrementAndGet(), 1, InetAddress.getLoopbackAddress())) {
+          new ServerSocket(nextPort.addAndGet(PORT_STRIDE), 1, InetAddress.getLoopbackAddress())) {
         return socket.getLocalPort();
       } catch (BindException e) {
         // The port is in use, so the next one is tried.

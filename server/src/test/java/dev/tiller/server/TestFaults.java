@@ -9,6 +9,7 @@ import dev.tiller.server.consensus.ReplicatedLog.Listener;
 import dev.tiller.server.consensus.storage.DiskHook;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -22,10 +23,17 @@ final class TestFaults {
 
   volatile boolean failsApply;
 
+  /** The kinds of files whose writes fail on every server. */
+  final Set<DiskHook.Target> fullTargets = ConcurrentHashMap.newKeySet();
+
+  /** The kinds of files of which a write has failed. */
+  final Set<DiskHook.Target> failedTargets = ConcurrentHashMap.newKeySet();
+
   private final Path markRoot;
   private final Set<List<Integer>> cutLinks = ConcurrentHashMap.newKeySet();
   private final Set<Integer> stalledIds = ConcurrentHashMap.newKeySet();
   private final CompletableFuture<Void> stallEnd = new CompletableFuture<>();
+  private volatile long wallOffsetMillis;
 
   TestFaults(Path markRoot) {
     this.markRoot = markRoot;
@@ -65,8 +73,18 @@ final class TestFaults {
     stallEnd.complete(null);
   }
 
+  /** Sets the wall clock of every server, which keeps running. */
+  void setWallTime(Instant time) {
+    wallOffsetMillis = time.toEpochMilli() - System.currentTimeMillis();
+  }
+
   ServerHooks createHooks(int serverId) {
     return new ServerHooks() {
+      @Override
+      public long readWallMillis() {
+        return System.currentTimeMillis() + wallOffsetMillis;
+      }
+
       @Override
       public Path getMarkDirectory() {
         return TestFaults.this.getMarkDirectory(serverId);
@@ -96,6 +114,10 @@ final class TestFaults {
       @Override
       public DiskHook getDiskHook() {
         return target -> {
+          if (fullTargets.contains(target)) {
+            failedTargets.add(target);
+            throw new IOException("No space left on device");
+          }
           if (target == DiskHook.Target.LOG && stalledIds.contains(serverId)) {
             stallEnd.join();
             throw new IOException("Input/output error");

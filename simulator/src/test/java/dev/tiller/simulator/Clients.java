@@ -1,7 +1,5 @@
 package dev.tiller.simulator;
 
-import static dev.tiller.simulator.EventQueue.MILLISECOND;
-
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
@@ -15,6 +13,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Sends writes and reads, and checks each answer against the committed log (P1, P2). */
 final class Clients {
@@ -25,6 +24,9 @@ final class Clients {
     /** The first definite answer. */
     CommandResult result;
 
+    /** Gets the result when the log has it. */
+    Consumer<CommandResult> onDecision = _ -> {};
+
     private CommandResult committedResult;
     private long committedSequence;
     private int attemptCount;
@@ -33,6 +35,11 @@ final class Clients {
     private Write(Command command) {
       this.command = command;
     }
+
+    /** Returns whether every attempt so far was refused, which also holds before the first. */
+    boolean isRefused() {
+      return refusalCount == attemptCount;
+    }
   }
 
   /** The share of answers that never reach the client. */
@@ -40,14 +47,17 @@ final class Clients {
 
   private final Cluster cluster;
   private final EventQueue events;
+  private final LatenessChecker lateness;
   private final List<Write> writes = new ArrayList<>();
   private final Map<Code, Integer> answerCounts = new EnumMap<>(Code.class);
+  private final List<ShippedClient> shippedClients = new ArrayList<>();
   private long observedSequence;
-  private int retryingCount;
+  private boolean hasLostWrites;
 
   Clients(Cluster cluster) {
     this.cluster = cluster;
     this.events = cluster.events;
+    this.lateness = new LatenessChecker(events);
   }
 
   Write createWrite(Command.Builder command) {
@@ -64,7 +74,7 @@ final class Clients {
             : command.setPredecessorKey(predecessor.command.getIdempotencyKey()));
   }
 
-  /** Sends {@code command} to random servers until one gives a definite answer. */
+  /** Sends {@code command} through the shipped client, until it has a definite answer. */
   Write submitCommand(Command.Builder command) {
     return submitAfter(null, command);
   }
@@ -74,24 +84,33 @@ final class Clients {
    */
   Write submitAfter(Write predecessor, Command.Builder command) {
     Write write = createWriteAfter(predecessor, command);
-    retryingCount++;
-    retryUntilAnswered(write);
+    getShippedClient().submitWrite(write);
     return write;
   }
 
-  private void retryUntilAnswered(Write write) {
-    if (write.result != null) {
-      retryingCount--;
-      return;
+  /** Returns a client that has an address for each current server. */
+  ShippedClient getShippedClient() {
+    if (shippedClients.isEmpty()
+        || shippedClients.getLast().serverCount != cluster.servers.size()) {
+      shippedClients.add(new ShippedClient(cluster));
     }
-    sendWrite(write, events.drawElement(cluster.servers));
-    long timeoutNanos =
-        Math.min(write.attemptCount, 10) * events.random.nextLong(MILLISECOND, 100 * MILLISECOND);
-    events.scheduleAction(timeoutNanos + MILLISECOND, () -> retryUntilAnswered(write));
+    return shippedClients.getLast();
   }
 
-  /** Makes one attempt. */
+  /** Makes one attempt, from the server's own host. */
   void sendWrite(Write write, Server server) {
+    sendWrite(
+        write,
+        server,
+        result -> {
+          if (!events.drawPercent(responseLossPercent)) {
+            recordResult(write, result);
+          }
+        });
+  }
+
+  /** Passes one attempt to {@code server}, and its checked answer to {@code onAnswer}. */
+  void sendWrite(Write write, Server server, Consumer<CommandResult> onAnswer) {
     write.attemptCount++;
     if (!server.isUp()) {
       write.refusalCount++;
@@ -100,12 +119,24 @@ final class Clients {
     events.traceLine(() ->
         "client sends to %s: %s".formatted(server, CommittedLog.formatMessage(write.command)));
     ServerProcess process = server.getProcess();
+    LatenessChecker.Attempt attempt =
+        lateness.recordAttempt(write.command.getIdempotencyKey().getHigh());
     process.ioThread.execute(() -> {
+      process.ioThread.chargeWork(cluster.costs.requestNanos());
+      attempt.recordAcceptance();
       var _ =
           process
               .node
               .submitCommand(write.command)
-              .thenAccept(result -> events.scheduleAction(0, () -> checkAnswer(write, result)));
+              .thenAccept(result -> {
+                attempt.recordAnswer(server);
+                events.scheduleAction(
+                    0,
+                    () -> {
+                      checkAnswer(write, result);
+                      onAnswer.accept(result);
+                    });
+              });
     });
   }
 
@@ -116,17 +147,26 @@ final class Clients {
     answerCounts.merge(result.getCode(), 1, Integer::sum);
     if (result.getCode() == Code.UNAVAILABLE || result.getCode() == Code.OVERLOADED) {
       write.refusalCount++;
-    } else if (result.getCode() != Code.OUTCOME_UNKNOWN) {
-      if (!result.equals(write.committedResult)) {
-        throw new Violation(
-            "P1: key=%d was answered with {%s}, and the log has {%s}",
-            key, result, write.committedResult);
-      }
-      if (!events.drawPercent(responseLossPercent)) {
-        write.result = result;
-        observedSequence = Math.max(observedSequence, write.committedSequence);
-      }
+    } else if (isDefinite(result) && !result.equals(write.committedResult)) {
+      throw new Violation(
+          "P1: key=%d was answered with {%s}, and the log has {%s}",
+          key, result, write.committedResult);
     }
+  }
+
+  /** {@code result} has reached the client. */
+  void recordResult(Write write, CommandResult result) {
+    if (isDefinite(result)) {
+      write.result = result;
+      observedSequence = Math.max(observedSequence, write.committedSequence);
+    }
+  }
+
+  private static boolean isDefinite(CommandResult result) {
+    return switch (result.getCode()) {
+      case UNAVAILABLE, OVERLOADED, OUTCOME_UNKNOWN -> false;
+      default -> true;
+    };
   }
 
   /** Returns a future that fails if the read is refused, and never completes if it is lost. */
@@ -182,11 +222,13 @@ final class Clients {
         if (write == null) {
           continue;
         }
-        if (write.committedResult != null || write.refusalCount == write.attemptCount) {
+        if (write.committedResult != null || write.isRefused()) {
           throw new Violation(
               "P1: key=%d was decided twice, or after its refusal", record.getKey().getHigh());
         }
         checkOrder(write, record.getResult());
+        lateness.checkDecision(record.getKey().getHigh());
+        write.onDecision.accept(record.getResult());
         write.committedResult = record.getResult();
         write.committedSequence = entry.getSequence();
       }
@@ -212,6 +254,8 @@ final class Clients {
   /** A forced recovery or a restore has lost the writes after {@code sequence}. */
   void forgetWritesAfter(long sequence) {
     observedSequence = Math.min(observedSequence, sequence);
+    hasLostWrites = true;
+    lateness.forgetDecisions();
     for (Write write : writes) {
       if (write.committedSequence > sequence) {
         write.committedResult = null;
@@ -220,8 +264,12 @@ final class Clients {
     }
   }
 
+  boolean hasLostWrites() {
+    return hasLostWrites;
+  }
+
   int getRetryingCount() {
-    return retryingCount;
+    return shippedClients.stream().mapToInt(ShippedClient::getActiveCallCount).sum();
   }
 
   int getAnswerCount(Code code) {

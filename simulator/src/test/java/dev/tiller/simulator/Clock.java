@@ -14,6 +14,7 @@ final class Clock {
   private long baseLocalNanos;
   private long baseTrueNanos;
   private long wallOffsetMillis;
+  private boolean hasRunFast;
 
   Clock(EventQueue events, long wallOriginMillis) {
     this.events = events;
@@ -41,6 +42,11 @@ final class Clock {
     baseLocalNanos = readNanos();
     baseTrueNanos = events.getNowNanos();
     rate = normalRate * factor;
+    hasRunFast |= factor > 1;
+  }
+
+  boolean hasRunFast() {
+    return hasRunFast;
   }
 
   void setWallOffsetMillis(long offsetMillis) {

@@ -26,6 +26,8 @@ import java.util.stream.Stream;
  * A simulated cluster. Its checkers throw {@link Violation} at the step that breaks a guarantee.
  */
 final class Cluster {
+  static final int CLIENT_HOST_ID = 99;
+
   private static final int FIRST_MACHINE_HOST_ID = 100;
 
   /**
@@ -70,6 +72,8 @@ final class Cluster {
   final List<Server> formerServers = new ArrayList<>();
 
   final List<Machine> machines = new ArrayList<>();
+
+  WorkCosts costs = WorkCosts.NONE;
 
   // These take effect when a server starts.
   int maxLeaseMillis = Leases.DEFAULT_MAX_LEASE_MILLIS;
@@ -216,6 +220,10 @@ final class Cluster {
   /** Runs until {@link ProgressChecker} finds nothing left to do. */
   void runUntilSettled() {
     long deadlineNanos = events.getNowNanos() + 120 * SECOND;
+    long initialDeadlineNanos = deadlineNanos;
+    long maxDeadlineNanos = deadlineNanos + 120 * SECOND;
+    // Attempts in turn extend the deadline of their own jobs only.
+    String otherProblem = "";
     var checker = new ProgressChecker(this);
     for (String problem = checker.findProblem(); problem != null; problem = checker.findProblem()) {
       // A schedule keeps launching children, which hide the problem that persists.
@@ -228,6 +236,15 @@ final class Cluster {
         }
         throw new Violation(
             "no progress within 120 s: %s", overdueProblem == null ? problem : overdueProblem);
+      }
+      if (checker.runsAttemptsInTurn()) {
+        deadlineNanos = Math.min(maxDeadlineNanos, deadlineNanos + 200 * MILLISECOND);
+      }
+      if (otherProblem != null && deadlineNanos != initialDeadlineNanos) {
+        otherProblem = checker.findProblemBesideAttempts();
+        if (otherProblem != null && events.getNowNanos() >= initialDeadlineNanos) {
+          throw new Violation("no progress within 120 s: %s", otherProblem);
+        }
       }
       runFor(200 * MILLISECOND);
     }

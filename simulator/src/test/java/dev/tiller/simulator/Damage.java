@@ -41,7 +41,7 @@ final class Damage {
   }
 
   void falsifyTaskCounts(Server server, String jobName) {
-    changeJob(server, jobName, job -> job.withSummary(new JobSummary(0, 99, 99, 0, 99, 0)));
+    changeJob(server, jobName, job -> job.withSummary(new JobSummary(0, 99, 99, 0, 99, 0, 0, 0)));
   }
 
   void removeTaskCounts(Server server, String jobName) {
@@ -75,12 +75,26 @@ final class Damage {
 
   /** Deletes a job and updates the digest, as a nondeterministic apply does. */
   void divergeState(Server server, String jobName) {
-    Transaction transaction =
-        createUncheckedTransaction(JobWrite.newBuilder().setName(jobName).setDeleteJob(true));
+    server.getNode().transformState(state -> deleteJob(state, jobName));
+  }
+
+  /** Leaves the job's own records, and so the digest, as they are. */
+  void removeFromSlotLists(Server server, String jobName) {
     server
         .getNode()
-        .transformState(
-            state -> TransactionApplier.applyTransaction(state, transaction, state.getSequence()));
+        .transformState(state -> {
+          ClusterState damaged = state;
+          for (WorkerState worker : deleteJob(state, jobName).getWorkers().toList()) {
+            damaged = damaged.withWorker(worker);
+          }
+          return damaged;
+        });
+  }
+
+  private static ClusterState deleteJob(ClusterState state, String jobName) {
+    Transaction transaction =
+        createUncheckedTransaction(JobWrite.newBuilder().setName(jobName).setDeleteJob(true));
+    return TransactionApplier.applyTransaction(state, transaction, state.getSequence());
   }
 
   private static void changeJob(Server server, String jobName, UnaryOperator<JobState> change) {

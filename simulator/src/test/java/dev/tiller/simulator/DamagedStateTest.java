@@ -14,6 +14,7 @@ import dev.tiller.core.state.NamespaceUsage;
 import dev.tiller.simulator.TaskChecker.Run;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -291,8 +292,7 @@ class DamagedStateTest extends DirectedTest {
     follower.getLog().skipNextEntry();
 
     // The peers still report the state before the missed entry, which equals the follower's.
-    var capture =
-        follower.getNode().captureSnapshot(follower.getLog().getStatus().commitIndex() + 1);
+    var capture = follower.getNode().captureSnapshot(follower.getLog().getDeliveredIndex() + 1);
     cluster.runUntil("the capture ends", 5 * SECOND, capture::isDone);
 
     assertThat(capture).isCompletedExceptionally();
@@ -350,6 +350,44 @@ class DamagedStateTest extends DirectedTest {
     assertThat(follower.isServing()).isFalse();
     restoreTransfers.run();
     awaitIncidents(Incident.Kind.REPLICA_RELOADED, 1);
+  }
+
+  /** The accepted sequence is that old if the transfer of the snapshot took more than 4 s. */
+  @Test
+  void reloadIncidentThatIsRefusedAsLateIsRecordedOnce() {
+    Server follower = getFollower();
+    var firstRequestId = new AtomicLong();
+    Runnable restoreCommands =
+        faults.changeCommands(
+            follower,
+            command -> {
+              if (command.getCommand().hasRecordIncident()) {
+                firstRequestId.compareAndSet(0, command.getRequestId());
+              }
+              if (command.getRequestId() == firstRequestId.get()) {
+                command.setAcceptedSequence(1);
+              }
+            });
+    damage.corruptRecord(follower, "other");
+
+    awaitIncidents(Incident.Kind.REPLICA_RELOADED, 1);
+    cluster.runFor(10 * SECOND);
+
+    assertThat(cluster.logChecker.getIncidents(Incident.Kind.REPLICA_RELOADED)).hasSize(1);
+    restoreCommands.run();
+  }
+
+  @Test
+  void incidentOfAnIsolatedServerIsRecordedAfterItsCommandHasTimedOut() {
+    Server follower = getFollower();
+    Runnable heal = faults.isolateHost(follower.hostId);
+    damage.falsifyTaskCounts(follower, "damaged");
+    cluster.runFor(10 * SECOND);
+    assertThat(follower.getNode().getCounters().derivedRebuilds.sum()).isOne();
+
+    heal.run();
+
+    awaitIncidents(Incident.Kind.DERIVED_REBUILT, 1);
   }
 
   @Test

@@ -37,7 +37,8 @@ class DelayedMessageTest extends DirectedTest {
   /** Fails if the worker's record differs from the present one at any time within 3 s. */
   private void assertRecordStays(Machine machine) {
     Worker record = getWorker(machine).worker();
-    for (int step = 0; step < 600; step++) {
+    // A gateway repeats a closed primary connection as a disconnection within 6 s.
+    for (int step = 0; step < 1400; step++) {
       cluster.runFor(5 * MILLISECOND);
       assertThat(getWorker(machine).worker()).isEqualTo(record);
     }
@@ -68,6 +69,27 @@ class DelayedMessageTest extends DirectedTest {
     deliver.run();
     assertRecordStays(machine);
     assertThat(getWorker(machine).incarnation()).isEqualTo(machine.getIncarnation());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void commandIsSentAgainAtOnceIfItOrItsDecisionIsLostWithAConnection(boolean losesDecision) {
+    startCluster(3, 1);
+    Server follower = getFollower();
+    Runnable endLoss =
+        Faults.addFilter(
+            losesDecision ? follower.inboundFilters : follower.outboundFilters, _ -> null);
+    Clients.Write write = cluster.clients.createWrite(Jobs.putJob(Jobs.createService("job", 1)));
+    cluster.clients.sendWrite(write, follower);
+    cluster.runFor(20 * MILLISECOND);
+    endLoss.run();
+    assertThat(write.result).isNull();
+
+    follower.getNode().onPeerMessagesLost(cluster.findLeader().id);
+
+    cluster.runUntil("the write is answered", 10 * MILLISECOND, () -> write.result != null);
+    cluster.runUntilSettled();
+    assertThat(getRuns("job")).hasSize(1);
   }
 
   private static boolean registers(PeerMessage message, long incarnation) {

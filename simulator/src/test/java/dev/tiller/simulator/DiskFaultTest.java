@@ -39,6 +39,50 @@ class DiskFaultTest extends DirectedTest {
   }
 
   @Test
+  void copiedFileWhoseFirstSyncFailsIsDurableOnceTheDirectoryHasOpened() {
+    Server server = getFollower();
+    for (int round = 0; round < 20; round++) {
+      server.losePower();
+      server.disk.copyFilesWithoutSync();
+      server.disk.syncFailurePercent = 50;
+      server.runOffline(options -> {
+        try {
+          DataDirectory.open(options).close();
+        } catch (IOException e) {
+          server.disk.syncFailurePercent = 0;
+          DataDirectory.open(options).close();
+        }
+      });
+      server.disk.syncFailurePercent = 0;
+
+      server.losePower();
+
+      server.runOffline(options -> {
+        try (DataDirectory storage = DataDirectory.open(options)) {
+          assertThat(storage.getDamage()).isEmpty();
+        }
+      });
+    }
+    server.start();
+  }
+
+  @Test
+  void directoriesThatWereCopiedWithoutASyncSurviveAPowerLoss() {
+    for (Server server : cluster.servers) {
+      server.crashProcess(true);
+      server.disk.copyFilesWithoutSync();
+      server.start();
+    }
+    execute(Jobs.putJob(Jobs.createService("acknowledged", 0)));
+
+    cluster.servers.forEach(Server::losePower);
+    cluster.servers.forEach(Server::start);
+    cluster.runUntilSettled();
+
+    assertThat(cluster.findLeader().getNode().getLocalState().findJob("acknowledged")).isNotNull();
+  }
+
+  @Test
   void termSurvivesAPowerLoss() {
     for (int round = 0; round < 8; round++) {
       changeLeader();

@@ -1,10 +1,12 @@
 package dev.tiller.simulator;
 
+import com.google.common.primitives.Ints;
 import dev.tiller.core.model.Entry;
 import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.JobWrite;
+import dev.tiller.core.model.Resources;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
@@ -24,14 +26,23 @@ import java.util.stream.IntStream;
  * Checks that a job which the leader has recorded as blocked gets the capacity that it needs at
  * once, and before the jobs that rank after it. It counts entries and not time, so neither a fault
  * nor the periodic search can hide a lost wake-up.
+ *
+ * <p>A large job is placed over many entries. While that advances, an entry that changes slots does
+ * not count against that job, nor against the later jobs that wait for the capacity that it needs.
  */
 final class FairnessChecker {
   private static final int MAX_WAKE_UP_ENTRY_COUNT = 3;
+
+  /** Other bulk work, such as the stop of a large job, takes turns with the placements. */
+  private static final int MAX_BULK_IDLE_ENTRY_COUNT = 8;
 
   private static final class BlockedJob {
     final Job record;
     final long sequence;
     int fittingEntryCount;
+
+    /** The entries in which it has fitted since a task of a large job was last placed. */
+    int bulkIdleEntryCount;
 
     BlockedJob(Job record, long sequence) {
       this.record = record;
@@ -44,6 +55,9 @@ final class FairnessChecker {
   /** Since when each worker has had its attributes, without which no job is known to match it. */
   private final Map<Integer, Long> infoSequences = new HashMap<>();
 
+  private final LargeJobs largeJobs = new LargeJobs();
+  private boolean entryChangesSlots;
+  private boolean entryPlacesBulkTask;
   private int wakeUpCount;
 
   /** Returns how many tasks of blocked jobs have been placed. */
@@ -53,6 +67,8 @@ final class FairnessChecker {
 
   /** A new leader, or one whose entries were dropped, has yet to find its blocked jobs. */
   void beginEntry(Entry entry, ClusterState before) {
+    entryChangesSlots = false;
+    entryPlacesBulkTask = false;
     if (entry.getTerm() != before.getHead().getTerm()
         || entry.getSequence() != before.getSequence() + 1) {
       blockedJobs.clear();
@@ -65,6 +81,12 @@ final class FairnessChecker {
 
   void checkWrite(JobWrite write, ClusterState before, ClusterState after, long sequence) {
     JobState job = before.findVisibleJob(write.getName());
+    entryPlacesBulkTask |=
+        largeJobs.isLarge(write.getName())
+            && write.getPutSlotsList().stream()
+                .anyMatch(slot -> slot.getTask().getId() > before.getLastTaskId());
+    largeJobs.recordWrite(write.getName(), after, sequence);
+    entryChangesSlots |= write.getPutSlotsCount() + write.getDeletedSlotIndexesCount() > 0;
     for (Slot slot : write.getPutSlotsList()) {
       if (job != null
           && slot.getTask().getId() > before.getLastTaskId()
@@ -120,12 +142,54 @@ final class FairnessChecker {
       }
     }
     blockedJobs.forEach((name, blocked) -> {
-      boolean fits = workers.stream().anyMatch(worker -> fitsWorker(after, name, worker));
-      blocked.fittingEntryCount = fits ? blocked.fittingEntryCount + 1 : 0;
+      List<WorkerState> fitting =
+          workers.stream().filter(worker -> fitsWorker(after, name, worker)).toList();
+      blocked.bulkIdleEntryCount =
+          fitting.isEmpty() || entryPlacesBulkTask ? 0 : blocked.bulkIdleEntryCount + 1;
+      if (fitting.isEmpty()) {
+        blocked.fittingEntryCount = 0;
+      } else if (!entryChangesSlots
+          || blocked.bulkIdleEntryCount > MAX_BULK_IDLE_ENTRY_COUNT
+          || !awaitsBulkWork(after, name, fitting)) {
+        blocked.fittingEntryCount++;
+      }
       if (blocked.fittingEntryCount > MAX_WAKE_UP_ENTRY_COUNT) {
         throw new Violation("job=%s stays blocked, although it fits", name);
       }
     });
+  }
+
+  private boolean awaitsBulkWork(ClusterState state, String jobName, List<WorkerState> fitting) {
+    JobState job = state.findVisibleJob(jobName);
+    List<JobState> earlierJobs = largeJobs.listJobsBefore(state, job);
+    return largeJobs.isLarge(jobName)
+        || fitting.stream().allMatch(worker -> isNeeded(state, earlierJobs, worker, job.getSpec()));
+  }
+
+  /**
+   * Returns whether one of {@code earlierJobs} is blocked and is offered {@code worker} first, or
+   * whether a task of {@code spec} there may leave too little for their claims.
+   */
+  private static boolean isNeeded(
+      ClusterState state, List<JobState> earlierJobs, WorkerState worker, JobSpec spec) {
+    double utilization = 0;
+    for (JobState earlier : earlierJobs) {
+      int fitCount = countFits(worker, earlier, Resources.getDefaultInstance());
+      if (fitCount == 0) {
+        continue;
+      }
+      if (!earlier.job().getBlockedReason().isEmpty()) {
+        return true;
+      }
+      int totalFitCount =
+          countFits(worker, earlier, spec.getTask().getResources())
+              + state.getWorkers().toList().stream()
+                  .filter(other -> other.id() != worker.id() && isUsable(other, earlier.name()))
+                  .mapToInt(other -> countFits(other, earlier, Resources.getDefaultInstance()))
+                  .sum();
+      utilization += (double) LargeJobs.countVacancies(earlier) / totalFitCount;
+    }
+    return utilization > 1;
   }
 
   /** Considers only slots that have never had a task, for which nothing but capacity can lack. */
@@ -140,10 +204,7 @@ final class FairnessChecker {
             && (!rollout.getPromoted() || rollout.getStatus() == Rollout.Status.FAILED))
         || job.slots().toList().stream().anyMatch(slot -> slot.getFailureCount() > 0)
         || infoSequences.getOrDefault(worker.id(), Long.MAX_VALUE) >= blocked.sequence
-        || worker.status() != Worker.Status.READY
-        || worker.isDraining()
-        || worker.worker().hasFault()
-        || (worker.worker().hasHold() && !worker.worker().getHold().getJobName().equals(jobName))) {
+        || !isUsable(worker, jobName)) {
       return false;
     }
     JobSpec spec = job.getSpec();
@@ -151,28 +212,47 @@ final class FairnessChecker {
         spec.getType() == JobType.SYSTEM
             ? job.slots().get(worker.id()) == null
             : IntStream.range(0, spec.getCount()).anyMatch(index -> job.slots().get(index) == null);
-    boolean isOccupied =
-        Placements.requiresDistinctHosts(spec)
-            && worker.slots().stream().anyMatch(slot -> slot.jobName().equals(jobName));
-    return hasEmptySlot
-        && !isOccupied
-        && Placements.satisfiesConstraints(worker.info(), spec.getPlacement())
-        && hasCapacity(worker, spec);
+    return hasEmptySlot && countFits(worker, job, Resources.getDefaultInstance()) > 0;
   }
 
-  private static boolean hasCapacity(WorkerState worker, JobSpec spec) {
-    int cpuMillis = spec.getTask().getResources().getCpuMillis();
-    int memoryMib = spec.getTask().getResources().getMemoryMib();
-    int portCount = spec.getTask().getResources().getPortNamesCount();
+  private static boolean isUsable(WorkerState worker, String jobName) {
+    return worker.status() == Worker.Status.READY
+        && !worker.isDraining()
+        && !worker.worker().hasFault()
+        && (!worker.worker().hasHold() || worker.worker().getHold().getJobName().equals(jobName));
+  }
+
+  /** Returns how many tasks of {@code job} fit beside the worker's tasks and {@code added}. */
+  private static int countFits(WorkerState worker, JobState job, Resources added) {
+    JobSpec spec = job.getSpec();
+    boolean isOnePerWorker = Placements.requiresDistinctHosts(spec);
+    if (!Placements.satisfiesConstraints(worker.info(), spec.getPlacement())
+        || (isOnePerWorker
+            && worker.slots().stream().anyMatch(slot -> slot.jobName().equals(job.name())))) {
+      return 0;
+    }
+    int freeCpuMillis = worker.info().getCpuMillis() - added.getCpuMillis();
+    int freeMemoryMib = worker.info().getMemoryMib() - added.getMemoryMib();
+    int freePortCount = worker.info().getPortCount() - added.getPortNamesCount();
     for (AssignedSlot assigned : worker.slots()) {
       for (Task task : Slots.getLiveTasks(assigned.slot())) {
-        cpuMillis += task.getCpuMillis();
-        memoryMib += task.getMemoryMib();
-        portCount += task.getPortsCount();
+        freeCpuMillis -= task.getCpuMillis();
+        freeMemoryMib -= task.getMemoryMib();
+        freePortCount -= task.getPortsCount();
       }
     }
-    return cpuMillis <= worker.info().getCpuMillis()
-        && memoryMib <= worker.info().getMemoryMib()
-        && portCount <= worker.info().getPortCount();
+    Resources demand = spec.getTask().getResources();
+    return Ints.min(
+        isOnePerWorker ? 1 : Integer.MAX_VALUE,
+        countFits(freeCpuMillis, demand.getCpuMillis()),
+        countFits(freeMemoryMib, demand.getMemoryMib()),
+        countFits(freePortCount, demand.getPortNamesCount()));
+  }
+
+  private static int countFits(int freeAmount, int demand) {
+    if (freeAmount < demand) {
+      return 0;
+    }
+    return demand == 0 ? Integer.MAX_VALUE : freeAmount / demand;
   }
 }

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -58,8 +59,11 @@ final class Faults {
   }
 
   List<Integer> getHostIds() {
-    return Stream.concat(
-            getServerHostIds().stream(), cluster.machines.stream().map(machine -> machine.hostId))
+    return Stream.of(
+            getServerHostIds().stream(),
+            cluster.machines.stream().map(machine -> machine.hostId),
+            Stream.of(Cluster.CLIENT_HOST_ID))
+        .flatMap(ids -> ids)
         .toList();
   }
 
@@ -91,6 +95,20 @@ final class Faults {
     };
   }
 
+  /** Changes each command that {@code server} forwards. */
+  Runnable changeCommands(Server server, Consumer<ForwardedCommand.Builder> change) {
+    return addFilter(
+        server.outboundFilters,
+        message -> {
+          if (!message.hasCommands()) {
+            return message;
+          }
+          PeerMessage.Builder changed = message.toBuilder();
+          changed.getCommandsBuilder().getCommandsBuilderList().forEach(change);
+          return changed.build();
+        });
+  }
+
   Runnable isolateHost(int hostId) {
     return partitionServers(List.of(hostId), getHostIds());
   }
@@ -102,6 +120,14 @@ final class Faults {
         targetIds,
         (source, target) ->
             cluster.network.degradeTraffic(source, target, lossPercent, jitterNanos));
+  }
+
+  Runnable impairPackets(
+      List<Integer> sourceIds, List<Integer> targetIds, int lossPercent, long delayNanos) {
+    return changeLinks(
+        sourceIds,
+        targetIds,
+        (source, target) -> cluster.network.impairPackets(source, target, lossPercent, delayNanos));
   }
 
   private static Runnable changeLinks(
@@ -137,7 +163,7 @@ final class Faults {
     return filterBatches(server, _ -> null);
   }
 
-  private static Runnable filterBatches(Server server, UnaryOperator<ForwardedCommand> filter) {
+  static Runnable filterBatches(Server server, UnaryOperator<ForwardedCommand> filter) {
     return addFilter(
         server.inboundFilters,
         message -> {
@@ -165,6 +191,14 @@ final class Faults {
     return addFilter(
         server.outboundFilters,
         message -> {
+          if (message.hasHealth()) {
+            PeerMessage.Builder falsified = message.toBuilder();
+            falsified
+                .getHealthBuilder()
+                .addAllSilentServerIds(getServerIds())
+                .addAllSlowServerIds(getServerIds());
+            return falsified.build();
+          }
           if (message.hasStatus()) {
             return message.toBuilder().setStatus(falsifyStatus(message.getStatus())).build();
           }
@@ -212,6 +246,18 @@ final class Faults {
       List<UnaryOperator<PeerMessage>> filters, UnaryOperator<PeerMessage> filter) {
     filters.add(filter);
     return () -> filters.remove(filter);
+  }
+
+  /** Makes each status that passes {@code filters} name {@code level} as the supported one. */
+  static Runnable setFeatureLevel(List<UnaryOperator<PeerMessage>> filters, int level) {
+    return addFilter(
+        filters,
+        message ->
+            message.hasStatus()
+                ? message.toBuilder()
+                    .setStatus(message.getStatus().toBuilder().setSupportedFeatureLevel(level))
+                    .build()
+                : message);
   }
 
   static Runnable combineUndos(List<Runnable> undos) {

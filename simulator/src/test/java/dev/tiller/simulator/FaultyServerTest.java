@@ -39,9 +39,17 @@ class FaultyServerTest extends DirectedTest {
   @Test
   void lyingLeaderCannotRecordTasksAsLost() {
     Server leader = cluster.findLeader();
+    // Behind another entry, the false one would be skipped before the lease rules see it.
+    cluster.runUntil("the log is idle", SECOND, () -> !leader.getLog().hasUncommittedProposal());
 
-    new Damage(cluster)
-        .commitFalseLosses(leader, List.of(Faults.createFalseAttestation(leader.id)));
+    // The false entry is skipped, and so not judged, if another is in flight.
+    for (int count = 0;
+        count < 3 && cluster.committedLog.getRejectionReasons().isEmpty();
+        count++) {
+      new Damage(cluster)
+          .commitFalseLosses(leader, List.of(Faults.createFalseAttestation(leader.id)));
+      cluster.runFor(SECOND / 100);
+    }
     runWithFault(faults.sendFalseReports(leader));
 
     assertThat(cluster.committedLog.getRejectionReasons())

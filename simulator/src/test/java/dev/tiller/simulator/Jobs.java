@@ -20,6 +20,7 @@ import dev.tiller.worker.simulated.SimulatedRuntime;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /** Builds job specs, with the defaults that the API fills in, and the commands on them. */
 final class Jobs {
@@ -66,10 +67,14 @@ final class Jobs {
 
   static boolean isFailing(TaskTemplate template) {
     return template.getEnvList().stream()
-        .map(Variable::getName)
-        .anyMatch(name ->
-            name.equals(SimulatedRuntime.EXIT_CODE)
-                || name.equals(SimulatedRuntime.UNHEALTHY_AFTER_MS));
+        .anyMatch(variable ->
+            switch (variable.getName()) {
+              case SimulatedRuntime.EXIT_CODE, SimulatedRuntime.UNHEALTHY_AFTER_MS -> true;
+              case SimulatedRuntime.RUN_MS ->
+                  template.getTimeoutMs() > 0
+                      && Long.parseLong(variable.getValue()) > template.getTimeoutMs();
+              default -> false;
+            });
   }
 
   static JobSpec.Builder addConstraint(
@@ -116,5 +121,13 @@ final class Jobs {
     return Command.newBuilder()
         .setDrainWorker(
             DrainWorker.newBuilder().setName(name).setEnable(enable).setDeadlineMs(deadlineMillis));
+  }
+
+  /** Adds a file that shares no content with any other. */
+  static JobSpec.Builder addContent(JobSpec.Builder spec, int byteCount, RandomGenerator random) {
+    var content = new StringBuilder();
+    random.ints(byteCount, 'a', 'z').forEach(content::appendCodePoint);
+    spec.getTaskBuilder().addFilesBuilder().setPath("content").setContent(content.toString());
+    return spec;
   }
 }

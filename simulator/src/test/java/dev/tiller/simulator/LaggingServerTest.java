@@ -47,6 +47,26 @@ class LaggingServerTest extends DirectedTest {
   }
 
   @Test
+  void restartedFollowerServesAsSoonAsItHasCaughtUp() {
+    Server follower = getFollower();
+    follower.crashProcess(true);
+    commitEntries(5_000);
+    follower.start();
+    Runnable endStall = follower.getLog().withholdEntries();
+    cluster.runFor(SECOND / 2);
+    assertThat(follower.isServing()).isFalse();
+    long sequence = cluster.getState().getSequence();
+
+    endStall.run();
+    cluster.runUntil(
+        "the follower catches up",
+        SECOND,
+        () -> follower.getNode().getLocalState().getSequence() >= sequence);
+
+    cluster.runUntil("the follower serves", 100 * MILLISECOND, follower::isServing);
+  }
+
+  @Test
   void followerThatIsFarBehindFetchesTheStateInsteadOfReplaying() {
     Server follower = getFollower();
     long stalledSequence = follower.getNode().getLocalState().getSequence();

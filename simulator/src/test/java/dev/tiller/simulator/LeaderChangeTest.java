@@ -223,6 +223,26 @@ class LeaderChangeTest extends DirectedTest {
     assertThat(cluster.getState().getJobCount()).isEqualTo(3);
   }
 
+  /** With one voter down, no majority can confirm or contradict the new leader's clock. */
+  @Test
+  void scheduleIgnoresAStepOfTheWallClockBeforeAnElection() {
+    runJob(createCronJob(Schedule.Overlap.SKIP, 1_000));
+    Server leader = cluster.findLeader();
+    Server successor = getFollower();
+    Server stopped = cluster.getFollowers().getLast();
+    stopped.losePower();
+    cluster.runFor(2 * SECOND);
+
+    Runnable undoStep = faults.stepWallClock(successor, 86_400_000);
+    var _ = leader.getLog().transferLeadership(successor.id);
+    awaitOtherLeader(leader, SECOND);
+    cluster.runFor(5 * SECOND);
+
+    assertThat(cluster.getState().getJobCount()).isOne();
+    undoStep.run();
+    stopped.start();
+  }
+
   /** A new leader ignores the overlap policy: https://github.com/hashicorp/nomad/issues/11052 */
   @ParameterizedTest
   @CsvSource({"SKIP, 0, 0", "WAIT, 0, 1", "ALLOW, 1, 1"})

@@ -6,11 +6,14 @@ import dev.tiller.protocol.wire.GatewayMessage;
 import dev.tiller.worker.agent.Agent;
 import dev.tiller.worker.agent.AgentConfig;
 import dev.tiller.worker.agent.GatewayConnector.GatewayAddress;
+import dev.tiller.worker.agent.HistoryStore;
 import dev.tiller.worker.agent.LogReader;
+import dev.tiller.worker.agent.VolumeStore;
 import dev.tiller.worker.driver.EventLoop;
 import dev.tiller.worker.driver.TaskSupervisor;
 import dev.tiller.worker.simulated.SimulatedRuntime;
 import io.micrometer.core.instrument.Timer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
@@ -26,6 +29,15 @@ final class Machine {
 
   /** Selects the reports that a gateway loses. */
   Predicate<TaskReport> dropsReport = _ -> false;
+
+  /** The rate at which this machine receives, which its busy connections share equally. */
+  long bytesPerSecond = Long.MAX_VALUE;
+
+  /** Outlasts agents and supervisors, as the worker's data directory does. */
+  HistoryStore historyStore = new HistoryStore.InMemory();
+
+  /** Every connection that an agent has attempted, the oldest first. */
+  final List<WorkerSocket> sockets = new ArrayList<>();
 
   private final Cluster cluster;
   private final EventQueue events;
@@ -65,11 +77,17 @@ final class Machine {
               new AgentConfig(info, incarnation, seeds, true),
               new Loop(thread),
               events.random.split(),
-              (address, listener) ->
-                  new WorkerSocket(
-                      cluster, this, cluster.getServerOnHost(address.port()), thread, listener),
+              (address, listener) -> {
+                var socket =
+                    new WorkerSocket(
+                        cluster, this, cluster.getServerOnHost(address.port()), thread, listener);
+                sockets.add(socket);
+                return socket;
+              },
               supervisor,
-              LogReader.EMPTY);
+              VolumeStore.NONE,
+              LogReader.EMPTY,
+              historyStore);
       agent.start();
     }
   }

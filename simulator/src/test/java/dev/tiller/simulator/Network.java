@@ -2,6 +2,7 @@ package dev.tiller.simulator;
 
 import static dev.tiller.simulator.EventQueue.MILLISECOND;
 
+import dev.tiller.protocol.transport.LinkStatistics;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
@@ -14,7 +15,19 @@ final class Network {
     int lossPercent;
     long jitterNanos;
     long lastArrivalNanos;
+    int packetLossPercent;
+    long addedDelayNanos;
+    long lastSendNanos;
+    long segmentCount;
+    long retransmissionCount;
+    long stallStartNanos;
+    long stallEndNanos;
   }
+
+  private static final long RETRANSMIT_NANOS = 200 * MILLISECOND;
+
+  /** Whether a {@link ByteStream} doubles its timeout, so that its stall outlasts an outage. */
+  boolean hasStreamBackoff;
 
   private final EventQueue events;
   private final long latencyNanos;
@@ -47,13 +60,41 @@ final class Network {
     };
   }
 
+  /**
+   * Adds a constant delay and a loss of packets, which TCP repairs, to one direction. Returns the
+   * action that removes them.
+   */
+  Runnable impairPackets(int sourceId, int targetId, int lossPercent, long delayNanos) {
+    Link link = getLink(sourceId, targetId);
+    link.packetLossPercent += lossPercent;
+    link.addedDelayNanos += delayNanos;
+    return () -> {
+      link.packetLossPercent -= lossPercent;
+      link.addedDelayNanos -= delayNanos;
+    };
+  }
+
+  LinkStatistics getStatistics(int sourceId, int targetId) {
+    Link link = getLink(sourceId, targetId);
+    long nowNanos = events.getNowNanos();
+    boolean isStalled =
+        nowNanos < link.stallEndNanos && nowNanos - link.stallStartNanos > 60 * MILLISECOND;
+    return new LinkStatistics(link.segmentCount, link.retransmissionCount, isStalled);
+  }
+
   /** Delivers in order on a healthy link. A degraded link also drops and reorders. */
   void sendDatagram(int sourceId, int targetId, Runnable delivery) {
     Link link = getLink(sourceId, targetId);
+    link.segmentCount++;
     if (link.blockCount > 0 || events.drawPercent(link.lossPercent)) {
       return;
     }
     long arrivalNanos = events.getNowNanos() + drawDelayNanos(link);
+    // A sender that waits for a retransmission timeout queues its data, and sends it in one burst.
+    if (link.packetLossPercent > 0 && events.getNowNanos() >= link.stallEndNanos) {
+      arrivalNanos += drawRetransmissionNanos(link);
+    }
+    link.lastSendNanos = events.getNowNanos();
     if (link.jitterNanos == 0) {
       arrivalNanos = Math.max(arrivalNanos, link.lastArrivalNanos);
       link.lastArrivalNanos = arrivalNanos;
@@ -62,7 +103,29 @@ final class Network {
   }
 
   private long drawDelayNanos(Link link) {
-    return latencyNanos + events.random.nextLong(latencyNanos + link.jitterNanos);
+    return link.addedDelayNanos
+        + latencyNanos
+        + events.random.nextLong(latencyNanos + link.jitterNanos);
+  }
+
+  /**
+   * On a busy link, the next segments reveal a first loss within two round trips. Any other loss
+   * waits for a retransmission timeout, which doubles.
+   */
+  private long drawRetransmissionNanos(Link link) {
+    boolean isFast = events.getNowNanos() - link.lastSendNanos < 10 * MILLISECOND;
+    long totalNanos = 0;
+    for (long timeoutNanos = RETRANSMIT_NANOS; events.drawPercent(link.packetLossPercent); ) {
+      totalNanos += isFast ? 6 * latencyNanos : timeoutNanos;
+      events.scheduleAction(totalNanos, () -> link.retransmissionCount++);
+      timeoutNanos *= isFast ? 1 : 2;
+      isFast = false;
+    }
+    if (totalNanos >= RETRANSMIT_NANOS) {
+      link.stallStartNanos = events.getNowNanos();
+      link.stallEndNanos = link.stallStartNanos + totalNanos;
+    }
+    return totalNanos;
   }
 
   private Link getLink(int sourceId, int targetId) {
@@ -71,10 +134,9 @@ final class Network {
 
   /** One direction of a TCP connection: a lost or blocked segment delays those behind it. */
   final class ByteStream {
-    private static final long RETRANSMIT_NANOS = 200 * MILLISECOND;
-
     private final Link link;
     private final ArrayDeque<Runnable> inFlight = new ArrayDeque<>();
+    private long timeoutNanos = RETRANSMIT_NANOS;
 
     ByteStream(int sourceId, int targetId) {
       this.link = getLink(sourceId, targetId);
@@ -88,10 +150,12 @@ final class Network {
     }
 
     private void transmitPackets() {
-      if (link.blockCount > 0 || events.drawPercent(link.lossPercent)) {
-        events.scheduleAction(RETRANSMIT_NANOS, this::transmitPackets);
+      if (link.blockCount > 0 || events.drawPercent(link.lossPercent + link.packetLossPercent)) {
+        events.scheduleAction(timeoutNanos, this::transmitPackets);
+        timeoutNanos *= hasStreamBackoff ? 2 : 1;
         return;
       }
+      timeoutNanos = RETRANSMIT_NANOS;
       while (!inFlight.isEmpty()) {
         inFlight.element().run();
         inFlight.remove();

@@ -3,8 +3,8 @@ package dev.tiller.simulator;
 import static dev.tiller.simulator.EventQueue.MILLISECOND;
 import static dev.tiller.simulator.EventQueue.SECOND;
 
-import dev.tiller.core.controller.Restore;
-import dev.tiller.core.controller.Results;
+import dev.tiller.core.decision.Results;
+import dev.tiller.core.leases.Restore;
 import dev.tiller.core.model.AddServer;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
@@ -17,13 +17,16 @@ import dev.tiller.raft.model.Entry;
 import dev.tiller.raft.model.Position;
 import dev.tiller.server.consensus.RaftAdmin;
 import dev.tiller.server.consensus.storage.DataDirectory;
+import dev.tiller.worker.agent.HistoryStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
@@ -34,8 +37,8 @@ final class Operator {
   private final Cluster cluster;
   private final EventQueue events;
 
-  /** The servers that are being added or removed. */
-  private final List<Server> changingServers = new ArrayList<>();
+  /** The servers that are being added or removed, each with its latest command. */
+  private final Map<Server, Command> changingServers = new LinkedHashMap<>();
 
   private int nextHostId = FIRST_ADDED_HOST_ID;
   private boolean hasReplacedDirectory;
@@ -56,7 +59,7 @@ final class Operator {
 
   /** Returns the members that no pending command adds or removes. */
   List<Server> listSettledServers() {
-    return cluster.servers.stream().filter(server -> !changingServers.contains(server)).toList();
+    return cluster.servers.stream().filter(server -> !changingServers.containsKey(server)).toList();
   }
 
   long countSettledVoters() {
@@ -66,7 +69,7 @@ final class Operator {
   /** Returns the first unfinished or undone change of the membership, or null. */
   String findProblem() {
     if (!changingServers.isEmpty()) {
-      return "the change of " + changingServers + " has no answer";
+      return "the change of " + changingServers.keySet() + " has no answer";
     }
     for (Server server : cluster.servers) {
       if (server.isUp() && !server.getLog().getMembers().equals(cluster.listMembers())) {
@@ -170,7 +173,8 @@ final class Operator {
     cluster.committedLog.restartFrom(state);
     cluster.seedServers(state);
     cluster.servers.forEach(Server::start);
-    // The workers need the new cluster's join token.
+    // The workers need the new cluster's join token. Its new CA voids their stored history.
+    cluster.machines.forEach(machine -> machine.historyStore = new HistoryStore.InMemory());
     restartAgents();
   }
 
@@ -235,7 +239,7 @@ final class Operator {
   }
 
   private void changeMembership(Server server, Command.Builder command, Runnable onAcknowledged) {
-    changingServers.add(server);
+    changingServers.put(server, command.build());
     sendCommand(server, command.build(), onAcknowledged);
   }
 
@@ -244,7 +248,7 @@ final class Operator {
     Server receiver = events.drawElement(cluster.servers);
     ServerProcess process = receiver.getProcess();
     var answer = new CompletableFuture<CommandResult>();
-    if (process != null && changingServers.contains(subject)) {
+    if (process != null && command.equals(changingServers.get(subject))) {
       events.traceLine(() ->
           "the operator sends to %s: %s".formatted(receiver, CommittedLog.formatMessage(command)));
       process.ioThread.execute(() -> {
@@ -269,7 +273,7 @@ final class Operator {
         100 * MILLISECOND,
         () -> {
           CommandResult result = answer.getNow(null);
-          if (!changingServers.contains(subject)) {
+          if (!command.equals(changingServers.get(subject))) {
             return;
           }
           if (result != null) {

@@ -43,6 +43,24 @@ class OperatorTest extends DirectedTest {
   }
 
   @Test
+  void formerMajorityRefusesToServeAndNamesASurvivor() {
+    startCluster(5, 2);
+    List<Server> formerServers = List.copyOf(cluster.servers.subList(0, 3));
+    cluster.operator.forceRecovery(List.copyOf(cluster.servers.subList(3, 5)));
+    cluster.runFor(10 * SECOND);
+
+    formerServers.forEach(Server::reviveMachine);
+    cluster.runFor(10 * SECOND);
+
+    for (Server server : formerServers) {
+      assertThat(server.getNode().getStatus().unavailableReason())
+          .containsPattern("server [45] has continued without this server")
+          .contains("--keep-epoch");
+      server.destroyMachine();
+    }
+  }
+
+  @Test
   void workersFindTheOnlySurvivorAlthoughTheirConnectionsToItAreHalfOpen() {
     startCluster(3, 8);
     Server survivor = getFollower();

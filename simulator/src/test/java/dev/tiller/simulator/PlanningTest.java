@@ -5,7 +5,7 @@ import static dev.tiller.simulator.EventQueue.MILLISECOND;
 import static dev.tiller.simulator.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tiller.core.controller.ControllerCounters;
+import dev.tiller.core.decision.ControllerCounters;
 import dev.tiller.core.model.Constraint;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.Plan;
@@ -184,6 +184,66 @@ class PlanningTest extends DirectedTest {
     resumeActions.getFirst().run();
     cluster.runUntil("the job is placed", 2 * SECOND, () -> getJob("large").slots().size() > 0);
     resumeActions.subList(1, resumeActions.size()).forEach(Runnable::run);
+  }
+
+  /** TCP delivers the messages of a lossy leader after its successor's. */
+  @Test
+  void lateEvaluationOfAFormerLeaderDiscardsNoQueuedSearch() {
+    startCluster(3, 80);
+    Runnable deliver = faults.delayMessages(cluster.findLeader(), PeerMessage::hasEvaluations);
+    submitLargeJobs("old");
+    cluster.runUntilSettled();
+    changeLeader();
+    cluster.runUntilSettled();
+    List<Runnable> resumeActions =
+        cluster.servers.stream()
+            .map(server -> server.getThread(Component.SEARCH).pauseThread())
+            .toList();
+    List<String> jobNames = submitLargeJobs("new");
+
+    deliver.run();
+    cluster.runFor(5 * MILLISECOND);
+    resumeActions.forEach(Runnable::run);
+
+    cluster.runUntil(
+        "the jobs are placed",
+        50 * MILLISECOND,
+        () -> jobNames.stream().allMatch(name -> getJob(name).slots().size() > 0));
+  }
+
+  @Test
+  void deferredPlanThatIsLostWithAConnectionIsRequestedAgainAtOnce() {
+    startCluster(3, 80);
+    Server leader = cluster.findLeader();
+    Runnable endLoss =
+        Faults.addFilter(
+            leader.inboundFilters,
+            message ->
+                message.getPlans().getPlansList().stream().allMatch(Plan::getDeferred)
+                    ? message
+                    : null);
+    List<String> jobNames = submitLargeJobs("job");
+    endLoss.run();
+    assertThat(jobNames).anyMatch(name -> getJob(name).slots().size() == 0);
+
+    cluster.getFollowers().forEach(follower -> leader.getNode().onPeerMessagesLost(follower.id));
+
+    cluster.runUntil(
+        "the jobs are placed",
+        50 * MILLISECOND,
+        () -> jobNames.stream().allMatch(name -> getJob(name).slots().size() > 0));
+  }
+
+  /** Gives each server a search that exceeds the quick planner's effort. */
+  private List<String> submitLargeJobs(String namePrefix) {
+    List<String> jobNames = cluster.servers.stream().map(each -> namePrefix + each.id).toList();
+    for (String name : jobNames) {
+      JobSpec.Builder spec = Jobs.createService(name, 1_200);
+      spec.getTaskBuilder().getResourcesBuilder().setCpuMillis(1).setMemoryMib(1);
+      executeOn(cluster.findLeader(), Jobs.putJob(spec));
+      cluster.runFor(5 * MILLISECOND);
+    }
+    return jobNames;
   }
 
   private ControllerCounters getCounters() {

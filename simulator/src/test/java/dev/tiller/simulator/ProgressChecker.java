@@ -13,7 +13,7 @@ import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.Worker;
-import dev.tiller.core.scheduler.CronSchedule;
+import dev.tiller.core.planner.CronSchedule;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.Scrubber;
@@ -21,6 +21,7 @@ import dev.tiller.core.state.WorkerState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -42,16 +43,31 @@ final class ProgressChecker {
 
   /** Ignores the children of schedules that were due after {@code maxScheduledAtMillis}. */
   String findProblem(long maxScheduledAtMillis) {
+    return findProblem(job -> job.job().getScheduledAtMs() <= maxScheduledAtMillis);
+  }
+
+  /** Ignores the children of schedules, and the jobs that may {@link #runsAttemptsInTurn}. */
+  String findProblemBesideAttempts() {
+    return findProblem(job ->
+        job.job().getScheduledAtMs() == 0
+            && !(job.isVisible()
+                && hasLimitedAttempts(job)
+                && Jobs.isFailing(state.unpackTemplate(job.getSpec().getTask()))));
+  }
+
+  private static boolean hasLimitedAttempts(JobState job) {
+    return job.getSpec().getRestart().getMaxAttempts() > 0;
+  }
+
+  /** Ignores the jobs that fail {@code isChecked}. */
+  String findProblem(Predicate<JobState> isChecked) {
     state = cluster.getState();
     if (cluster.clients.getRetryingCount() > 0) {
       return cluster.clients.getRetryingCount() + " writes have no answer";
     }
     return Stream.<Supplier<Stream<String>>>of(
             () -> cluster.machines.stream().map(this::checkMachine),
-            () ->
-                Streams.stream(state.getJobs())
-                    .filter(job -> job.job().getScheduledAtMs() <= maxScheduledAtMillis)
-                    .map(this::checkJob),
+            () -> Streams.stream(state.getJobs()).filter(isChecked).map(this::checkJob),
             () -> cluster.servers.stream().map(this::checkServer),
             () -> Stream.ofNullable(cluster.operator.findProblem()),
             () -> cluster.servers.stream().map(ProgressChecker::checkRecords))
@@ -123,7 +139,7 @@ final class ProgressChecker {
   }
 
   private String checkJob(JobState job) {
-    String problem = isQuarantined(job) ? null : findJobProblem(job);
+    String problem = isQuarantined(job) ? findUnsignaledStop(job) : findJobProblem(job);
     return problem == null
         ? null
         : "job=%s %s; record={%s} slots=%s"
@@ -132,6 +148,15 @@ final class ProgressChecker {
                 problem,
                 CommittedLog.formatMessage(job.job()),
                 job.slots().toList().stream().map(CommittedLog::formatMessage).toList());
+  }
+
+  /** A quarantine starts no change, but must not suspend a stop that others wait for. */
+  private static String findUnsignaledStop(JobState job) {
+    return job.slots().toList().stream()
+            .flatMap(slot -> Slots.getLiveTasks(slot).stream())
+            .anyMatch(task -> task.getShutdownDelayMs() > 0)
+        ? "is quarantined, and a shutdown_delay has not ended"
+        : null;
   }
 
   private String findJobProblem(JobState job) {
@@ -197,6 +222,22 @@ final class ProgressChecker {
         : "is outdated";
   }
 
+  /**
+   * Returns whether a job runs one of its limited attempts, which is bound to fail, while others
+   * wait for capacity. No scheduler could overlap those attempts.
+   */
+  boolean runsAttemptsInTurn() {
+    return cluster.machines.stream()
+        .flatMap(machine -> cluster.tasks.getRunning(machine).stream())
+        .filter(run -> Jobs.isFailing(run.launch.getTemplate()))
+        .map(run -> state.findVisibleJob(run.launch.getJobName()))
+        .anyMatch(job ->
+            job != null
+                && job.job().getScheduledAtMs() == 0
+                && hasLimitedAttempts(job)
+                && job.job().getWaitingSinceUs() != 0);
+  }
+
   /** Returns whether the job needs all its tasks, extra ones included, to reach its count. */
   private static boolean lacksTasks(JobState job) {
     return job.slots().toList().stream().filter(Slot::hasTask).count() <= job.getSpec().getCount();
@@ -204,13 +245,33 @@ final class ProgressChecker {
 
   /**
    * A task whose worker was away when its rollout succeeded is updated later, within the budget
-   * that slots without a task may have used up since.
+   * that slots without a task may have used up since. So is one that a scale-up adopted from an
+   * extra slot. Until all extra slots of {@code max_surge} have a task, only they give a budget,
+   * and the next one may fit on no worker.
    */
-  private static boolean isBudgetSpent(JobState job) {
+  private boolean isBudgetSpent(JobState job) {
     int maxParallel = job.getSpec().getUpdate().getMaxParallel();
+    int count = job.getSpec().getCount();
+    List<Slot> slots = job.slots().toList();
+    long extraCount =
+        slots.stream().filter(slot -> slot.hasTask() && slot.getIndex() >= count).count();
+    long vacancyCount = count - (slots.stream().filter(Slot::hasTask).count() - extraCount);
+    boolean awaitsSurge =
+        extraCount < Math.min(count, job.getSpec().getUpdate().getMaxSurge())
+            && (vacancyCount >= Math.max(1, extraCount)
+                || (extraCount == 0 && isBlockedByCapacity(job)));
+    // A system job has no count, and its slots without a record are exempt from the budget.
+    long unavailableCount =
+        job.getSpec().getType() == JobType.SYSTEM
+            ? slots.stream().filter(slot -> !slot.hasTask()).count()
+            : vacancyCount;
     return job.job().getRollout().getStatus() == Rollout.Status.SUCCEEDED
-        && maxParallel > 0
-        && job.slots().toList().stream().filter(slot -> !slot.hasTask()).count() >= maxParallel;
+        && (awaitsSurge || (maxParallel > 0 && unavailableCount >= maxParallel));
+  }
+
+  private boolean isBlockedByCapacity(JobState job) {
+    return !job.job().getBlockedReason().isEmpty()
+        && !fitsAny(job, job.getSpec(), state.getWorkers().toList());
   }
 
   private static boolean isRolloutHeld(JobState job) {

@@ -89,7 +89,17 @@ final class RandomFaults {
         () -> {
           events.traceLine(() -> "UNDO " + fault.name());
           undo.run();
+          reportLostMessages(drawServer());
         });
+  }
+
+  /** A fault often ends with new connections, which make a server repeat its requests. */
+  private void reportLostMessages(Server server) {
+    if (server.isUp()) {
+      faults.getServerIds().stream()
+          .filter(peerId -> peerId != server.id)
+          .forEach(server.getNode()::onPeerMessagesLost);
+    }
   }
 
   private Server drawServer() {

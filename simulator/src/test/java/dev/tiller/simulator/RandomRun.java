@@ -74,6 +74,7 @@ final class RandomRun {
     EventQueue events = cluster.events;
     cluster.maxLeaseMillis = Leases.DEFAULT_LEASE_MILLIS;
     cluster.syncNanos = events.drawElement(List.of(0L, 0L, 300 * MICROSECOND, 3 * MILLISECOND));
+    cluster.costs = events.drawPercent(25) ? WorkCosts.TYPICAL : WorkCosts.NONE;
     cluster.segmentBytes = events.drawElement(List.of(2 << 10, 16 << 10));
     if (events.drawPercent(60)) {
       cluster.compaction =

@@ -50,10 +50,36 @@ final class RandomWorkload {
     }
   }
 
-  /** Half of the changes name the job's previous change, which may still be in flight. */
+  /** The client orders half of the changes. Of the others, half name a predecessor themselves. */
   private void submitChange(String name) {
-    Clients.Write predecessor = random.nextBoolean() ? lastWrites.get(name) : null;
-    lastWrites.put(name, cluster.clients.submitAfter(predecessor, drawCommand(name)));
+    if (random.nextBoolean()) {
+      cluster.clients.getShippedClient().submitOrdered(name, drawCommand(name));
+    } else {
+      Clients.Write predecessor = random.nextBoolean() ? lastWrites.get(name) : null;
+      Clients.Write write = cluster.clients.submitAfter(predecessor, drawCommand(name));
+      lastWrites.put(name, write);
+      scheduleCopies(write);
+    }
+    if (events.drawPercent(30)) {
+      // This client never retries, so a fault can make its only attempt late.
+      cluster.clients.sendWrite(
+          cluster.clients.createWrite(Jobs.rebalanceJob(name)),
+          events.drawElement(cluster.servers));
+    }
+  }
+
+  /** Another program may repeat a write to any server, sooner than the shipped client would. */
+  private void scheduleCopies(Clients.Write write) {
+    events.scheduleAction(
+        random.nextLong(100 * MILLISECOND),
+        () -> {
+          if (write.result == null) {
+            cluster.clients.sendWrite(write, events.drawElement(cluster.servers));
+            if (events.drawPercent(80)) {
+              scheduleCopies(write);
+            }
+          }
+        });
   }
 
   private void readState() {

@@ -19,6 +19,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.DoubleSupplier;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
@@ -41,6 +42,7 @@ final class Server {
 
   final List<UnaryOperator<PeerMessage>> inboundFilters = new ArrayList<>();
   final List<MessageDelay> messageDelays = new ArrayList<>();
+  DoubleSupplier replicaSlowdown = () -> 1;
   int proposalLossPercent;
   boolean isVoter;
 
@@ -90,12 +92,13 @@ final class Server {
         .build();
   }
 
-  /** Does what {@code tiller cluster init} does for each founder. */
+  /** Does what {@code tiller cluster init} does for each founder, and copies the result here. */
   void seedDirectory(Membership founders, ClusterState state) {
     contacts = founders;
     runOffline(options ->
         RaftAdmin.seedSnapshot(
             options, founders, new Snapshot(state, StoredState.FOUNDING_INDEX)::writeTo));
+    disk.copyFilesWithoutSync();
     disk.tokenHash = peer.getIncarnation();
   }
 
@@ -155,6 +158,7 @@ final class Server {
     disk.unmount();
     if (resetsConnections) {
       process.sockets.forEach(WorkerSocket::resetConnection);
+      process.clientSockets.forEach(ClientSocket::resetConnection);
       cluster.listAllServers().forEach(this::closeConnection);
     }
     process = null;
@@ -184,6 +188,7 @@ final class Server {
   void restoreImage(SimulatedDisk.Image image, byte[] imageTimelineBytes) {
     crashProcess(true);
     disk.restoreImage(image);
+    disk.copyFilesWithoutSync();
     timelineBytes = imageTimelineBytes;
     recordDataLoss();
   }

@@ -2,6 +2,7 @@ package dev.tiller.simulator;
 
 import static dev.tiller.simulator.EventQueue.SECOND;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.core.model.Member;
 import dev.tiller.raft.Action.OperationFinished;
 import dev.tiller.raft.Operation;
@@ -10,10 +11,10 @@ import dev.tiller.server.consensus.RaftLog;
 import dev.tiller.server.consensus.RaftLogOptions;
 import dev.tiller.server.consensus.ReplicatedLog;
 import dev.tiller.server.consensus.model.PeerFrame;
-import dev.tiller.server.consensus.storage.FileContent;
+import dev.tiller.server.consensus.storage.SnapshotContent;
 import dev.tiller.server.replica.ServerNode;
 import java.io.IOException;
-import java.io.InputStream;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -38,6 +39,7 @@ final class ServerLog implements ReplicatedLog, ReplicatedLog.Listener {
   private long diskIdleNanos;
   private boolean skipsNextEntry;
   private byte[] nextProposalReplacement;
+  private byte[] uncommittedProposal;
 
   ServerLog(Cluster cluster, Server server, ServerProcess process, RaftLogOptions options) {
     this.cluster = cluster;
@@ -75,6 +77,15 @@ final class ServerLog implements ReplicatedLog, ReplicatedLog.Listener {
     return process.dropFrames(PeerFrame::hasSnapshotChunk);
   }
 
+  /** The status reports the commit index only after a delay. */
+  long getDeliveredIndex() {
+    return deliveredIndex;
+  }
+
+  boolean hasUncommittedProposal() {
+    return uncommittedProposal != null;
+  }
+
   /** Breaks the contract once, by withholding a committed entry from the listener. */
   void skipNextEntry() {
     skipsNextEntry = true;
@@ -86,6 +97,7 @@ final class ServerLog implements ReplicatedLog, ReplicatedLog.Listener {
 
   @Override
   public void proposeEntry(long term, byte[] entry) {
+    uncommittedProposal = entry;
     if (cluster.events.drawPercent(server.proposalLossPercent)) {
       return;
     }
@@ -110,6 +122,16 @@ final class ServerLog implements ReplicatedLog, ReplicatedLog.Listener {
   @Override
   public void replaceLeader(long term) {
     raftLog.replaceLeader(term);
+  }
+
+  @Override
+  public void rejectLeader(long term) {
+    raftLog.rejectLeader(term);
+  }
+
+  @Override
+  public void setCampaignOrder(List<Integer> serverIds) {
+    raftLog.setCampaignOrder(serverIds);
   }
 
   @Override
@@ -138,12 +160,21 @@ final class ServerLog implements ReplicatedLog, ReplicatedLog.Listener {
       cluster.committedLog.recordCommit(server, deliveredIndex, index, entry);
     }
     deliveredIndex = index;
+    if (Arrays.equals(entry, uncommittedProposal)) {
+      uncommittedProposal = null;
+    }
     process.getThread(LogThread.APPLY).countStep();
+    process.getThread(LogThread.APPLY).chargeWork(cluster.costs.entryNanos());
     if (skipsNextEntry) {
       skipsNextEntry = false;
     } else {
       node.onCommitted(index, entry);
     }
+  }
+
+  @Override
+  public void onBacklogged(long index, ByteString entry) {
+    node.onBacklogged(index, entry);
   }
 
   @Override
@@ -167,19 +198,30 @@ final class ServerLog implements ReplicatedLog, ReplicatedLog.Listener {
   }
 
   @Override
-  public CompletableFuture<FileContent> captureSnapshot(long index) {
+  public CompletableFuture<SnapshotContent> captureSnapshot(long index) {
     cluster.events.traceLine(() -> server + " captures a snapshot at index " + index);
     return node.captureSnapshot(index);
   }
 
   @Override
-  public Runnable readSnapshot(InputStream input) throws IOException {
-    Runnable installation = node.readSnapshot(input);
-    return () -> {
-      cluster.events.traceLine(() -> server + " loads a snapshot");
-      loadedSnapshotCount++;
-      deliveredIndex = 0;
-      installation.run();
+  public SnapshotParser createSnapshotParser() {
+    SnapshotParser parser = node.createSnapshotParser();
+    return new SnapshotParser() {
+      @Override
+      public void addBytes(ByteString bytes) throws IOException {
+        parser.addBytes(bytes);
+      }
+
+      @Override
+      public Runnable finishSnapshot() throws IOException {
+        Runnable installation = parser.finishSnapshot();
+        return () -> {
+          cluster.events.traceLine(() -> server + " loads a snapshot");
+          loadedSnapshotCount++;
+          deliveredIndex = 0;
+          installation.run();
+        };
+      }
     };
   }
 }

@@ -2,6 +2,8 @@ package dev.tiller.simulator;
 
 import static dev.tiller.simulator.EventQueue.MILLISECOND;
 
+import dev.tiller.core.decision.StepKind;
+import dev.tiller.protocol.transport.LinkStatistics;
 import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.raft.model.Peer;
 import dev.tiller.server.consensus.LogEnvironment;
@@ -25,8 +27,10 @@ final class ServerProcess implements ServerEnvironment, LogEnvironment {
   final SimulatedThread ioThread;
 
   final List<WorkerSocket> sockets = new ArrayList<>();
+  final List<ClientSocket> clientSockets = new ArrayList<>();
   final ServerNode node;
   final ServerLog log;
+  final ServerInputs inputs;
 
   private final Cluster cluster;
   private final EventQueue events;
@@ -50,6 +54,7 @@ final class ServerProcess implements ServerEnvironment, LogEnvironment {
     logThreads.get(LogThread.WRITER).setTaskCostNanos(cluster.syncNanos);
     ioThread = logThreads.get(LogThread.CONSENSUS);
     node = new ServerNode(server.id, this, events.random.nextLong());
+    inputs = new ServerInputs(events, server.id, node, threads.get(Component.GATEWAY));
     log = new ServerLog(cluster, server, this, options);
   }
 
@@ -97,6 +102,7 @@ final class ServerProcess implements ServerEnvironment, LogEnvironment {
 
   private void handleTick() {
     log.raftLog.handleTick();
+    node.onConsensusTick();
     node.handleTimers();
     scheduleTick();
     String status = node.getStatus().unavailableReason();
@@ -153,7 +159,26 @@ final class ServerProcess implements ServerEnvironment, LogEnvironment {
   }
 
   @Override
+  public LinkStatistics readLinkStatistics(int serverId) {
+    Peer peer = log.raftLog.findPeer(serverId);
+    Server target = peer == null ? null : cluster.findServerAt(peer.getAddress());
+    return target == null
+        ? LinkStatistics.NONE
+        : cluster.network.getStatistics(server.hostId, target.hostId);
+  }
+
+  @Override
+  public double sampleReplicaSlowdown() {
+    return server.replicaSlowdown.getAsDouble();
+  }
+
+  @Override
   public void recordLatency(Stage stage, long nanos) {}
+
+  @Override
+  public void recordStep(StepKind kind, long nanos) {
+    threads.get(Component.REPLICA).chargeWork(cluster.costs.stepNanos());
+  }
 
   @Override
   public int getMinFetchLagEntryCount() {
@@ -197,6 +222,9 @@ final class ServerProcess implements ServerEnvironment, LogEnvironment {
     PeerMessage message =
         applyFilters(server.inboundFilters, log.raftLog.receiveFrame(sender, frame));
     if (message != null) {
+      threads
+          .get(Component.REPLICA)
+          .chargeWork(message.getCommands().getCommandsCount() * cluster.costs.commandNanos());
       node.onPeerMessage(sender.getId(), message);
     }
   }

@@ -57,6 +57,10 @@ final class SimulatedDisk {
     interruption = null;
   }
 
+  List<String> listFiles(String suffix) {
+    return files.keySet().stream().filter(name -> name.endsWith(suffix)).toList();
+  }
+
   boolean isFailing() {
     return fullCount > 0 || syncFailurePercent > 0;
   }
@@ -89,6 +93,14 @@ final class SimulatedDisk {
     files.replaceAll((_, file) -> file.copyAfterPowerLoss(events.random));
     tokenHash = image.tokenHash();
     persistNames();
+  }
+
+  /** Replaces each file with a copy whose name and content are unsynced, as scp leaves it. */
+  void copyFilesWithoutSync() {
+    files.replaceAll((_, file) -> file.copyWithoutSync());
+    durableFiles.clear();
+    unsyncedChanges.clear();
+    files.forEach((name, file) -> unsyncedChanges.add(names -> names.put(name, file)));
   }
 
   void losePower() {
@@ -248,11 +260,12 @@ final class SimulatedDisk {
       }
 
       @Override
-      public ByteBuffer readBytes(long offset, int length) throws IOException {
+      public void fillBuffer(long offset, ByteBuffer buffer) throws IOException {
+        int length = buffer.remaining();
         if (offset + length > getSize()) {
           throw new EOFException("offset=%d length=%d".formatted(offset, length));
         }
-        return file.readBytes((int) offset, length);
+        buffer.put(file.readBytes((int) offset, length));
       }
 
       @Override

@@ -71,6 +71,13 @@ final class SimulatedFile {
     return copy;
   }
 
+  /** Returns a copy that is only in the page cache. */
+  SimulatedFile copyWithoutSync() {
+    var copy = new SimulatedFile(createdWallMillis);
+    copy.writeBytes(0, readBytes(0, size));
+    return copy;
+  }
+
   void flipBit(int offset, int bit) {
     cached[offset] ^= (byte) (1 << bit);
     durable[offset] ^= (byte) (1 << bit);

@@ -21,6 +21,8 @@ final class SimulatedThread implements Executor {
   private int busyTaskCount;
   private long taskCostNanos;
   private int stepCount;
+  private long busyUntilNanos;
+  private long chargedNanos;
 
   SimulatedThread(EventQueue events, String name) {
     this.events = events;
@@ -37,7 +39,7 @@ final class SimulatedThread implements Executor {
 
   /** Runs {@code task} at once if the thread is idle, which saves an event. */
   void deliverTask(Runnable task) {
-    if (isRunning() && tasks.isEmpty()) {
+    if (isRunning() && tasks.isEmpty() && getBusyNanos() == 0) {
       task.run();
     } else {
       execute(task);
@@ -66,6 +68,20 @@ final class SimulatedThread implements Executor {
     stepCount++;
   }
 
+  /** Delays the thread's next task by {@code costNanos}. */
+  void chargeWork(long costNanos) {
+    busyUntilNanos = events.getNowNanos() + getBusyNanos() + costNanos;
+    chargedNanos += costNanos;
+  }
+
+  long getChargedNanos() {
+    return chargedNanos;
+  }
+
+  private long getBusyNanos() {
+    return Math.max(0, busyUntilNanos - events.getNowNanos());
+  }
+
   void killThread() {
     killed = true;
     tasks.clear();
@@ -75,14 +91,17 @@ final class SimulatedThread implements Executor {
     if (!scheduled && isRunning() && !tasks.isEmpty()) {
       scheduled = true;
       long jitterNanos = events.drawPercent(15) ? events.random.nextLong(300 * MICROSECOND) : 0;
-      events.scheduleAction(taskCostNanos * Math.max(1, stepCount) + jitterNanos, runner);
+      events.scheduleAction(
+          getBusyNanos() + taskCostNanos * Math.max(1, stepCount) + jitterNanos, runner);
     }
   }
 
   private void runTasks() {
     stepCount = 0;
     int limit = taskCostNanos == 0 ? 16 : 1;
-    for (int count = 0; count < limit && isRunning() && !tasks.isEmpty(); count++) {
+    for (int count = 0;
+        count < limit && getBusyNanos() == 0 && isRunning() && !tasks.isEmpty();
+        count++) {
       busyTaskCount++;
       tasks.remove().run();
     }

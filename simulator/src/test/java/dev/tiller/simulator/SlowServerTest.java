@@ -4,12 +4,16 @@ import static dev.tiller.simulator.EventQueue.MILLISECOND;
 import static dev.tiller.simulator.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.protocol.wire.HealthReport;
 import dev.tiller.protocol.wire.PeerMessage;
-import dev.tiller.protocol.wire.PeerStatus;
+import dev.tiller.server.consensus.LogEnvironment.LogThread;
+import dev.tiller.server.replica.NodeCounters;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SlowServerTest extends DirectedTest {
   @BeforeEach
@@ -41,6 +45,30 @@ class SlowServerTest extends DirectedTest {
   }
 
   @Test
+  void delayedLeaderWhoseReportsThenQueueIsReplacedBeforeItCountsAsSilent() {
+    Server slow = cluster.findLeader();
+    Runnable endDelay =
+        faults.impairPackets(List.of(slow.id), faults.getHostIds(), 0, 100 * MILLISECOND);
+    cluster.runFor(80 * MILLISECOND);
+    endDelay.run();
+    Runnable heal =
+        faults.impairPackets(List.of(slow.id), faults.getHostIds(), 0, 400 * MILLISECOND);
+
+    awaitOtherLeader(slow, 200 * MILLISECOND);
+    heal.run();
+  }
+
+  /** A transfer would time out. */
+  @Test
+  void leaderWithARoundTripOfSecondsIsReplaced() {
+    Server slow = cluster.findLeader();
+    Runnable heal = faults.impairPackets(faults.getHostIds(), List.of(slow.id), 0, 3 * SECOND);
+
+    awaitOtherLeader(slow, 400 * MILLISECOND);
+    heal.run();
+  }
+
+  @Test
   void followerWithASlowDiskLeavesService() {
     Server slow = getFollower();
 
@@ -63,41 +91,362 @@ class SlowServerTest extends DirectedTest {
     heal.run();
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, 0", "0, 250"})
+  void suddenLossOrDelayOfAllPacketsExcludesNoServer(int lossPercent, long delayMillis) {
+    Runnable heal =
+        faults.impairPackets(
+            faults.getServerIds(), faults.getServerIds(), lossPercent, delayMillis * MILLISECOND);
+
+    assertNoExclusion();
+    heal.run();
+  }
+
+  /**
+   * Each seed had an election when a server judged the network by its own links alone, or before a
+   * loss could be ambiguous.
+   */
+  @ParameterizedTest
+  @CsvSource({"2, 9", "2, 14", "2, 15", "5, 0", "5, 1", "5, 2", "5, 12", "5, 25", "5, 33"})
+  void suddenLossOnAllLinksElectsNoOneUnderLoad(int lossPercent, long seed) {
+    Cluster loaded = MinorityRun.startCluster(seed, 1);
+    var loadedFaults = new Faults(loaded);
+    int leaderCount = loaded.committedLog.getLeaderCount();
+    submitWrites(loaded, SECOND);
+
+    var _ =
+        loadedFaults.impairPackets(
+            loadedFaults.getServerIds(), loadedFaults.getServerIds(), lossPercent, 0);
+    submitWrites(loaded, 15 * SECOND);
+
+    assertThat(loaded.committedLog.getLeaderCount()).isEqualTo(leaderCount);
+  }
+
+  private static void submitWrites(Cluster target, long durationNanos) {
+    for (int count = 0; count < durationNanos / (5 * MILLISECOND); count++) {
+      target.clients.sendWrite(
+          target.clients.createWrite(Jobs.putJob(Jobs.createService("job-" + count % 8, 0))),
+          target.events.drawElement(target.servers));
+      target.runFor(5 * MILLISECOND);
+    }
+  }
+
+  @Test
+  void silentLeaderIsReplacedOnALossyNetwork() {
+    Runnable heal = faults.impairPackets(faults.getServerIds(), faults.getServerIds(), 1, 0);
+    cluster.runFor(5 * SECOND);
+    Server leader = cluster.findLeader();
+    leader.losePower();
+
+    awaitOtherLeader(leader, 700 * MILLISECOND);
+    heal.run();
+    leader.start();
+  }
+
+  @Test
+  void serversThatCatchUpDoNotBlameTheLeaderForTheirRoundTrip() {
+    Server leader = cluster.findLeader();
+    List<Integer> followerIds = cluster.getFollowers().stream().map(server -> server.id).toList();
+    Runnable reconnect =
+        Faults.combineUndos(followerIds.stream().limit(2).map(faults::isolateHost).toList());
+    cluster.runFor(2 * SECOND);
+
+    // The entries that they missed fill their links, and delay a third one.
+    Runnable endDelay =
+        faults.impairPackets(List.of(leader.id), followerIds.subList(0, 3), 0, 50 * MILLISECOND);
+    reconnect.run();
+    cluster.runFor(2 * SECOND);
+    endDelay.run();
+
+    assertThat(cluster.findLeader()).isEqualTo(leader);
+  }
+
+  @Test
+  void serversThatCatchUpReplaceALeaderThatIsDelayedOnAllLinks() {
+    Server leader = cluster.findLeader();
+    Runnable reconnect =
+        Faults.combineUndos(
+            cluster.getFollowers().stream()
+                .limit(2)
+                .map(server -> faults.isolateHost(server.id))
+                .toList());
+    cluster.runFor(2 * SECOND);
+    reconnect.run();
+    cluster.runFor(SECOND);
+    Runnable heal =
+        faults.impairPackets(List.of(leader.id), faults.getHostIds(), 0, 100 * MILLISECOND);
+
+    // The leader measures the delay and reports it, and each takes 100 ms.
+    awaitOtherLeader(leader, 450 * MILLISECOND);
+    heal.run();
+  }
+
+  /** Their workers' renewals arrive before they have caught up, so the leader finds those late. */
+  @Test
+  void serversThatReturnDoNotBlameTheLeaderForLateRenewals() {
+    Cluster large = MinorityRun.startCluster(0, 200);
+    var largeFaults = new Faults(large);
+    int leaderCount = large.committedLog.getLeaderCount();
+    List<Integer> followerIds =
+        large.getFollowers().stream().limit(2).map(each -> each.id).toList();
+    Runnable reconnect =
+        Faults.combineUndos(followerIds.stream().map(largeFaults::isolateHost).toList());
+    Runnable endPartition = largeFaults.partitionServers(followerIds, largeFaults.getServerIds());
+    submitWrites(large, 5 * SECOND);
+    reconnect.run();
+    submitWrites(large, 500 * MILLISECOND);
+
+    endPartition.run();
+    large.runFor(5 * SECOND);
+
+    assertThat(large.committedLog.getLeaderCount()).isEqualTo(leaderCount);
+  }
+
+  @Test
+  void stuckSuccessorOfASlowLeaderIsNotTolerated() {
+    Server slow = cluster.findLeader();
+    Runnable heal = slowDownNetwork(List.of(slow.id));
+    awaitOtherLeader(slow, SECOND);
+    Server successor = cluster.findLeader();
+    Runnable resume = MinorityFault.STUCK_REPLICA.inject(cluster, successor);
+
+    awaitOtherLeader(successor, 500 * MILLISECOND);
+    resume.run();
+    heal.run();
+  }
+
+  @Test
+  void followersThatHaveJustReturnedDoNotDelayAnElection() {
+    Runnable resume =
+        Faults.combineUndos(
+            cluster.getFollowers().stream().limit(2).map(faults::pauseServer).toList());
+    cluster.runFor(2 * SECOND);
+    resume.run();
+    cluster.runFor(SECOND);
+    Server leader = cluster.findLeader();
+    leader.losePower();
+
+    awaitOtherLeader(leader, 250 * MILLISECOND);
+    leader.start();
+  }
+
+  @Test
+  void followerThatHearsTheLeaderVotesWithAMajorityThatReportsIt() {
+    Server leader = cluster.findLeader();
+    List<Server> followers = cluster.getFollowers();
+    // The third reports the leader but grants no pre-vote, as if the requests were lost.
+    changeReports(followers.get(2), report -> report.addSilentServerIds(leader.id));
+    Runnable heal =
+        faults.blockTraffic(List.of(leader.id), List.of(followers.get(0).id, followers.get(1).id));
+
+    awaitOtherLeader(leader, 250 * MILLISECOND);
+    heal.run();
+  }
+
+  @Test
+  void outageOfTwoFollowersDoesNotHideThatTheLeaderHearsNoOne() {
+    Runnable resume =
+        Faults.combineUndos(
+            cluster.getFollowers().stream().limit(2).map(faults::pauseServer).toList());
+    cluster.runFor(2 * SECOND);
+    resume.run();
+    cluster.runFor(SECOND);
+    Server leader = cluster.findLeader();
+    Runnable heal = MinorityFault.INBOUND_BLOCK.inject(cluster, leader);
+
+    awaitOtherLeader(leader, 400 * MILLISECOND);
+    heal.run();
+  }
+
+  @Test
+  void followerThatWasLossyDoesNotHideALossyLeader() {
+    Server leader = cluster.findLeader();
+    List<Server> followers = cluster.getFollowers();
+    Runnable healFollower =
+        faults.impairPackets(List.of(followers.getFirst().id), faults.getServerIds(), 30, 0);
+    cluster.runFor(5 * SECOND);
+    healFollower.run();
+    cluster.runFor(2 * SECOND);
+    followers.getLast().losePower();
+    Runnable heal = faults.impairPackets(faults.getServerIds(), List.of(leader.id), 15, 0);
+
+    awaitOtherLeader(leader, SECOND);
+    heal.run();
+    followers.getLast().start();
+  }
+
+  @Test
+  void collectionPausesOfTheLeaderElectNoOne() {
+    Server leader = cluster.findLeader();
+
+    for (int count = 0; count < 40; count++) {
+      Runnable resume = faults.pauseServer(leader);
+      cluster.runFor(120 * MILLISECOND);
+      resume.run();
+      cluster.runFor(130 * MILLISECOND);
+      assertThat(cluster.findLeader()).isEqualTo(leader);
+    }
+  }
+
+  @Test
+  void rejectionOfALeaderThatOnlyPausedCountsAsFalse() {
+    Server leader = cluster.findLeader();
+    Runnable resume = faults.pauseServer(leader);
+
+    awaitOtherLeader(leader, 250 * MILLISECOND);
+    resume.run();
+    cluster.runFor(100 * MILLISECOND);
+
+    NodeCounters counters = cluster.findLeader().getNode().getCounters();
+    assertThat(counters.leaderRejections.sum()).isOne();
+    assertThat(counters.falseRejections.sum()).isOne();
+  }
+
+  @Test
+  void followerThatLosesPacketsLeavesServiceAndReturns() {
+    Server lossy = getFollower();
+    Runnable heal = faults.impairPackets(List.of(lossy.id), faults.getHostIds(), 15, 0);
+
+    cluster.runUntil("it is excluded", 3 * SECOND, () -> isExcluded(lossy));
+    heal.run();
+
+    cluster.runUntil("it serves", 10 * SECOND, lossy::isServing);
+  }
+
+  @Test
+  void successorIsTheFollowerWithTheShortestDelay() {
+    Server leader = cluster.findLeader();
+    List<Server> followers = cluster.getFollowers();
+    // Too little to be slow.
+    followers
+        .subList(0, 3)
+        .forEach(server ->
+            server.getProcess().getThread(LogThread.WRITER).setTaskCostNanos(15 * MILLISECOND));
+    cluster.runFor(2 * SECOND);
+
+    leader.losePower();
+
+    awaitOtherLeader(leader, 400 * MILLISECOND);
+    assertThat(cluster.findLeader()).isEqualTo(followers.getLast());
+    leader.start();
+  }
+
+  @Test
+  void successorIsNotAServerThatHasRestartedRecently() {
+    Server leader = cluster.findLeader();
+    Server restarted = getFollower();
+    restarted.crashProcess(true);
+    restarted.start();
+    cluster.runFor(12 * SECOND);
+
+    leader.losePower();
+
+    awaitOtherLeader(leader, 400 * MILLISECOND);
+    assertThat(cluster.findLeader()).isNotEqualTo(restarted);
+    leader.start();
+  }
+
+  @Test
+  void isolatedServerRefusesRequestsOnceItFindsTheOthersSilent() {
+    Server isolated = getFollower();
+    Runnable heal = faults.partitionServers(List.of(isolated.id), faults.getServerIds());
+    cluster.runFor(200 * MILLISECOND);
+
+    assertThat(cluster.clients.readState(isolated))
+        .satisfies(answer -> cluster.runUntil("a refusal", 10 * MILLISECOND, answer::isDone))
+        .isCompletedExceptionally();
+    heal.run();
+  }
+
+  /** They report in their statuses, and do not vote against a leader that they hear. */
+  @Test
+  void slowLeaderTransfersLeadershipIfItsPeersAreOfThePreviousRelease() {
+    Server leader = cluster.findLeader();
+    for (Server follower : cluster.getFollowers()) {
+      var _ =
+          Faults.addFilter(
+              follower.inboundFilters, message -> message.hasHealth() ? null : message);
+      var _ =
+          Faults.addFilter(
+              follower.outboundFilters, message -> convertToLegacy(message, leader.id));
+    }
+
+    awaitOtherLeader(leader, 300 * MILLISECOND);
+    cluster.servers.forEach(server -> {
+      server.inboundFilters.clear();
+      server.outboundFilters.clear();
+    });
+  }
+
+  private static PeerMessage convertToLegacy(PeerMessage message, int slowId) {
+    if (!message.hasStatus()) {
+      return message.hasHealth() ? null : message;
+    }
+    PeerMessage.Builder legacy = message.toBuilder();
+    legacy.getStatusBuilder().setSupportedFeatureLevel(2).addSlowServerIds(slowId);
+    return legacy.build();
+  }
+
+  private static boolean isExcluded(Server server) {
+    return server.getNode().getStatus().unavailableReason().contains("slow");
+  }
+
   @Test
   void minorityThatCallsEveryServerSlowExcludesNone() {
     for (Server server : cluster.getFollowers().subList(0, 2)) {
-      changeStatuses(server, status -> status.addAllSlowServerIds(faults.getServerIds()));
+      changeReports(server, report -> report.addAllSlowServerIds(faults.getServerIds()));
     }
 
     assertNoExclusion();
   }
 
   @Test
-  void slownessThatFollowsLeadershipMovesItOnlyOnce() {
+  void slownessThatFollowsLeadershipMovesItEverMoreRarely() {
     int leaderCount = cluster.committedLog.getLeaderCount();
     for (Server server : cluster.servers) {
-      changeStatuses(
-          server, status -> status.setThreadSlowdown(status.getLeaderTerm() == 0 ? 1 : 5));
+      server.replicaSlowdown = () -> server.getLog().isLeading() ? 5 : 1;
     }
 
-    cluster.runFor(90 * SECOND);
-
-    assertThat(cluster.committedLog.getLeaderCount()).isEqualTo(leaderCount + 1);
+    // The successors stay for 2, 8, 32 and 128 s.
+    for (int seconds : List.of(1, 8, 32, 128)) {
+      cluster.runFor(seconds * SECOND);
+      assertThat(cluster.committedLog.getLeaderCount()).isEqualTo(++leaderCount);
+    }
     assertThat(cluster.servers).allMatch(Server::isServing);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 2500", "500, 1500", "5000, 700"})
+  void successorThatWasSlowForAMomentIsReplacedOnceItStaysSlow(long healthyMillis, long maxMillis) {
+    Server first = cluster.findLeader();
+    Runnable healFirst = slowDownNetwork(List.of(first.id));
+    awaitOtherLeader(first, SECOND);
+    healFirst.run();
+    Server second = cluster.findLeader();
+    Runnable endMoment = slowDownNetwork(List.of(second.id));
+    cluster.runFor(800 * MILLISECOND);
+    endMoment.run();
+    cluster.runFor(healthyMillis * MILLISECOND);
+    assertThat(cluster.findLeader()).isEqualTo(second);
+
+    Runnable healSecond = slowDownNetwork(List.of(second.id));
+
+    awaitOtherLeader(second, maxMillis * MILLISECOND);
+    healSecond.run();
   }
 
   private Runnable slowDownNetwork(List<Integer> senderIds) {
     return faults.degradeTraffic(senderIds, faults.getHostIds(), 0, 100 * MILLISECOND);
   }
 
-  private static void changeStatuses(Server server, UnaryOperator<PeerStatus.Builder> change) {
+  private static void changeReports(Server server, UnaryOperator<HealthReport.Builder> change) {
     var _ =
         Faults.addFilter(
             server.outboundFilters,
             message ->
-                message.hasStatus()
+                message.hasHealth()
                     ? PeerMessage.newBuilder()
-                        .setStatus(change.apply(message.getStatus().toBuilder()))
+                        .setHealth(change.apply(message.getHealth().toBuilder()))
                         .build()
                     : message);
   }
@@ -106,8 +455,7 @@ class SlowServerTest extends DirectedTest {
     int leaderCount = cluster.committedLog.getLeaderCount();
     for (int count = 0; count < 300; count++) {
       cluster.runFor(100 * MILLISECOND);
-      assertThat(cluster.servers)
-          .noneMatch(server -> server.getNode().getStatus().unavailableReason().contains("slow"));
+      assertThat(cluster.servers).noneMatch(SlowServerTest::isExcluded);
     }
     assertThat(cluster.committedLog.getLeaderCount()).isEqualTo(leaderCount);
   }

@@ -1,10 +1,14 @@
 package dev.tiller.simulator;
 
 import static dev.tiller.simulator.EventQueue.MILLISECOND;
+import static dev.tiller.simulator.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Streams;
 import dev.tiller.core.model.Constraint;
 import dev.tiller.core.model.JobSpec;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,12 +23,14 @@ class StarvationTest extends DirectedTest {
     var random = new SplittableRandom(seed);
     startCluster(3, random.nextInt(2, 5));
 
+    Map<String, Long> runMillisByJob = new HashMap<>();
     int jobCount = 0;
     for (; jobCount < 1_000 && !haveEarlyJobsFinished(); jobCount++) {
       boolean isLarge = jobCount < EARLY_JOB_COUNT && jobCount > 20 && random.nextInt(4) == 0;
       int cpuMillis = isLarge ? random.nextInt(3_000, 4_001) : random.nextInt(400, 1_200);
-      JobSpec.Builder spec =
-          setCpu(Jobs.createBatch("job-" + jobCount, 1, random.nextInt(500, 3_000)), cpuMillis);
+      long runMillis = random.nextInt(500, 3_000);
+      runMillisByJob.put("job-" + jobCount, runMillis);
+      JobSpec.Builder spec = setCpu(Jobs.createBatch("job-" + jobCount, 1, runMillis), cpuMillis);
       if (random.nextInt(3) == 0) {
         Jobs.addConstraint(
             spec, "name", Constraint.Operator.REGEXP, "w[0%d]".formatted(jobCount % 4));
@@ -42,6 +48,29 @@ class StarvationTest extends DirectedTest {
         .as("the queue behind them")
         .isNotEmpty();
     assertThat(cluster.logChecker.fairness.getWakeUpCount()).isPositive();
+    // The queue may hold more than 120 s of work. A worker that fits no further job is 70% full.
+    long workMillis =
+        Streams.stream(cluster.getState().getJobs())
+                .filter(job -> job.job().getFinishedAtMs() == 0)
+                .mapToLong(job ->
+                    runMillisByJob.get(job.name())
+                        * job.getSpec().getTask().getResources().getCpuMillis())
+                .sum()
+            / cluster.machines.stream().mapToLong(machine -> machine.info.getCpuMillis()).sum();
+    long deadlineNanos =
+        cluster.events.getNowNanos() + Math.max(120 * SECOND, workMillis * MILLISECOND * 10 / 7);
+    while (countUnfinishedJobs() > 0) {
+      assertThat(cluster.events.getNowNanos()).isLessThan(deadlineNanos);
+      long count = countUnfinishedJobs();
+      cluster.runFor(5 * SECOND);
+      assertThat(countUnfinishedJobs()).isLessThan(count);
+    }
+  }
+
+  private long countUnfinishedJobs() {
+    return Streams.stream(cluster.getState().getJobs())
+        .filter(job -> job.job().getFinishedAtMs() == 0)
+        .count();
   }
 
   private boolean haveEarlyJobsFinished() {

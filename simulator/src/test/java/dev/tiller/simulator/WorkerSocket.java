@@ -1,25 +1,31 @@
 package dev.tiller.simulator;
 
 import dev.tiller.core.model.TaskReport;
+import dev.tiller.core.state.ClusterState;
 import dev.tiller.protocol.wire.GatewayMessage;
-import dev.tiller.protocol.wire.TaskReports;
 import dev.tiller.protocol.wire.WorkerMessage;
 import dev.tiller.server.gateway.WorkerConnection;
+import dev.tiller.server.inputs.InputConnection;
 import dev.tiller.worker.agent.GatewayConnector;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 
 /** A TCP connection from an agent to a gateway. */
 final class WorkerSocket implements GatewayConnector.Connection {
   private static final long MAX_RETRANSMIT_NANOS = 120 * EventQueue.SECOND;
 
+  final Server server;
+  long sentBytes;
+
   private final Cluster cluster;
   private final Machine machine;
-  private final Server server;
   private final SimulatedThread agentThread;
   private final GatewayConnector.Listener listener;
   private final Network.ByteStream toServer;
   private final Network.ByteStream toWorker;
-  private final WorkerConnection serverEnd = new ServerEnd();
+  private final ServerEnd serverEnd = new ServerEnd();
+  private final Queue<GatewayMessage> unsentMessages = new ArrayDeque<>();
   private ServerProcess process;
   private boolean isRetransmitting;
   private long retransmitNanos = 200 * EventQueue.MILLISECOND;
@@ -57,7 +63,7 @@ final class WorkerSocket implements GatewayConnector.Connection {
   @Override
   public void sendMessage(WorkerMessage message) {
     WorkerMessage sent = message.hasReports() ? filterReports(message) : message;
-    sendToGateway(() -> process.node.getGateway().onMessage(serverEnd, sent));
+    sendToGateway(() -> serverEnd.receiveMessage(sent));
   }
 
   private WorkerMessage filterReports(WorkerMessage message) {
@@ -66,7 +72,7 @@ final class WorkerSocket implements GatewayConnector.Connection {
             .filter(machine.dropsReport.negate())
             .toList();
     return WorkerMessage.newBuilder()
-        .setReports(TaskReports.newBuilder().addAllReports(reports))
+        .setReports(message.getReports().toBuilder().clearReports().addAllReports(reports))
         .build();
   }
 
@@ -75,6 +81,7 @@ final class WorkerSocket implements GatewayConnector.Connection {
     sendToGateway(() -> {
       process.sockets.remove(this);
       process.node.getGateway().onClosed(serverEnd);
+      process.inputs.handleClose(serverEnd);
     });
   }
 
@@ -100,11 +107,66 @@ final class WorkerSocket implements GatewayConnector.Connection {
     }
   }
 
+  private void transmitMessage() {
+    Runnable finish =
+        () -> {
+          GatewayMessage message = unsentMessages.remove();
+          sentBytes += message.getSerializedSize();
+          sendToAgent(() -> listener.onMessage(message));
+          if (!unsentMessages.isEmpty()) {
+            transmitMessage();
+          }
+        };
+    if (machine.bytesPerSecond == Long.MAX_VALUE) {
+      finish.run();
+      return;
+    }
+    long busyCount =
+        machine.sockets.stream().filter(socket -> !socket.unsentMessages.isEmpty()).count();
+    long byteCount = unsentMessages.element().getSerializedSize();
+    cluster.events.scheduleAction(
+        byteCount * busyCount * EventQueue.SECOND / machine.bytesPerSecond, finish);
+  }
+
   private void sendToAgent(Runnable delivery) {
     toWorker.sendPacket(() -> agentThread.execute(delivery));
   }
 
-  private final class ServerEnd implements WorkerConnection {
+  private final class ServerEnd implements WorkerConnection, InputConnection {
+    private boolean isStandby;
+
+    void receiveMessage(WorkerMessage message) {
+      if (message.hasStandby() || message.hasRenew()) {
+        isStandby = message.hasStandby();
+      }
+      if (message.hasInputRequest()) {
+        process.inputs.handleRequest(this, message.getInputRequest());
+      } else {
+        process.node.getGateway().onMessage(this, message);
+      }
+    }
+
+    @Override
+    public boolean isAuthorizedIn(ClusterState state) {
+      return true;
+    }
+
+    @Override
+    public boolean isStandby() {
+      return isStandby;
+    }
+
+    @Override
+    public void sendInputs(GatewayMessage message, Runnable onWritten) {
+      sendToWorker(message);
+      onWritten.run();
+    }
+
+    @Override
+    public void closeOnLimit(String reason) {
+      throw new Violation("%s closes the connection of %s: %s", server, machine, reason);
+    }
+
     @Override
     public String getWorkerName() {
       return machine.info.getName();
@@ -117,8 +179,12 @@ final class WorkerSocket implements GatewayConnector.Connection {
 
     @Override
     public void sendToWorker(GatewayMessage message) {
-      if (!machine.dropsMessage.test(message)) {
-        sendToAgent(() -> listener.onMessage(message));
+      if (machine.dropsMessage.test(message)) {
+        return;
+      }
+      unsentMessages.add(message);
+      if (unsentMessages.size() == 1) {
+        transmitMessage();
       }
     }
   }

@@ -3,6 +3,7 @@ package dev.tiller.worker;
 import dev.tiller.core.model.Capabilities;
 import dev.tiller.worker.exec.ExecDriver;
 import dev.tiller.worker.supervisor.Programs;
+import dev.tiller.worker.supervisor.TaskNetwork;
 import dev.tiller.worker.supervisor.UserIds;
 import dev.tiller.worker.wire.ExecSettings;
 import java.io.IOException;
@@ -26,7 +27,8 @@ final class CapabilityDetector {
     if (!hasPrograms(settings, "runc", "skopeo", "umoci")) {
       capabilities.remove(Capabilities.CONTAINERS);
     }
-    if (!hasPrograms(settings, "pasta") || !Files.isWritable(Path.of("/dev/net/tun"))) {
+    if (!hasPrograms(settings, TaskNetwork.PROGRAMS.toArray(String[]::new))
+        || !Files.isWritable(Path.of("/dev/net/tun"))) {
       capabilities.remove(Capabilities.PORT_MAPPING);
     }
     if (!hasPrograms(settings, "curl", "tar")) {

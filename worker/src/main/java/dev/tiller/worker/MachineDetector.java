@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.base.Splitter;
 import com.sun.management.OperatingSystemMXBean;
 import dev.tiller.core.model.Capabilities;
+import dev.tiller.core.model.HostVolumes;
 import dev.tiller.core.model.Variable;
 import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.worker.exec.ExecDriver;
@@ -70,13 +71,15 @@ final class MachineDetector {
       settings.addExposedPaths(convertHostPath(exposed));
     }
     for (var volume : config.isolation().hostVolumes().entrySet()) {
-      HostPath path = convertHostPath(volume.getValue());
+      HostPath path = convertHostPath(volume.getValue().path());
       if (!root && config.dataDirectory().toRealPath().startsWith(path.getPath())) {
         throw new IOException(
             "host volume %s contains the data directory, whose keys tasks could then read"
                 .formatted(volume.getKey()));
       }
-      settings.putHostVolumes(volume.getKey(), path);
+      settings.putHostVolumes(
+          volume.getKey(),
+          path.toBuilder().addAllNamespaces(volume.getValue().namespaces()).build());
     }
     System.getenv()
         .forEach((name, value) -> {
@@ -117,13 +120,16 @@ final class MachineDetector {
     return Splitter.on('\0').omitEmptyStrings().splitToStream(paths).map(Path::of).toList();
   }
 
-  static WorkerInfo describeWorker(WorkerConfig config, ExecDriver driver) {
+  static WorkerInfo describeWorker(WorkerConfig config, ExecDriver driver, boolean diskPressure) {
     ExecSettings settings = driver.getSettings();
     Map<String, String> attributes = new TreeMap<>();
     config.meta().forEach((key, value) -> attributes.put("meta." + key, value));
     int cgroupVersion = settings.getCgroups().getVersion();
     attributes.put("cgroups", cgroupVersion == 0 ? "none" : "v" + cgroupVersion);
     attributes.put("driver", "exec");
+    if (diskPressure) {
+      attributes.put(Capabilities.DISK_PRESSURE_ATTRIBUTE, Capabilities.ATTRIBUTE_VALUE);
+    }
     attributes.put("os", System.getProperty("os.name").toLowerCase(Locale.ROOT));
     attributes.put("arch", System.getProperty("os.arch"));
     attributes.put("kernel", System.getProperty("os.version"));
@@ -134,6 +140,12 @@ final class MachineDetector {
     for (String capability : CapabilityDetector.listCapabilities(driver)) {
       attributes.put(Capabilities.ATTRIBUTE_PREFIX + capability, Capabilities.ATTRIBUTE_VALUE);
     }
+    settings
+        .getHostVolumesMap()
+        .forEach((name, volume) ->
+            attributes.put(
+                HostVolumes.getAttributeName(name),
+                HostVolumes.formatAttributeValue(volume.getNamespacesList())));
     WorkerConfig.Capacity capacity = config.capacity();
     WorkerInfo.Builder info =
         WorkerInfo.newBuilder()

@@ -14,6 +14,7 @@ import dev.tiller.worker.network.ExecutorEventLoop;
 import dev.tiller.worker.network.TlsConnector;
 import dev.tiller.worker.supervisor.Linux;
 import dev.tiller.worker.supervisor.WorkerDirectory;
+import dev.tiller.worker.volumes.DiskVolumeStore;
 import dev.tiller.worker.wire.ExecSettings;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
@@ -22,21 +23,24 @@ import java.nio.channels.FileChannel;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A running worker: an agent with the {@code exec} driver, for each supervisor in turn. */
 public final class TillerWorker implements AutoCloseable {
-  private record Attachment(ExecDriver driver, Agent agent) {}
+  private record Attachment(ExecDriver driver, Agent agent, boolean diskPressure) {}
 
   private static final Logger logger = LoggerFactory.getLogger(TillerWorker.class);
   private static final Duration ATTACH_RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Duration DISK_CHECK_INTERVAL = Duration.ofSeconds(1);
 
   private final WorkerConfig config;
   private final WorkerDirectory directory;
   private final Closer resources;
   private final ExecSettings settings;
+  private final HistoryFile historyFile;
   private final ExecutorEventLoop loop;
   private final TlsConnector connector;
   private final Thread attachmentThread;
@@ -44,8 +48,10 @@ public final class TillerWorker implements AutoCloseable {
   // Guarded by this.
   private @Nullable Attachment attachment;
   private boolean closing;
+  private volatile boolean diskPressure;
+  private volatile boolean reregistering;
 
-  private TillerWorker(WorkerConfig config, Closer resources)
+  private TillerWorker(WorkerConfig config, boolean resetsHistory, Closer resources)
       throws IOException, InterruptedException {
     this.config = config;
     this.resources = resources;
@@ -69,6 +75,10 @@ public final class TillerWorker implements AutoCloseable {
             new CertificateClient(transport, servers),
             config.joinToken());
     resources.register(credentials::close);
+    if (resetsHistory) {
+      HistoryFile.deleteFile(directory);
+    }
+    historyFile = resources.register(HistoryFile.open(directory));
     loop = new ExecutorEventLoop((EventExecutor) transport.selectEventLoop(), Linux::readBootNanos);
     connector = new TlsConnector(transport, credentials.getTlsContext(), loop);
     ExecDriver firstDriver = attachFirstDriver();
@@ -79,12 +89,18 @@ public final class TillerWorker implements AutoCloseable {
   /**
    * Enrols if need be, which blocks while no server answers, and attaches to the supervisor. A
    * non-daemon thread then runs until {@link #close}.
+   *
+   * @param resetsHistory forgets the history that earlier agents have followed
    */
-  public static TillerWorker start(WorkerConfig config) throws IOException, InterruptedException {
+  public static TillerWorker start(WorkerConfig config, boolean resetsHistory)
+      throws IOException, InterruptedException {
     Closer resources = Closer.create();
     try {
-      var worker = new TillerWorker(config, resources);
+      var worker = new TillerWorker(config, resetsHistory, resources);
       worker.attachmentThread.start();
+      Thread diskWatcher =
+          Thread.ofPlatform().daemon().name("disk-watcher").start(worker::watchDisk);
+      resources.register(diskWatcher::interrupt);
       return worker;
     } catch (IOException | InterruptedException | RuntimeException e) {
       resources.close();
@@ -115,11 +131,52 @@ public final class TillerWorker implements AutoCloseable {
     }
   }
 
+  private void watchDisk() {
+    try {
+      while (true) {
+        Thread.sleep(DISK_CHECK_INTERVAL);
+        boolean pressure = updateDiskPressure();
+        loop.execute(() -> reregisterIfChanged(pressure));
+      }
+    } catch (InterruptedException | RejectedExecutionException e) {
+      logger.debug("the disk watcher ended", e);
+    }
+  }
+
+  private boolean updateDiskPressure() {
+    try {
+      diskPressure = directory.readDiskSpace().isUnderPressure(diskPressure);
+    } catch (IOException e) {
+      logger.debug("cannot read the free disk space", e);
+    }
+    return diskPressure;
+  }
+
+  /**
+   * A registration is constant for an agent, so a new agent takes over. That waits until this one
+   * has a grant and a gateway, so that no change of the disk keeps leases from being renewed.
+   */
+  private synchronized void reregisterIfChanged(boolean pressure) {
+    if (attachment != null
+        && !closing
+        && !reregistering
+        && attachment.diskPressure() != pressure
+        && attachment.agent().hasJoined()
+        && attachment.agent().getPrimaryServerId() != 0) {
+      logger.warn("registering again with disk_pressure={} for {}", pressure, directory.root());
+      reregistering = true;
+      attachment.driver().close();
+    }
+  }
+
   private void runAgents(ExecDriver firstDriver) {
     ExecDriver driver = firstDriver;
     try {
       while (runAgent(driver)) {
-        logger.error("lost the supervisor, whose log is {}", directory.getSupervisorLog());
+        if (!reregistering) {
+          logger.error("lost the supervisor, whose log is {}", directory.getSupervisorLog());
+        }
+        reregistering = false;
         driver = reattachDriver();
       }
     } catch (InterruptedException e) {
@@ -129,7 +186,9 @@ public final class TillerWorker implements AutoCloseable {
 
   /** Blocks until the driver's connection closes, and returns false if the worker is closing. */
   private boolean runAgent(ExecDriver driver) {
-    WorkerInfo info = MachineDetector.describeWorker(config, driver);
+    boolean registeredPressure = updateDiskPressure();
+    WorkerInfo info = MachineDetector.describeWorker(config, driver, registeredPressure);
+    var volumes = new DiskVolumeStore(directory, loop, driver::deleteVolumes);
     var agent =
         new Agent(
             new AgentConfig(info, driver.getIncarnation(), config.servers(), config.useStandby()),
@@ -137,7 +196,9 @@ public final class TillerWorker implements AutoCloseable {
             new SplittableRandom(),
             connector,
             driver,
-            driver.addExecSupport(new FileLogReader(directory, loop)));
+            volumes,
+            driver.addExecSupport(new FileLogReader(directory, loop)),
+            historyFile);
     logger.info(
         "worker started: name={} incarnation={} cpu_millis={} memory_mib={} address={}",
         info.getName(),
@@ -147,7 +208,7 @@ public final class TillerWorker implements AutoCloseable {
         info.getAddress());
     loop.execute(agent::start);
     synchronized (this) {
-      attachment = new Attachment(driver, agent);
+      attachment = new Attachment(driver, agent, registeredPressure);
       if (closing) {
         endAttachment(attachment);
       }
@@ -155,6 +216,7 @@ public final class TillerWorker implements AutoCloseable {
     driver.deliverReports(loop);
     driver.close();
     loop.execute(agent::close);
+    volumes.close();
     synchronized (this) {
       attachment = null;
       return !closing;

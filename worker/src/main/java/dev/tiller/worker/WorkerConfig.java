@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param servers worker ports of any servers; the others are learned from them
  * @param joinToken needed until the data directory holds a certificate
  * @param meta each entry becomes the attribute {@code meta.KEY}
- * @param useStandby whether to keep a second connection for immediate failover
+ * @param useStandby whether to keep connections to several servers
  * @param stopTasksOnExit false leaves the tasks running for the next agent, until their leases end
  */
 public record WorkerConfig(
@@ -70,7 +70,7 @@ public record WorkerConfig(
       @Nullable String taskUser,
       List<Path> hiddenPaths,
       List<HostPath> exposedPaths,
-      Map<String, HostPath> hostVolumes,
+      Map<String, HostVolume> hostVolumes,
       List<String> allowedUsers) {}
 
   /** A file or directory of the worker's machine that tasks may use. */
@@ -80,6 +80,9 @@ public record WorkerConfig(
       return new HostPath(Path.of(text.replaceFirst(":ro$", "")), text.endsWith(":ro"));
     }
   }
+
+  /** A host path that the jobs of {@code namespaces} may mount; "*" stands for all. */
+  public record HostVolume(HostPath path, List<String> namespaces) {}
 
   public WorkerConfig {
     checkArgument(!datacenter.isEmpty(), "datacenter must not be empty");

@@ -18,6 +18,7 @@ import dev.tiller.core.model.PortMapping;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskReport;
 import dev.tiller.core.model.VolumeMount;
+import dev.tiller.protocol.transport.FreePorts;
 import dev.tiller.protocol.wire.ExecInput;
 import dev.tiller.protocol.wire.ExecOutput;
 import dev.tiller.protocol.wire.LogRequest;
@@ -25,8 +26,11 @@ import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.TestWorker.User;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -64,7 +68,7 @@ record ContainerTest(User user) {
         Stream.of("docker-registry", "skopeo", "umoci", "busybox")
             .allMatch(name -> Files.exists(Path.of("/usr/bin", name))),
         "the packages that .ci/run installs are missing");
-    registryPort = findFreePort();
+    registryPort = FreePorts.findBasePort(1);
     registry =
         new ProcessBuilder(
                 "../bin/lib/test-registry.sh",
@@ -235,7 +239,7 @@ record ContainerTest(User user) {
   void twoTasksListenOnTheSamePortAndShareItsNetworkWithTheirSidecars() throws Exception {
     assumeTrue(worker.listCapabilities().contains("port_mapping"), "pasta is unusable");
     for (int index = 0; index < 2; index++) {
-      int port = findFreePort();
+      int port = FreePorts.findBasePort(1);
       String script =
           "until [ -s page ]; do usleep 20000; done; exec httpd -f -p $TILLER_PORT_HTTP";
       TaskLaunch.Builder launch = createTask("tools", "sh", "-c", script).addPorts(port);
@@ -265,6 +269,59 @@ record ContainerTest(User user) {
       gateway.stopTask(taskId);
       gateway.waitForEnd(taskId);
     }
+  }
+
+  @Test
+  void trafficFromTheWorkersLoopbackIsNotLocalToTheTask() throws Exception {
+    assumeTrue(worker.listCapabilities().contains("port_mapping"), "pasta is unusable");
+    // Reports the source address of each request. Port 81 listens on the task's loopback only.
+    String server =
+        """
+        use IO::Socket::INET; use IO::Select;
+        @tcp = map { IO::Socket::INET->new(LocalAddr => $_, Listen => 5) } '0.0.0.0:80', '127.0.0.1:81';
+        $udp = IO::Socket::INET->new(LocalPort => 80, Proto => 'udp');
+        $own = IO::Socket::INET->new('127.0.0.1:80');
+        $| = 1; print $tcp[0]->accept->peerhost;
+        while (($ready) = IO::Select->new($udp, @tcp)->can_read) {
+          if ($ready == $udp) { $udp->recv($data, 9); print ' ', $udp->peerhost; }
+          else { $client = $ready->accept; print $client $client->peerhost; close $client; }
+        }
+        """;
+    int port = FreePorts.findBasePort(1);
+    int privatePort = FreePorts.findBasePort(1);
+    TaskLaunch.Builder launch =
+        createLaunch(++lastTaskId, "perl", "-e", server).addPorts(port).addPorts(privatePort);
+    launch
+        .getTemplateBuilder()
+        .getResourcesBuilder()
+        .addPortNames("open")
+        .addPortNames("private")
+        .addPortMappings(PortMapping.newBuilder().setName("open").setTaskPort(80))
+        .addPortMappings(PortMapping.newBuilder().setName("private").setTaskPort(81));
+    gateway.launchTask(launch);
+    waitUntil(
+        "the task's own connection", () -> gateway.readStdout(lastTaskId).equals("127.0.0.1"));
+
+    for (String source : List.of("127.0.0.1", "127.0.0.9")) {
+      assertThat(readAnswer(source, port)).isEqualTo("169.254.77.3");
+    }
+    try (var socket = new DatagramSocket()) {
+      socket.send(new DatagramPacket(new byte[1], 1, InetAddress.getLoopbackAddress(), port));
+    }
+    waitUntil("the datagram", () -> gateway.readStdout(lastTaskId).matches(".* .+"));
+    assertThat(gateway.readStdout(lastTaskId)).isEqualTo("127.0.0.1 169.254.77.3");
+    assertThat(readAnswer("127.0.0.1", privatePort)).isEmpty();
+    gateway.stopTask(lastTaskId);
+    gateway.waitForEnd(lastTaskId);
+  }
+
+  @Test
+  void imageThatOneNamespaceHasPulledIsNotServedToAnotherByItsDigest() throws Exception {
+    runSuccessfully(createTask("tools"));
+    TaskLaunch.Builder other = createTask("tools").setJobName("other/job");
+    other.getTemplateBuilder().setImage(getImage("tools").replace("test/tools", "test/absent"));
+
+    assertThat(gateway.runTask(other).getDetail()).contains("pulling image", "failed");
   }
 
   /** Runs last, since it ends the worker. */
@@ -322,9 +379,15 @@ record ContainerTest(User user) {
             registryPort, name, Files.readString(registryDirectory.resolve(name + ".digest")));
   }
 
-  private static int findFreePort() throws IOException {
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
+  /** Returns "" if the connection is reset. */
+  private static String readAnswer(String sourceAddress, int port) throws IOException {
+    try (var socket =
+        new Socket(
+            InetAddress.getLoopbackAddress(), port, InetAddress.ofLiteral(sourceAddress), 0)) {
+      socket.setSoTimeout(30_000);
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    } catch (SocketException _) {
+      return "";
     }
   }
 }

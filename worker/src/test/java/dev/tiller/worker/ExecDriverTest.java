@@ -254,6 +254,23 @@ record ExecDriverTest(User user) {
     assertThat(Integer.parseInt(gateway.readStdout(lastTaskId).strip())).isBetween(1, 40);
   }
 
+  /** At this limit the shell that becomes the program is throttled for 99 ms of every 100 ms. */
+  @Test
+  void throttledTaskIsReportedAsRunningOnlyAfterItsExec() throws Exception {
+    for (int attempt = 0; attempt < 10; attempt++) {
+      TaskLaunch.Builder launch = createTask("sleep", "1000");
+      launch.getTemplateBuilder().getResourcesBuilder().setCpuMillis(10);
+      gateway.launchTask(launch);
+
+      gateway.waitForReport(lastTaskId, TaskReport::getHealthy);
+
+      int processCount = worker.listSleepProcesses().size();
+      gateway.stopTask(lastTaskId);
+      gateway.waitForEnd(lastTaskId);
+      assertThat(processCount).as("attempt %d", attempt).isOne();
+    }
+  }
+
   /** The task's other processes end only when its PID 1 has been scheduled to act on SIGKILL. */
   @Test
   void cpuLimitDoesNotThrottleTheInitProcess() throws Exception {

@@ -3,6 +3,7 @@ package dev.tiller.worker;
 import static dev.tiller.worker.Launches.createAuxiliaryCommand;
 import static dev.tiller.worker.Launches.createLaunch;
 import static dev.tiller.worker.TestGateway.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -13,6 +14,9 @@ import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskReport;
 import dev.tiller.core.model.VolumeMount;
+import dev.tiller.protocol.wire.ExecInput;
+import dev.tiller.protocol.wire.LogChunk;
+import dev.tiller.protocol.wire.LogRequest;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.TestWorker.User;
 import dev.tiller.worker.supervisor.Programs;
@@ -21,6 +25,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -30,6 +35,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.AfterParameterizedClassInvocation;
 import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Init commands, sidecars, artifacts, volumes, users and disk limits, without containers. */
@@ -136,6 +143,209 @@ record TaskFeaturesTest(User user) {
     later.getTemplateBuilder().addArtifacts(artifact);
     assertThat(gateway.runTask(later).getStopReason()).isEqualTo(StopReason.COMPLETED);
     assertThat(requestCount).hasValue(1);
+  }
+
+  @Test
+  void namespacesShareNeitherACachedArtifactNorItsDownload() {
+    byte[] content = "private".getBytes(UTF_8);
+    Artifact.Builder hanging =
+        serveArtifact("hanging", content, new CompletableFuture<>(), new AtomicInteger());
+    TaskLaunch.Builder blocked = createTask("true").setJobName("blocked/job");
+    blocked.getTemplateBuilder().addArtifacts(hanging);
+    gateway.launchTask(blocked);
+    gateway.waitForReport(blocked.getTaskId(), TaskReport::getPreparing);
+
+    TaskLaunch.Builder owner = createTask("true").setJobName("owner/job").setNamespaceCreationId(1);
+    owner.getTemplateBuilder().addArtifacts(serveArtifact("private", content));
+    assertThat(gateway.runTask(owner).getStopReason()).isEqualTo(StopReason.COMPLETED);
+
+    for (TaskLaunch.Builder other :
+        List.of(
+            createTask("true").setJobName("other/job").setNamespaceCreationId(1),
+            createTask("true").setJobName("owner/job").setNamespaceCreationId(2))) {
+      other
+          .getTemplateBuilder()
+          .addArtifacts(hanging.clone().setUrl(hanging.getUrl().replace("hanging", "absent")));
+      assertThat(gateway.runTask(other).getDetail()).contains("404");
+    }
+    gateway.stopTask(blocked.getTaskId());
+    gateway.waitForEnd(blocked.getTaskId());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "app.tar, data, slot",
+    "app.zip, data/, slot",
+    "app.tgz, '', slot",
+    "app.tar, data, host"
+  })
+  void changedArtifactReplacesItsFilesInAVolumeAndNoOthers(
+      String name, String path, String volumeKind, @TempDir Path directory) throws Exception {
+    String prefix = path.isEmpty() ? "data/" : "";
+    String pack = name.endsWith("zip") ? "jar cfM ../result ." : "tar cf ../result .";
+    List<Artifact.Builder> versions = new ArrayList<>();
+    for (String version : List.of("1", "2")) {
+      String script =
+          "rm -rf root; mkdir -p root/%s; cd root; for f in app 'only %s' 'edited %s'; do echo %s >\"%s$f\"; done; %s"
+              .formatted(
+                  prefix + "lib",
+                  version,
+                  version,
+                  version,
+                  prefix + "lib/",
+                  pack.replace("jar", System.getProperty("java.home") + "/bin/jar"));
+      versions.add(
+          serveArtifact(lastTaskId + "-" + version + name, createFile(directory, script))
+              .setPath(path));
+    }
+    Artifact.Builder seed =
+        serveArtifact(lastTaskId + "seed", "seed\n".getBytes(UTF_8)).setPath("data/lib/rows");
+    long volumeId = lastTaskId + 2000;
+    List<String> outputs = new ArrayList<>();
+
+    for (int index : List.of(0, 0, 1, 0)) {
+      TaskLaunch.Builder launch =
+          createTask(
+                  "cd data/lib; echo $(grep . *); sleep .02; for f in rows edited*; do printf x >>\"$f\"; done")
+              .setVolumeId(volumeId)
+              .setSlotIndex((int) volumeId);
+      VolumeMount.Builder volume = VolumeMount.newBuilder().setPath("data");
+      launch
+          .getTemplateBuilder()
+          .addArtifacts(versions.get(index))
+          .addArtifacts(seed)
+          .addVolumes(
+              volumeKind.equals("host") ? volume.setHostVolume("shared") : volume.setName("d"));
+      assertThat(gateway.runTask(launch).getDetail()).isEmpty();
+      outputs.add(gateway.readStdout(lastTaskId).strip());
+    }
+
+    assertThat(outputs)
+        .containsExactly(
+            "app:1 edited 1:1 only 1:1 rows:seed",
+            "app:1 edited 1:1 edited 1:x only 1:1 rows:seed rows:x",
+            "app:2 edited 1:1 edited 1:xx edited 2:2 only 2:2 rows:seed rows:xx",
+            "app:1 edited 1:1 edited 2:2 edited 2:x only 1:1 rows:seed rows:xxx");
+    Programs.runProgram(
+        List.of(
+            "find", "" + worker.tokenFile.resolveSibling("exposed"), "-mindepth", "1", "-delete"));
+  }
+
+  @Test
+  void volumeWithoutARecordGetsNewFilesAndKeepsThoseThatTheTaskWrote(@TempDir Path directory)
+      throws Exception {
+    TaskLaunch.Builder earlier =
+        createTask("cd data; echo old >app; touch -d 2020-01-01 app; echo mine >rows");
+    TaskLaunch.Builder later = createTask("cat data/app data/rows; ls -A empty");
+    byte[] archive =
+        createFile(directory, "mkdir data; echo new | tee data/app >data/rows; tar cf result data");
+    later.getTemplateBuilder().addArtifacts(serveArtifact("unrecorded.tar", archive));
+    for (TaskLaunch.Builder launch : List.of(earlier, later)) {
+      launch
+          .setVolumeId(1999)
+          .setSlotIndex(1999)
+          .getTemplateBuilder()
+          .addVolumes(VolumeMount.newBuilder().setName("d").setPath("data"))
+          .addVolumes(VolumeMount.newBuilder().setName("e").setPath("empty"));
+      gateway.runTask(launch);
+    }
+
+    assertThat(gateway.readStdout(later.getTaskId())).isEqualTo("new\nmine\n");
+  }
+
+  @Test
+  void plainArtifactWithoutARecordIsReplacedUnlessTheTaskHasWrittenIt() throws Exception {
+    runWithVolume(
+        1998,
+        "echo old >old; cd data; for f in app rows; do install ../old $f; done; sleep .1; echo mine >rows");
+
+    assertThat(
+            runWithVolume(
+                1998,
+                "cat data/app data/rows",
+                serveArtifact("app", "new\n".getBytes(UTF_8)).setPath("data/"),
+                serveArtifact("rows", "seed\n".getBytes(UTF_8)).setPath("data/")))
+        .isEqualTo("new\nmine\n");
+  }
+
+  @Test
+  void copiedVolumeWithoutARecordKeepsItsFiles(@TempDir Path directory) throws Exception {
+    runWithVolume(1997, "echo mine >data/rows; touch -d 2020-01-01 data/rows data");
+    byte[] seed = createFile(directory, "echo seed >rows; tar cf result rows");
+
+    assertThat(runWithVolume(1997, "cat data/rows", serveArtifact("c.tar", seed).setPath("data")))
+        .isEqualTo("mine\n");
+  }
+
+  @Test
+  void changedArtifactLosesNoDataOfTheTask() throws Exception {
+    runWithVolume(
+        1996,
+        "sleep .02; echo mine >data/rows; echo edited >data/app",
+        serveArtifact("app-1", "1\n".getBytes(UTF_8)).setPath("data/app"));
+
+    assertThat(
+            runWithVolume(
+                1996,
+                "cd data; cat app rows .tiller-artifacts/replaced/app",
+                serveArtifact("app-2", "2\n".getBytes(UTF_8)).setPath("data/app"),
+                serveArtifact("added", "seed\n".getBytes(UTF_8)).setPath("data/rows")))
+        .isEqualTo("2\nmine\nedited\n");
+  }
+
+  /** Returns the output of {@code script}, which has the volume at the path {@code data}. */
+  private String runWithVolume(int volumeId, String script, Artifact.Builder... artifacts)
+      throws Exception {
+    TaskLaunch.Builder launch = createTask(script).setVolumeId(volumeId).setSlotIndex(volumeId);
+    launch.getTemplateBuilder().addVolumes(VolumeMount.newBuilder().setName("d").setPath("data"));
+    List.of(artifacts).forEach(launch.getTemplateBuilder()::addArtifacts);
+    gateway.runTask(launch);
+    return gateway.readStdout(launch.getTaskId());
+  }
+
+  @Test
+  void namespaceCannotTakeAllExecSessions() throws Exception {
+    List<Long> taskIds = new ArrayList<>();
+    for (String jobName : List.of("busy/job", "other/job")) {
+      TaskLaunch.Builder launch = createTask("exec sleep 600").setJobName(jobName);
+      gateway.launchTask(launch);
+      gateway.waitForReport(launch.getTaskId(), TaskReport::getHealthy);
+      taskIds.add(launch.getTaskId());
+    }
+
+    for (int index = 0; index < 32; index++) {
+      assertThat(startExecSession(taskIds.getFirst(), index).getError()).isEmpty();
+    }
+
+    LogChunk refusal = startExecSession(taskIds.getFirst(), 32);
+    assertThat(refusal.getError()).contains("commands are running");
+    assertThat(refusal.getExceedsShare()).isTrue();
+    assertThat(startExecSession(taskIds.getLast(), 0).getError()).isEmpty();
+    taskIds.forEach(gateway::stopTask);
+    taskIds.forEach(gateway::waitForEnd);
+  }
+
+  private LogChunk startExecSession(long taskId, int sessionId) throws Exception {
+    ExecInput.Builder input =
+        ExecInput.newBuilder().setSessionId("" + sessionId).addCommand("sleep").addCommand("600");
+    return gateway.sendLogRequest(LogRequest.newBuilder().setTaskId(taskId).setExec(input));
+  }
+
+  @Test
+  void hostVolumeIsRefusedToANamespaceToWhichItIsNotOffered() {
+    List<String> details = new ArrayList<>();
+    for (String namespace : List.of("ops", "team")) {
+      TaskLaunch.Builder launch = createTask("true").setJobName(namespace + "/shipper");
+      launch
+          .getTemplateBuilder()
+          .addVolumes(VolumeMount.newBuilder().setHostVolume("shared").setPath("shared"))
+          .addVolumes(VolumeMount.newBuilder().setHostVolume("logs").setPath("logs"));
+      details.add(gateway.runTask(launch).getDetail());
+    }
+
+    assertThat(details.getFirst()).isEmpty();
+    assertThat(details.getLast()).contains("does not offer host volume logs to namespace team");
+    assertThat(worker.getAttribute("host_volume_namespaces.logs")).isEqualTo("default,ops");
   }
 
   @Test

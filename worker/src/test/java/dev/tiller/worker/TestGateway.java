@@ -19,6 +19,7 @@ import dev.tiller.protocol.wire.GatewayStatus;
 import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.LogChunk;
 import dev.tiller.protocol.wire.LogRequest;
+import dev.tiller.protocol.wire.TaskInputs;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.protocol.wire.WorkerMessage;
 import java.io.IOException;
@@ -47,6 +48,8 @@ public final class TestGateway implements AutoCloseable {
   private volatile Connection connection;
   private volatile Registration registration;
   private volatile long lastRenewalNanos;
+  private volatile boolean resendsLogRequests;
+  private GatewayMessage pendingLogRequest;
 
   public TestGateway() throws IOException {
     port =
@@ -83,6 +86,11 @@ public final class TestGateway implements AutoCloseable {
     this.cutOff = cutOff;
   }
 
+  /** Repeats an unanswered log request if a new agent connects, as after disk pressure. */
+  public void enableLogRequestResend() {
+    resendsLogRequests = true;
+  }
+
   public synchronized void launchTask(TaskLaunch.Builder launch) {
     assignment.addLaunches(launch);
     publishAssignment();
@@ -112,6 +120,15 @@ public final class TestGateway implements AutoCloseable {
         .until(() -> reports.get(taskId), report -> report != null && condition.test(report));
   }
 
+  public synchronized void sendInputs(TaskInputs.Builder inputs) {
+    connection.sendMessage(GatewayMessage.newBuilder().setTaskInputs(inputs).build());
+  }
+
+  public void waitForRenewal() {
+    long previousNanos = lastRenewalNanos;
+    waitUntil("a renewal", () -> lastRenewalNanos != previousNanos);
+  }
+
   public TaskReport waitForEnd(long taskId) {
     return waitForReport(taskId, report -> report.getStopReason() != StopReason.NONE);
   }
@@ -126,7 +143,10 @@ public final class TestGateway implements AutoCloseable {
   }
 
   public LogChunk sendLogRequest(LogRequest.Builder request) throws InterruptedException {
-    connection.sendMessage(GatewayMessage.newBuilder().setLogRequest(request).build());
+    synchronized (this) {
+      pendingLogRequest = GatewayMessage.newBuilder().setLogRequest(request).build();
+      connection.sendMessage(pendingLogRequest);
+    }
     return logChunks.poll(TIMEOUT.toSeconds(), SECONDS);
   }
 
@@ -161,6 +181,9 @@ public final class TestGateway implements AutoCloseable {
                 .build());
       }
       case RENEW -> {
+        if (resendsLogRequests && sender != connection && pendingLogRequest != null) {
+          sender.sendMessage(pendingLogRequest);
+        }
         connection = sender;
         lastRenewalNanos = System.nanoTime();
         publishAssignment();
@@ -174,8 +197,12 @@ public final class TestGateway implements AutoCloseable {
       }
       case REPORTS ->
           message.getReports().getReportsList().forEach(r -> reports.put(r.getTaskId(), r));
-      case LOG_CHUNK -> logChunks.add(message.getLogChunk());
-      case STANDBY, INPUT_REQUEST, KIND_NOT_SET ->
+      case LOG_CHUNK -> {
+        pendingLogRequest = null;
+        logChunks.add(message.getLogChunk());
+      }
+      case INPUT_REQUEST, VOLUME_INVENTORY -> {}
+      case LEAVE, LAUNCH_REQUEST, STANDBY, KIND_NOT_SET ->
           throw new AssertionError("unexpected message " + message);
     }
   }

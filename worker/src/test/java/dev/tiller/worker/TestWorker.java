@@ -95,7 +95,8 @@ final class TestWorker implements AutoCloseable {
     command.add("env");
     agentEnvironment.forEach((name, value) -> command.add(name + "=" + value));
     Collections.addAll(command, getJava(), "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC");
-    Collections.addAll(command, "--enable-native-access=ALL-UNNAMED", "-XX:-UsePerfData");
+    Collections.addAll(
+        command, "--enable-native-access=ALL-UNNAMED", "-XX:-UsePerfData", "-Xmx512m");
     Collections.addAll(command, "-cp", classPath, WorkerMain.class.getName(), "" + dataDirectory);
     Collections.addAll(command, "" + tokenFile, "" + gateway.getPort(), "" + stopTasksOnExit);
     var builder =
@@ -218,7 +219,7 @@ final class TestWorker implements AutoCloseable {
     return String.join(File.pathSeparator, entries.stream().map(entry -> copy + entry).toList());
   }
 
-  private static int runCommand(List<String> command) throws Exception {
+  static int runCommand(List<String> command) throws Exception {
     return new ProcessBuilder(command)
         .redirectOutput(ProcessBuilder.Redirect.DISCARD)
         .redirectError(ProcessBuilder.Redirect.INHERIT)

@@ -1,6 +1,7 @@
 package dev.tiller.worker;
 
 import dev.tiller.worker.WorkerConfig.HostPath;
+import dev.tiller.worker.WorkerConfig.HostVolume;
 import dev.tiller.worker.agent.GatewayConnector.GatewayAddress;
 import dev.tiller.worker.supervisor.Linux;
 import java.io.IOException;
@@ -33,12 +34,16 @@ public final class WorkerMain {
                         new HostPath(tokenFile.resolveSibling("read only"), true)),
                     Map.of(
                         "shared",
-                        new HostPath(tokenFile.resolveSibling("exposed"), false),
+                        new HostVolume(
+                            new HostPath(tokenFile.resolveSibling("exposed"), false), List.of("*")),
                         "logs",
-                        new HostPath(Path.of(arguments[0], "tasks/logs"), true)),
+                        new HostVolume(
+                            new HostPath(Path.of(arguments[0], "tasks/logs"), true),
+                            List.of("default", "ops"))),
                     Linux.isRoot() ? List.of("daemon", "app") : List.of()),
                 true,
-                Boolean.parseBoolean(arguments[3])));
+                Boolean.parseBoolean(arguments[3])),
+            /* resetsHistory= */ false);
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(() -> {

@@ -88,7 +88,7 @@ final class BudgetCheck {
         job.expectations().stream()
             .filter(expectation ->
                 expectation.extra
-                    || expectation.inherited
+                    || !expectation.surplusIntervalsUs.isEmpty()
                     || findRemovalUs(expectation) != History.NEVER)
             .toList();
     var open = new PriorityQueue<>(Comparator.comparingLong(Gap::toUs));
@@ -124,7 +124,11 @@ final class BudgetCheck {
   private static long countSurplusTasks(List<Expectation> surplus, long fromUs, long toUs) {
     return surplus.stream()
         .filter(expectation ->
-            expectation.extra || expectation.inherited || findRemovalUs(expectation) <= toUs)
+            expectation.extra
+                || expectation.surplusIntervalsUs.stream()
+                    .anyMatch(
+                        range -> range.lowerEndpoint() <= toUs && range.upperEndpoint() >= fromUs)
+                || findRemovalUs(expectation) <= toUs)
         .filter(expectation ->
             expectation.tasks.stream()
                 .anyMatch(task -> task.startUs <= toUs && task.stopUs >= fromUs))

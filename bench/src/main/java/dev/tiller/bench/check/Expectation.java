@@ -1,5 +1,6 @@
 package dev.tiller.bench.check;
 
+import com.google.common.collect.Range;
 import dev.tiller.bench.history.History;
 import dev.tiller.bench.history.RequestRecord;
 import dev.tiller.bench.history.TaskRecord;
@@ -20,7 +21,10 @@ public final class Expectation {
   public final long scheduledUs;
 
   /** Whether the slot had a task of another revision. */
-  public final boolean replacement;
+  public boolean replacement;
+
+  /** The slot's last task before this expectation's own. */
+  @Nullable Run predecessor;
 
   /** How often the job had been deleted before. Its versions start again after each deletion. */
   int deletionCount;
@@ -39,7 +43,10 @@ public final class Expectation {
   /** When the last of the job's dependencies completed. */
   public long dependenciesMetUs = Long.MIN_VALUE;
 
-  /** No worker is eligible or, once the history is checked, has capacity even by preemption. */
+  /**
+   * No worker is eligible or, once the history is checked, had capacity even by preemption: at the
+   * end or, if it was superseded, during its wait.
+   */
   public boolean blocked;
 
   /** No change asked for it: it stands for one task in an extra slot. */
@@ -51,8 +58,14 @@ public final class Expectation {
   /** Its task ended with its worker, and the lease had not run out when the run ended. */
   public boolean leased;
 
-  /** An identical task of an earlier expectation was never stopped, and fulfils this one. */
+  /** The slot already ran an identical task, so it did not wait for a start. */
   public boolean inherited;
+
+  /** The times at which the job's count may have excluded the slot, although it had a task. */
+  List<Range<Long>> surplusIntervalsUs = List.of();
+
+  /** The rollout had failed, so the slot got a task of the stable revision instead. */
+  public boolean substituted;
 
   Expectation(TraceJob job, int slot, RequestRecord change, long scheduledUs, boolean replacement) {
     this.job = job;
@@ -120,5 +133,12 @@ public final class Expectation {
   public String toString() {
     return "job=%s slot=%d revision=%d line=%d"
         .formatted(job.id(), slot, job.revision(), change.line);
+  }
+
+  void addSurplusInterval(long fromUs, long toUs) {
+    if (surplusIntervalsUs.isEmpty()) {
+      surplusIntervalsUs = new ArrayList<>(1);
+    }
+    surplusIntervalsUs.add(Range.closed(fromUs, Math.max(fromUs, toUs)));
   }
 }

@@ -43,12 +43,14 @@ final class ExtraSlotCheck {
 
   /**
    * Another extra task that stops soon is not counted, because it may have been told to already.
+   * Nor is one in a slot below the count of the version that placed {@code extra}: a scale-up has
+   * adopted that slot, even if its task is outdated.
    */
   private boolean exceedsAllowance(
       MatchedJob job, List<Expectation> extras, Expectation extra, long timeUs) {
     long otherCount =
         extras.stream()
-            .filter(other -> !other.equals(extra))
+            .filter(other -> !other.equals(extra) && other.slot >= extra.job.count())
             .map(other -> other.tasks.getFirst())
             .filter(task ->
                 task.startUs <= timeUs

@@ -6,11 +6,15 @@ import dev.tiller.bench.trace.FaultKind;
 import dev.tiller.bench.trace.TraceConstraint;
 import dev.tiller.bench.trace.TraceJob;
 import dev.tiller.core.model.JobType;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The capacity that each worker had free throughout an interval. Thread-safe. */
 final class FreeCapacity {
@@ -26,33 +30,51 @@ final class FreeCapacity {
       String distinctJobId) {}
 
   private final Map<Shape, Optional<WorkerRecord>> hostsByShape = new ConcurrentHashMap<>();
+
+  /** Of each set of workers that a search has exhausted, so that the next one is short. */
+  private final Map<BitSet, List<WorkerRecord>> emptiestByEligible = new ConcurrentHashMap<>();
+
   private final History history;
-  private final List<WorkerRecord> workers;
   private final List<List<Run>> runsByWorker;
-  private final List<Usage> peakUsages;
+  private final long fromUs;
+  private final long toUs;
+  private final int minPriority;
+
+  /** Computed on demand, since most searches end at one of the first workers. */
+  private final AtomicReferenceArray<@Nullable Usage> peakUsages;
+
   private final BitSet unavailableWorkers = new BitSet();
 
-  FreeCapacity(History history, List<List<Run>> allRunsByWorker, long fromUs, long toUs) {
+  FreeCapacity(History history, List<List<Run>> runsByWorker, long fromUs, long toUs) {
+    this(history, runsByWorker, fromUs, toUs, Integer.MIN_VALUE);
+  }
+
+  /** Counts the capacity of tasks below {@code minPriority} as free. */
+  FreeCapacity(
+      History history, List<List<Run>> runsByWorker, long fromUs, long toUs, int minPriority) {
     this.history = history;
-    workers = List.copyOf(history.workers);
-    runsByWorker =
-        allRunsByWorker.parallelStream()
-            .map(runs -> runs.stream().filter(run -> isReserved(run, fromUs, toUs)).toList())
-            .toList();
-    peakUsages = runsByWorker.parallelStream().map(runs -> findPeakUsage(runs, fromUs)).toList();
+    this.runsByWorker = runsByWorker;
+    this.fromUs = fromUs;
+    this.toUs = toUs;
+    this.minPriority = minPriority;
+    peakUsages = new AtomicReferenceArray<>(runsByWorker.size());
     history.faults.stream()
         .filter(fault -> fault.event.kind() != FaultKind.CORRUPT && fault.startUs <= toUs)
         .filter(fault ->
             fromUs - StopCauses.getAftermathUs(fault) <= fault.endUs
                 || fromUs - RESERVATION_MARGIN_US <= fault.firstRestartUs)
         .forEach(fault -> unavailableWorkers.or(fault.workers));
+    history.workers.stream()
+        .filter(worker -> worker.addedUs() > fromUs)
+        .forEach(worker -> unavailableWorkers.set(worker.index()));
   }
 
   /** Returns a worker on which the expectation's task would have fitted. */
   Optional<WorkerRecord> findHost(Expectation expectation) {
     TraceJob job = expectation.job;
     if (job.type() == JobType.SYSTEM) {
-      return Optional.of(workers.get(expectation.slot)).filter(worker -> canHost(worker, job));
+      return Optional.of(history.workers.get(expectation.slot))
+          .filter(worker -> canHost(worker, job));
     }
     var shape =
         new Shape(
@@ -61,21 +83,86 @@ final class FreeCapacity {
             job.datacenters(),
             job.constraints(),
             job.requiresDistinctHosts() ? job.id() : "");
-    return hostsByShape.computeIfAbsent(
-        shape,
-        _ ->
-            history.findEligibleWorkers(job).stream()
-                .mapToObj(workers::get)
-                .filter(worker -> canHost(worker, job))
-                .findFirst());
+    return hostsByShape.computeIfAbsent(shape, _ -> searchHost(job));
+  }
+
+  private Optional<WorkerRecord> searchHost(TraceJob job) {
+    BitSet eligible = history.findEligibleWorkers(job);
+    List<WorkerRecord> candidates = emptiestByEligible.get(eligible);
+    if (candidates != null && candidates.stream().noneMatch(worker -> hasCapacity(worker, job))) {
+      return Optional.empty();
+    }
+    Optional<WorkerRecord> host =
+        eligible.stream()
+            .mapToObj(history.workers::get)
+            .filter(worker -> canHost(worker, job))
+            .findFirst();
+    if (host.isEmpty()) {
+      emptiestByEligible.computeIfAbsent(eligible, this::listEmptiestWorkers);
+    }
+    return host;
+  }
+
+  /** Omits each worker for which another has at least as much free CPU and memory. */
+  private List<WorkerRecord> listEmptiestWorkers(BitSet eligible) {
+    List<WorkerRecord> emptiest = new ArrayList<>();
+    eligible.stream()
+        .filter(index -> !unavailableWorkers.get(index))
+        .mapToObj(history.workers::get)
+        .forEach(worker -> {
+          if (emptiest.stream().noneMatch(other -> hasAsMuchFree(other, worker))) {
+            emptiest.removeIf(other -> hasAsMuchFree(worker, other));
+            emptiest.add(worker);
+          }
+        });
+    return emptiest;
+  }
+
+  private boolean hasAsMuchFree(WorkerRecord worker, WorkerRecord other) {
+    Usage usage = getPeakUsage(worker);
+    Usage otherUsage = getPeakUsage(other);
+    return worker.group().cpu() - usage.cpu() >= other.group().cpu() - otherUsage.cpu()
+        && worker.group().memoryMb() - usage.memoryMb()
+            >= other.group().memoryMb() - otherUsage.memoryMb();
+  }
+
+  /** Whether the task would have fitted on the worker of its predecessor, once that had stopped. */
+  boolean fitsAsReplacement(Expectation expectation) {
+    Run old = expectation.predecessor;
+    if (old == null || !isReserved(old, fromUs, toUs)) {
+      return false;
+    }
+    WorkerRecord worker = old.task().worker;
+    List<Run> others =
+        listReservedRuns(worker).filter(run -> !run.task().equals(old.task())).toList();
+    return findPeakUsage(others, fromUs).addTasks(expectation.job, 1).fitsWorker(worker)
+        && !unavailableWorkers.get(worker.index())
+        && history.findEligibleWorkers(expectation.job).get(worker.index());
   }
 
   private boolean canHost(WorkerRecord worker, TraceJob job) {
-    return peakUsages.get(worker.index()).addTasks(job, 1).fitsWorker(worker)
+    return hasCapacity(worker, job)
         && !unavailableWorkers.get(worker.index())
         && !(job.requiresDistinctHosts()
-            && runsByWorker.get(worker.index()).stream()
-                .anyMatch(run -> run.task().jobId.equals(job.id())));
+            && listReservedRuns(worker).anyMatch(run -> run.task().jobId.equals(job.id())));
+  }
+
+  private boolean hasCapacity(WorkerRecord worker, TraceJob job) {
+    return getPeakUsage(worker).addTasks(job, 1).fitsWorker(worker);
+  }
+
+  private Usage getPeakUsage(WorkerRecord worker) {
+    Usage peak = peakUsages.get(worker.index());
+    if (peak == null) {
+      peak = findPeakUsage(listReservedRuns(worker).toList(), fromUs);
+      peakUsages.set(worker.index(), peak);
+    }
+    return peak;
+  }
+
+  private Stream<Run> listReservedRuns(WorkerRecord worker) {
+    return runsByWorker.get(worker.index()).stream()
+        .filter(run -> isReserved(run, fromUs, toUs) && run.cause().job.priority() >= minPriority);
   }
 
   private static Usage findPeakUsage(List<Run> runs, long fromUs) {

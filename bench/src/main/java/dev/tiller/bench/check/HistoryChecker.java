@@ -19,7 +19,10 @@ public final class HistoryChecker {
 
   /** The number of violations of each kind, and the first few of each. */
   public record Result(
-      Multiset<Violation.Kind> counts, List<Violation> examples, long preemptedCount) {}
+      Multiset<Violation.Kind> counts,
+      List<Violation> examples,
+      long preemptedCount,
+      BlockedSlots blockedSlots) {}
 
   private final Multiset<Violation.Kind> counts = EnumMultiset.create(Violation.Kind.class);
   private final List<Violation> examples = new ArrayList<>();
@@ -40,7 +43,11 @@ public final class HistoryChecker {
     jobs.forEach(new ExtraSlotCheck(history, stopCauses, checker::addViolation)::checkJob);
     new RequestCheck(history, checker::addViolation).checkAll();
     checker.checkServers(history);
-    return new Result(checker.counts, checker.examples, workerCheck.getPreemptedCount());
+    return new Result(
+        checker.counts,
+        checker.examples,
+        workerCheck.getPreemptedCount(),
+        workerCheck.blockedSlots);
   }
 
   private void checkServers(History history) {

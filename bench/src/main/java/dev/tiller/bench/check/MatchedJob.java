@@ -25,41 +25,70 @@ import org.jspecify.annotations.Nullable;
 public record MatchedJob(
     JobHistory job, List<Expectation> expectations, List<TaskRecord> unexpectedTasks) {
 
+  private static final Comparator<Expectation> BY_CHANGE =
+      Comparator.<Expectation>comparingLong(expectation -> expectation.change.scheduledUs)
+          .thenComparingInt(expectation -> expectation.change.line);
+
   /** Matches every job, and sorts each job's tasks by start time. */
   public static List<MatchedJob> matchAll(History history) {
+    Reservations.inferPlacements(history.jobs.values().stream().flatMap(job -> job.tasks.stream()));
     var completions = new Completions(history);
+    var survivors = new SurvivingTasks(history);
     return history.jobs.values().parallelStream()
-        .map(job -> matchJob(history, completions, job))
+        .map(job -> matchJob(history, completions, survivors, job))
         .toList();
   }
 
-  private static MatchedJob matchJob(History history, Completions completions, JobHistory job) {
-    List<JobHistory.State> states = job.listStates();
-    var extraSlots = new ExtraSlots(states);
-    List<Expectation> expectations = listExpectations(history, completions, states);
-    Map<Integer, List<Expectation>> bySlot = new HashMap<>();
-    for (Expectation expectation : expectations) {
-      bySlot.computeIfAbsent(expectation.slot, _ -> new ArrayList<>()).add(expectation);
-    }
+  private static MatchedJob matchJob(
+      History history, Completions completions, SurvivingTasks survivors, JobHistory job) {
     job.tasks.sort(
         Comparator.<TaskRecord>comparingLong(task -> task.startUs).thenComparingLong(t -> t.id));
+    List<JobHistory.State> states = job.listStates();
+    var extraSlots = new ExtraSlots(states, job.tasks);
+    var rollouts = new FailedRollouts(states, job.tasks);
+    Map<Integer, List<Expectation>> bySlot = new HashMap<>();
+    listExpectations(history, completions, states)
+        .forEach(expectation -> addToSlot(bySlot, expectation));
+    List<Expectation> extras = new ArrayList<>(0);
     List<TaskRecord> unexpectedTasks = new ArrayList<>(0);
     for (TaskRecord task : job.tasks) {
       List<Expectation> ofSlot = bySlot.getOrDefault(task.slot, List.of());
-      Expectation cause = extraSlots.findCause(task, ofSlot, history.clockErrorUs);
+      int sentCount = countSentUntil(ofSlot, task.startUs + history.clockErrorUs);
+      Expectation cause = rollouts.findSubstitute(task, ofSlot, sentCount, history.clockErrorUs);
       if (cause == null) {
-        cause = findCause(ofSlot, task, history.clockErrorUs);
+        cause = extraSlots.findCause(task, ofSlot, history.clockErrorUs);
+      }
+      if (cause == null) {
+        cause = findCause(ofSlot.subList(0, sentCount), task, history.clockErrorUs);
       } else if (cause.extra) {
-        expectations.add(cause);
+        extras.add(cause);
       }
       (cause == null ? unexpectedTasks : cause.tasks).add(task);
     }
-    bySlot.values().forEach(MatchedJob::inheritRunningTask);
+    extras.forEach(extra -> addToSlot(bySlot, extra));
+    List<Expectation> expectations = new ArrayList<>();
+    List<List<Expectation>> regularSlots = new ArrayList<>();
+    for (List<Expectation> ofSlot : bySlot.values()) {
+      ofSlot.sort(BY_CHANGE);
+      List<Expectation> merged = survivors.mergeExpectations(ofSlot);
+      expectations.addAll(merged);
+      merged.removeIf(expectation -> expectation.extra);
+      if (!merged.isEmpty()) {
+        regularSlots.add(merged);
+      }
+    }
+    expectations.sort(
+        Comparator.<Expectation, Boolean>comparing(expectation -> expectation.extra)
+            .thenComparing(BY_CHANGE));
     TraceJob finalJob = states.isEmpty() ? null : states.getLast().findActiveJob();
-    if (finalJob != null && finalJob.type() == JobType.SERVICE) {
-      deferStops(finalJob, bySlot.values());
+    if (finalJob != null && finalJob.type() != JobType.BATCH) {
+      deferStops(finalJob, rollouts.hasFailed(finalJob, History.NEVER), regularSlots);
     }
     return new MatchedJob(job, expectations, unexpectedTasks);
+  }
+
+  private static void addToSlot(Map<Integer, List<Expectation>> bySlot, Expectation expectation) {
+    bySlot.computeIfAbsent(expectation.slot, _ -> new ArrayList<>(2)).add(expectation);
   }
 
   private static List<Expectation> listExpectations(
@@ -117,10 +146,9 @@ public record MatchedJob(
    * stopped while that expectation was still valid, it may be a late task of the purged job.
    */
   private static @Nullable Expectation findCause(
-      List<Expectation> expectations, TaskRecord task, long clockErrorUs) {
+      List<Expectation> sentExpectations, TaskRecord task, long clockErrorUs) {
     Expectation latest = null;
-    int sentCount = countSentUntil(expectations, task.startUs + clockErrorUs);
-    for (Expectation candidate : expectations.subList(0, sentCount).reversed()) {
+    for (Expectation candidate : sentExpectations.reversed()) {
       if (candidate.job.revision() != task.revision || candidate.change.version > task.jobVersion) {
         continue;
       }
@@ -156,12 +184,15 @@ public record MatchedJob(
   }
 
   /**
-   * Empty slots use up a rollout's budget. A scale-down keeps one healthy task for each remaining
-   * slot whose task is starting, which at the end can only be one that keeps exiting.
+   * A failed rollout replaces no task, and empty slots use up a service's budget. A scale-down
+   * keeps one healthy task for each remaining slot whose task is starting, which at the end can
+   * only be one that keeps exiting.
    */
-  private static void deferStops(TraceJob job, Collection<List<Expectation>> slots) {
+  private static void deferStops(
+      TraceJob job, boolean rolloutFailed, Collection<List<Expectation>> slots) {
     List<Expectation> emptySlots =
         slots.stream()
+            .filter(_ -> job.type() == JobType.SERVICE)
             .filter(slot -> slot.stream().noneMatch(Expectation::hasRunningTask))
             .map(List::getLast)
             .filter(last -> !last.isSuperseded())
@@ -170,26 +201,12 @@ public record MatchedJob(
         emptySlots.stream()
             .filter(last -> !last.tasks.isEmpty() && last.tasks.getLast().hasExited())
             .count();
-    boolean rolloutWaits = job.maxParallel() > 0 && emptySlots.size() >= job.maxParallel();
+    boolean rolloutWaits =
+        rolloutFailed || (job.maxParallel() > 0 && emptySlots.size() >= job.maxParallel());
     for (List<Expectation> slot : slots) {
       if (slot.stream().anyMatch(Expectation::hasObsoleteTask)
           && (slot.getLast().isSuperseded() ? keptCount-- > 0 : rolloutWaits)) {
         slot.forEach(expectation -> expectation.deferred = true);
-      }
-    }
-  }
-
-  /** A controller may skip a state that was superseded before it acted, and keep the old task. */
-  private static void inheritRunningTask(List<Expectation> expectations) {
-    Expectation last = expectations.getLast();
-    if (last.isSuperseded() || !last.tasks.isEmpty()) {
-      return;
-    }
-    for (Expectation earlier : expectations) {
-      if (earlier.hasObsoleteTask() && last.job.keepsTasksOf(earlier.job)) {
-        last.tasks.add(earlier.tasks.removeLast());
-        last.inherited = true;
-        return;
       }
     }
   }

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Infers from the workers' records for how long the servers reserved each task's resources. Under
@@ -25,7 +26,7 @@ final class Reservations {
 
   /** Sets {@code placedUs} and {@code releasedUs}. Each worker's runs are in order of start. */
   static void inferIntervals(List<List<Run>> runsByWorker) {
-    inferPlacements(runsByWorker);
+    inferPlacements(runsByWorker.stream().flatMap(List::stream).map(Run::task));
     runsByWorker.parallelStream()
         .forEach(runs -> {
           inferReleases(runs);
@@ -54,9 +55,8 @@ final class Reservations {
   }
 
   /** Ids increase in the order of placement, so a task was placed before any later one started. */
-  private static void inferPlacements(List<List<Run>> runsByWorker) {
-    TaskRecord[] tasks =
-        runsByWorker.stream().flatMap(List::stream).map(Run::task).toArray(TaskRecord[]::new);
+  static void inferPlacements(Stream<TaskRecord> allTasks) {
+    TaskRecord[] tasks = allTasks.toArray(TaskRecord[]::new);
     Arrays.parallelSort(tasks, Comparator.comparingLong(task -> task.id));
     long earliestStartUs = History.NEVER;
     for (TaskRecord task : Arrays.asList(tasks).reversed()) {

@@ -1,18 +1,22 @@
 package dev.tiller.bench.check;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import dev.tiller.bench.history.History;
 import dev.tiller.bench.history.RequestRecord;
 import dev.tiller.bench.history.WorkerRecord;
 import dev.tiller.bench.trace.TraceJob;
 import dev.tiller.core.model.JobType;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 
@@ -27,12 +31,27 @@ final class StarvationCheck {
 
   private static final long SECOND_US = 1_000_000;
 
+  /** All of a job that decides whether its task can overtake another. */
+  private record Size(int cpu, int memoryMb, int priority) {
+    static Size of(TraceJob job) {
+      return new Size(job.cpu(), job.memoryMb(), job.priority());
+    }
+
+    boolean canOvertake(TraceJob waiting) {
+      return priority <= waiting.priority()
+          && cpu >= waiting.cpu()
+          && memoryMb >= waiting.memoryMb();
+    }
+  }
+
+  /** The placements of one size in one second, and their workers. */
+  private record Placements(Size size, List<Run> runs, BitSet workers) {}
+
   private final History history;
   private final StopCauses stopCauses;
   private final List<List<Run>> runsByWorker;
   private final Consumer<Violation> violations;
-  private final Map<Long, FreeCapacity> capacityByTime = new HashMap<>();
-  private final Map<Integer, List<Run>> placementsByMaxPriority = new HashMap<>();
+  private final Map<Long, FreeCapacity> capacityByTime = new ConcurrentHashMap<>();
 
   StarvationCheck(
       History history,
@@ -50,6 +69,7 @@ final class StarvationCheck {
     Map<RequestRecord, Expectation> longestByChange = new LinkedHashMap<>();
     for (Expectation waiting : expectations) {
       if (waiting.extra
+          || waiting.inherited
           || waiting.replacement
           || waiting.awaitsDependency()
           || findWaitEndUs(waiting) - 2 * StopCauses.REACTION_US < findWaitStartUs(waiting)) {
@@ -64,7 +84,13 @@ final class StarvationCheck {
             BinaryOperator.maxBy(Comparator.comparingLong(StarvationCheck::findWaitEndUs)));
       }
     }
-    longestByChange.values().forEach(this::checkTask);
+    if (!longestByChange.isEmpty()) {
+      NavigableMap<Long, List<Placements>> placementsBySecond = groupPlacements();
+      longestByChange.values().parallelStream()
+          .flatMap(waiting -> checkTask(waiting, placementsBySecond).stream())
+          .toList()
+          .forEach(violations);
+    }
   }
 
   /** A system task has only this worker, so it goes before every other task of its priority. */
@@ -75,38 +101,71 @@ final class StarvationCheck {
             isNewPlacement(run)
                 && couldServe(run, waiting)
                 && run.task().startUs - StopCauses.REACTION_US > waiting.change.ackUs)
-        .filter(
-            run -> !stopCauses.wasDraining(worker, run.task().startUs) && fitsNowhere(waiting, run))
+        .filter(run ->
+            !stopCauses.wasDraining(worker, run.task().startUs)
+                && fitsNowhere(waiting, getSecond(run)))
         .findFirst()
-        .ifPresent(run -> reportViolation(waiting, run));
+        .ifPresent(run -> violations.accept(createViolation(waiting, run)));
   }
 
-  private void checkTask(Expectation waiting) {
-    BitSet eligible = history.findEligibleWorkers(waiting.job);
-    Set<Long> seconds = new HashSet<>();
-    for (Run run :
-        placementsByMaxPriority.computeIfAbsent(waiting.job.priority(), this::listPlacements)) {
-      long second = run.task().startUs / SECOND_US;
-      if (run.cause().change.sendUs > findWaitStartUs(waiting)
-          && run.task().startUs - StopCauses.REACTION_US > findWaitStartUs(waiting)
-          && couldServe(run, waiting)
-          && eligible.get(run.task().worker.index())
-          && !seconds.contains(second)
-          && !hasTaskOfDistinctJob(waiting, run)
-          && fitsNowhere(waiting, run)
-          && seconds.add(second)
-          && seconds.size() == MIN_OVERTAKEN_SECONDS) {
-        reportViolation(waiting, run);
-        return;
-      }
+  private Optional<Violation> checkTask(
+      Expectation waiting, NavigableMap<Long, List<Placements>> placementsBySecond) {
+    long startUs = findWaitStartUs(waiting);
+    BitSet hosts = findPossibleHosts(waiting.job);
+    return placementsBySecond
+        .subMap(
+            (startUs + StopCauses.REACTION_US) / SECOND_US,
+            true,
+            findWaitEndUs(waiting) / SECOND_US,
+            true)
+        .entrySet()
+        .stream()
+        .flatMap(entry ->
+            entry.getValue().stream()
+                .filter(group ->
+                    group.size().canOvertake(waiting.job) && group.workers().intersects(hosts))
+                .takeWhile(_ -> fitsNowhere(waiting, entry.getKey()))
+                .flatMap(group -> group.runs().stream())
+                .filter(run ->
+                    run.cause().change.sendUs > startUs
+                        && run.task().startUs - StopCauses.REACTION_US > startUs
+                        && couldServe(run, waiting)
+                        && hosts.get(run.task().worker.index()))
+                .findFirst()
+                .stream())
+        .skip(MIN_OVERTAKEN_SECONDS - 1)
+        .findFirst()
+        .map(run -> createViolation(waiting, run));
+  }
+
+  private BitSet findPossibleHosts(TraceJob job) {
+    var hosts = (BitSet) history.findEligibleWorkers(job).clone();
+    if (job.requiresDistinctHosts()) {
+      history.getJob(job.id()).tasks.forEach(task -> hosts.clear(task.worker.index()));
     }
+    return hosts;
   }
 
-  private List<Run> listPlacements(int maxPriority) {
-    return runsByWorker.stream()
+  private NavigableMap<Long, List<Placements>> groupPlacements() {
+    NavigableMap<Long, List<Placements>> placementsBySecond = new TreeMap<>();
+    runsByWorker.stream()
         .flatMap(List::stream)
-        .filter(run -> run.cause().job.priority() <= maxPriority && isNewPlacement(run))
-        .toList();
+        .filter(StarvationCheck::isNewPlacement)
+        .collect(
+            groupingBy(StarvationCheck::getSecond, groupingBy(run -> Size.of(run.cause().job))))
+        .forEach((second, runsBySize) ->
+            runsBySize.forEach((size, runs) -> {
+              var workers = new BitSet();
+              runs.forEach(run -> workers.set(run.task().worker.index()));
+              placementsBySecond
+                  .computeIfAbsent(second, _ -> new ArrayList<>())
+                  .add(new Placements(size, runs, workers));
+            }));
+    return placementsBySecond;
+  }
+
+  private static long getSecond(Run run) {
+    return run.task().startUs / SECOND_US;
   }
 
   /** A replacement and a restart keep their slot's capacity. */
@@ -121,22 +180,14 @@ final class StarvationCheck {
    */
   private static boolean couldServe(Run run, Expectation waiting) {
     TraceJob job = run.cause().job;
-    return job.priority() <= waiting.job.priority()
-        && job.cpu() >= waiting.job.cpu()
-        && job.memoryMb() >= waiting.job.memoryMb()
+    return Size.of(job).canOvertake(waiting.job)
         && !job.id().equals(waiting.job.id())
         && run.task().startUs + StopCauses.REACTION_US < findWaitEndUs(waiting);
   }
 
-  private boolean hasTaskOfDistinctJob(Expectation waiting, Run run) {
-    return waiting.job.requiresDistinctHosts()
-        && runsByWorker.get(run.task().worker.index()).stream()
-            .anyMatch(other -> other.task().jobId.equals(waiting.job.id()));
-  }
-
   /** A task that fits somewhere waits for the leader's time, which priority does not decide. */
-  private boolean fitsNowhere(Expectation waiting, Run run) {
-    long timeUs = (run.task().startUs / SECOND_US + 1) * SECOND_US;
+  private boolean fitsNowhere(Expectation waiting, long second) {
+    long timeUs = (second + 1) * SECOND_US;
     return capacityByTime
         .computeIfAbsent(timeUs, _ -> new FreeCapacity(history, runsByWorker, timeUs, timeUs))
         .findHost(waiting)
@@ -151,9 +202,8 @@ final class StarvationCheck {
     return Math.min(waiting.getFirstStartUs(), waiting.supersededUs);
   }
 
-  private void reportViolation(Expectation waiting, Run run) {
-    violations.accept(
-        new Violation(
-            Violation.Kind.TASK_STARVED, "%s was overtaken by %s".formatted(waiting, run.task())));
+  private static Violation createViolation(Expectation waiting, Run run) {
+    return new Violation(
+        Violation.Kind.TASK_STARVED, "%s was overtaken by %s".formatted(waiting, run.task()));
   }
 }

@@ -40,6 +40,7 @@ final class WorkerCheck {
   private final Map<PreemptionWindow, List<Expectation>> preemptorsByWindow = new HashMap<>();
   private final SetMultimap<PreemptionWindow, Integer> victimWorkersByWindow =
       HashMultimap.create();
+  final BlockedSlots blockedSlots;
   private long preemptedCount;
 
   WorkerCheck(History history, StopCauses stopCauses, Consumer<Violation> violations) {
@@ -47,6 +48,7 @@ final class WorkerCheck {
     this.stopCauses = stopCauses;
     this.violations = violations;
     history.workers.forEach(_ -> runsByWorker.add(new ArrayList<>()));
+    blockedSlots = new BlockedSlots(history, runsByWorker);
   }
 
   void addJob(MatchedJob job) {
@@ -69,12 +71,26 @@ final class WorkerCheck {
       runs.forEach(this::checkStop);
     }
     checkMissingTasks();
+    expectations.parallelStream()
+        .filter(waiting -> waiting.isSuperseded() && waiting.tasks.isEmpty() && !waiting.blocked)
+        .forEach(waiting -> waiting.blocked = blockedSlots.wasAlwaysBlocked(waiting));
+    expectations.forEach(this::inheritPreemptedTask);
     new StarvationCheck(history, stopCauses, runsByWorker, violations)
         .checkExpectations(expectations);
   }
 
   long getPreemptedCount() {
     return preemptedCount;
+  }
+
+  /** A task that survived its removal and was later preempted ended no wait by its restart. */
+  private void inheritPreemptedTask(Expectation expectation) {
+    Run old = expectation.predecessor;
+    expectation.inherited |=
+        old != null
+            && !old.task().isRunning()
+            && SurvivingTasks.overlapsExpectation(old, expectation)
+            && wasPreempted(old);
   }
 
   private void checkCapacity(WorkerRecord worker, List<Run> runs) {
@@ -144,6 +160,10 @@ final class WorkerCheck {
   /** Counts only the tasks that it cannot preempt and that ran for a second around the stop. */
   private boolean fitsAfterPreemption(Expectation blocked, TaskRecord victim) {
     TraceJob job = blocked.job;
+    if (!history.findEligibleWorkers(job).get(victim.worker.index())
+        || (job.type() == JobType.SYSTEM && blocked.slot != victim.worker.index())) {
+      return false;
+    }
     Usage usage = Usage.NONE.addTasks(job, 1);
     for (Run run : runsByWorker.get(victim.worker.index())) {
       if (run.cause().job.priority() >= job.priority()
@@ -155,9 +175,7 @@ final class WorkerCheck {
         usage = usage.addTasks(run.cause().job, 1);
       }
     }
-    return usage.fitsWorker(victim.worker)
-        && history.findEligibleWorkers(job).get(victim.worker.index())
-        && (job.type() != JobType.SYSTEM || blocked.slot == victim.worker.index());
+    return usage.fitsWorker(victim.worker);
   }
 
   /** Returns the slots that waited in that second and fitted nowhere. */
@@ -176,7 +194,7 @@ final class WorkerCheck {
    */
   private void checkMissingTasks() {
     var capacity = new FreeCapacity(history, runsByWorker, History.NEVER, History.NEVER);
-    Map<Integer, FreeCapacity> capacityByPriority = new HashMap<>();
+
     int reportedCount = 0;
     for (Expectation expectation : expectations) {
       if (!expectation.lacksTask()) {
@@ -184,11 +202,7 @@ final class WorkerCheck {
       }
       Optional<WorkerRecord> host = capacity.findHost(expectation);
       if (host.isEmpty()) {
-        expectation.blocked =
-            capacityByPriority
-                .computeIfAbsent(expectation.job.priority(), this::findPreemptibleCapacity)
-                .findHost(expectation)
-                .isEmpty();
+        expectation.blocked = blockedSlots.isBlockedAtEnd(expectation);
       } else if (reportedCount++ < MAX_REPORTED_MISSING_COUNT) {
         violations.accept(
             new Violation(
@@ -196,15 +210,5 @@ final class WorkerCheck {
                 "%s has no task, but fits on worker=%s".formatted(expectation, host.get().name())));
       }
     }
-  }
-
-  /** Returns the final capacity without the tasks that one of {@code priority} may preempt. */
-  private FreeCapacity findPreemptibleCapacity(int priority) {
-    List<List<Run>> keptRuns =
-        runsByWorker.stream()
-            .map(runs ->
-                runs.stream().filter(run -> run.cause().job.priority() >= priority).toList())
-            .toList();
-    return new FreeCapacity(history, keptRuns, History.NEVER, History.NEVER);
   }
 }

@@ -24,10 +24,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs simulated workers for a replayer, and returns their events. It starts no processes. */
 public final class FleetService implements ControlServer.Handler {
-  /** A reconnecting worker has more than its two connections; the limit may be 20,000 files. */
+  /** A reconnecting worker has more than its three connections; the limit may be 20,000 files. */
   public static final int MAX_WORKER_COUNT = 5_000;
 
-  private static final int WORKERS_PER_THREAD = 1_000;
+  /** A saturated thread delays the grants of all its workers, as no real worker would. */
+  private static final int WORKERS_PER_THREAD = 500;
 
   private record Session(SimulatedFleet fleet, EventBuffer events, int serverCount) {}
 
@@ -90,7 +91,9 @@ public final class FleetService implements ControlServer.Handler {
                 1,
                 Runtime.getRuntime().availableProcessors()),
             reset.getUseStandby());
-    session = new Session(new SimulatedFleet(options), events, reset.getServersCount());
+    var fleet = new SimulatedFleet(options);
+    events.attachFleet(fleet);
+    session = new Session(fleet, events, reset.getServersCount());
   }
 
   private static void setFault(SimulatedFleet fleet, SetFault fault) {

@@ -39,12 +39,19 @@ public final class FaultRecord {
   /** How far the log had advanced when a killed server was restarted. */
   public volatile long entriesBehind;
 
+  public volatile long droppedPacketCount;
+
   public FaultRecord(int line, Fault event, int serverId, BitSet workers, long startUs) {
     this.line = line;
     this.event = event;
     this.serverId = serverId;
     this.workers = workers;
     this.startUs = startUs;
+  }
+
+  public String describeFault() {
+    return "%s %s%s"
+        .formatted(event.kind(), event.target(), serverId == 0 ? "" : " (server " + serverId + ")");
   }
 
   /** Whether {@code timeUs} is in the fault, or at most {@code marginUs} after its end. */

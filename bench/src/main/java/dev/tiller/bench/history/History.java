@@ -2,13 +2,16 @@ package dev.tiller.bench.history;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
 import dev.tiller.bench.trace.TraceEvent;
 import dev.tiller.bench.trace.TraceEvent.AddWorkers;
 import dev.tiller.bench.trace.TraceJob;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,7 +35,16 @@ public final class History {
   public final List<String> serverFailures = new CopyOnWriteArrayList<>();
 
   public final int voterCount;
+
+  /** The successive versions of each task's rendered file. */
+  public final Map<TaskRecord, List<FileVersion>> fileVersions = new HashMap<>();
+
   public volatile long measureStartUs = NEVER;
+
+  /** {@link #measureStartUs} on the replayer's wall clock. */
+  public volatile Instant measureStartTime = Instant.EPOCH;
+
+  public final List<ExternalFault> externalFaults = new ArrayList<>();
 
   /** When the last task event was fetched. */
   public long endUs = NEVER;
@@ -69,8 +81,18 @@ public final class History {
     return eligibleWorkers.findIndexes(job);
   }
 
+  /** {@code prefixes} is a comma-separated list. */
+  public BitSet selectWorkers(String prefixes) {
+    var selected = new BitSet();
+    Splitter.on(',')
+        .omitEmptyStrings()
+        .split(prefixes)
+        .forEach(prefix -> selected.or(selectByPrefix(prefix)));
+    return selected;
+  }
+
   /** Selects the workers that were added with {@code prefix}, or else by the start of the name. */
-  public BitSet selectWorkers(String prefix) {
+  private BitSet selectByPrefix(String prefix) {
     boolean exact = workers.stream().anyMatch(worker -> worker.group().prefix().equals(prefix));
     var selected = new BitSet();
     for (WorkerRecord worker : workers) {
@@ -94,5 +116,9 @@ public final class History {
     (event instanceof TraceEvent.Read ? job.reads : job.changes).add(request);
     requests.add(request);
     return request;
+  }
+
+  public long convertToUnixMs(long timeUs) {
+    return measureStartTime.toEpochMilli() + timeUs / 1_000 - measureStartUs / 1_000;
   }
 }

@@ -52,6 +52,9 @@ public final class RecordsWriter {
     json.writeNumberProperty("task_id", task.id);
     json.writeNumberProperty("revision", task.revision);
     json.writeStringProperty("worker", task.worker.name());
+    if (task.gatewayId != 0) {
+      json.writeNumberProperty("gateway", task.gatewayId);
+    }
     writeTime("start_us", task.startUs);
     writeTime("stop_us", task.stopUs);
     json.writeStringProperty(

@@ -23,6 +23,9 @@ public final class TaskRecord {
   /** The job's version when the task was placed. */
   public long jobVersion;
 
+  /** The server that the worker used as its primary gateway at the start; 0 if it had none. */
+  public int gatewayId;
+
   public long stopUs = History.NEVER;
   public StopReason reason = StopReason.NONE;
 

@@ -1,6 +1,7 @@
 package dev.tiller.bench.history;
 
 import dev.tiller.bench.trace.TraceEvent.AddWorkers;
+import dev.tiller.core.model.Capabilities;
 import dev.tiller.core.model.Variable;
 import dev.tiller.core.model.WorkerInfo;
 import java.util.TreeMap;
@@ -16,7 +17,8 @@ public record WorkerRecord(int index, String name, AddWorkers group, long addedU
             .setFirstPort(20_000)
             .setPortCount(10_000)
             .setCpuMillis(group.cpu())
-            .setMemoryMib(group.memoryMb());
+            .setMemoryMib(group.memoryMb())
+            .addAttributes(Capabilities.createAttribute(Capabilities.INPUTS));
     new TreeMap<>(group.meta())
         .forEach((key, value) ->
             info.addAttributes(Variable.newBuilder().setName("meta." + key).setValue(value)));

@@ -50,10 +50,12 @@ public final class BenchmarkRun implements AutoCloseable {
   }
 
   public Outcome replayTrace(Trace fullTrace) throws IOException, InterruptedException {
+    boolean skipsPacketLoss = !PrivateNetwork.isActive();
     Trace trace =
         new Trace(
             fullTrace.lines().stream()
                 .filter(line -> !(options.withoutServerFaults && isServerFault(line)))
+                .filter(line -> !(skipsPacketLoss && PrivateNetwork.isPacketLoss(line)))
                 .toList());
     checkArgument(
         options.clusterDirectory == null
@@ -79,6 +81,7 @@ public final class BenchmarkRun implements AutoCloseable {
         processes.requireNoCrash();
       }
       Measurements measurements = Concurrently.awaitResult(replay);
+      measurements.skippedFaultCount = fullTrace.lines().size() - trace.lines().size();
       if (options.recordsHops) {
         List<Integer> serverIds = testbed.observer().listServerIds();
         Concurrently.forEach(serverIds, requireNonNull(testbed.servers())::terminateServer);

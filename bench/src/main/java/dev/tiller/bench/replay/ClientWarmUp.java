@@ -7,6 +7,7 @@ import dev.tiller.client.TillerClient;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.model.JobDetail;
+import dev.tiller.core.model.Namespaces;
 
 /** Loads and compiles the replayer's own code, so that no measured request waits for that. */
 final class ClientWarmUp {
@@ -19,7 +20,11 @@ final class ClientWarmUp {
   static void warmUp(TillerClient client, Trace trace) {
     for (TraceEvent.Submit submit :
         trace.selectEvents(TraceEvent.Submit.class).limit(READ_COUNT).toList()) {
-      byte[] response = readJob(client, submit.jobId());
+      byte[] response =
+          readJob(
+              client,
+              trace.getConfiguration().resolveNamespace(submit.job().condition()),
+              submit.jobId());
       for (int i = 0; i < REPETITION_COUNT; i++) {
         Api.putJob(JobDefinitions.defineJob(submit.job()));
         Api.scaleJob(submit.jobId(), i);
@@ -29,13 +34,14 @@ final class ClientWarmUp {
         }
       }
     }
-    readJob(client, "absent-job");
+    readJob(client, Namespaces.DEFAULT, "absent-job");
     System.gc();
   }
 
-  private static byte[] readJob(TillerClient client, String name) {
+  private static byte[] readJob(TillerClient client, String namespace, String name) {
     try {
-      return ApiJson.MAPPER.writeValueAsBytes(client.execute(Api.getJob(name)));
+      return ApiJson.MAPPER.writeValueAsBytes(
+          client.execute(Api.getJob(name).withNamespace(namespace)));
     } catch (TillerException _) {
       return new byte[0];
     }

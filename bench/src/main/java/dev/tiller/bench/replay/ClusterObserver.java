@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
@@ -78,12 +79,16 @@ final class ClusterObserver implements AutoCloseable {
         .orElse(0);
   }
 
-  Map<String, ObservedJob> readJobs() throws IOException, InterruptedException {
+  Map<String, ObservedJob> readJobs(Set<String> namespaces)
+      throws IOException, InterruptedException {
     Map<String, ObservedJob> jobs = new ConcurrentHashMap<>();
-    List<JobSummary> summaries = client.listAll(Api.listJobs(null, null, null));
-    Concurrently.forEach(
-        Lists.partition(summaries, summaries.size() / MAX_CONCURRENT_READS + 1),
-        partition -> partition.forEach(summary -> readJob(summary.name(), jobs)));
+    for (String namespace : namespaces) {
+      List<JobSummary> summaries =
+          client.listAll(Api.listJobs(null, null, null).withNamespace(namespace));
+      Concurrently.forEach(
+          Lists.partition(summaries, summaries.size() / MAX_CONCURRENT_READS + 1),
+          partition -> partition.forEach(summary -> readJob(namespace, summary.name(), jobs)));
+    }
     return jobs;
   }
 
@@ -118,9 +123,11 @@ final class ClusterObserver implements AutoCloseable {
     clientsByServer.values().forEach(TillerClient::close);
   }
 
-  private void readJob(String name, Map<String, ObservedJob> jobs) {
+  private void readJob(String namespace, String name, Map<String, ObservedJob> jobs) {
     try {
-      jobs.put(name, JobDefinitions.observeJob(client.execute(Api.getJob(name))));
+      jobs.put(
+          name,
+          JobDefinitions.observeJob(client.execute(Api.getJob(name).withNamespace(namespace))));
     } catch (TillerException e) {
       // A finished job may have been collected since it was listed.
       if (e.getStatus() != HTTP_NOT_FOUND) {

@@ -10,7 +10,10 @@ import dev.tiller.bench.control.wire.TaskEvent;
 import dev.tiller.bench.control.wire.TaskEvents;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongPredicate;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +34,7 @@ final class FleetLink {
   /** Null if the process shares this host's clock. */
   private final @Nullable RemoteClock clock;
 
+  private final List<Exchange> firstPings = new ArrayList<>();
   private long nextBatchNumber;
 
   /** 0 before the first sample, which therefore takes the most pings. */
@@ -78,6 +82,7 @@ final class FleetLink {
 
   private void addFastestSample(RemoteClock clock) throws IOException {
     Exchange fastest = sendPing();
+    firstPings.add(fastest);
     for (int count = 1; count < MAX_PING_COUNT; count++) {
       if (count >= MIN_PING_COUNT && computeRoundTrip(fastest) <= 2 * minRoundTripNanos) {
         break;
@@ -90,6 +95,14 @@ final class FleetLink {
     }
     clock.addSample(
         fastest.sentNanos(), fastest.response().getClockNanos(), fastest.receivedNanos());
+  }
+
+  /** Returns the round trip of each sample's first ping that was sent at a selected time. */
+  synchronized List<Long> listRoundTripNanos(LongPredicate selectsNanos) {
+    return firstPings.stream()
+        .filter(ping -> selectsNanos.test(ping.sentNanos()))
+        .map(FleetLink::computeRoundTrip)
+        .toList();
   }
 
   synchronized long getClockErrorNanos() {

@@ -3,12 +3,15 @@ package dev.tiller.bench.replay;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
+import com.google.common.collect.Range;
+import com.google.common.math.Quantiles;
 import dev.tiller.bench.control.wire.AddWorkers;
 import dev.tiller.bench.control.wire.AwaitWorkers;
 import dev.tiller.bench.control.wire.ControlRequest;
 import dev.tiller.bench.control.wire.ResetFleet;
 import dev.tiller.bench.control.wire.SetFault;
 import dev.tiller.bench.control.wire.TaskEvent;
+import dev.tiller.bench.history.FileVersion;
 import dev.tiller.bench.history.History;
 import dev.tiller.bench.history.JobHistory;
 import dev.tiller.bench.history.TaskRecord;
@@ -18,6 +21,7 @@ import dev.tiller.core.model.Member;
 import dev.tiller.core.model.StopReason;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -117,6 +121,21 @@ final class Fleets implements AutoCloseable {
             links.stream().mapToLong(FleetLink::getClockErrorNanos).max().orElse(0), 1_000);
   }
 
+  /** Returns the median round trip to remote fleets in the interval, or NaN without any. */
+  double measureRoundTripMs(long fromUs, long toUs) {
+    Range<Long> interval = Range.closed(fromUs, toUs);
+    List<Long> roundTripsNanos =
+        links.stream()
+            .flatMap(link ->
+                link
+                    .listRoundTripNanos(nanos -> interval.contains(clock.convertToMicros(nanos)))
+                    .stream())
+            .toList();
+    return roundTripsNanos.isEmpty()
+        ? Double.NaN
+        : Quantiles.median().compute(roundTripsNanos) / 1e6;
+  }
+
   long getStartedCount() {
     return startedCount;
   }
@@ -190,6 +209,16 @@ final class Fleets implements AutoCloseable {
     var key = new TaskKey(event.getTaskId(), worker.index());
     long timeUs = clock.convertToMicros(nanos);
     lastEventUs = Math.max(lastEventUs, timeUs);
+    if (event.hasMaxRenderedTaskId()) {
+      TaskRecord task = runningTasks.get(key);
+      if (task != null) {
+        history
+            .fileVersions
+            .computeIfAbsent(task, _ -> new ArrayList<>(1))
+            .add(new FileVersion(timeUs, event.getMaxRenderedTaskId()));
+      }
+      return;
+    }
     if (event.getStopReason() == StopReason.NONE) {
       JobHistory job = history.getJob(event.getJobName());
       var task =
@@ -202,6 +231,7 @@ final class Fleets implements AutoCloseable {
               worker,
               timeUs);
       task.jobVersion = event.getJobVersion();
+      task.gatewayId = event.getGatewayId();
       job.tasks.add(task);
       runningTasks.put(key, task);
       startedCount++;

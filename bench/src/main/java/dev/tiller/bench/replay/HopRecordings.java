@@ -4,6 +4,7 @@ import static dev.tiller.cli.dev.LocalCluster.getProcessName;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tiller.bench.report.HopTimes;
+import dev.tiller.core.model.Namespaces;
 import dev.tiller.server.tracing.Hop;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -38,7 +39,7 @@ final class HopRecordings {
                 Hop.valueOf(event.getString("hop")),
                 serverId,
                 clock.convertToMicros(event.getLong("nanos")),
-                requireNonNullElse(event.getString("jobName"), ""),
+                Namespaces.getLocalName(requireNonNullElse(event.getString("jobName"), "")),
                 event.getLong("number"),
                 event.getLong("secondNumber"));
           }

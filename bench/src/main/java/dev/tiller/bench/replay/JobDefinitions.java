@@ -13,6 +13,7 @@ import dev.tiller.client.model.JobStatus;
 import dev.tiller.client.model.JobType;
 import dev.tiller.core.model.Constraint.Operator;
 import dev.tiller.worker.simulated.SimulatedRuntime;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
@@ -36,7 +37,7 @@ public final class JobDefinitions {
       env.put(SimulatedRuntime.RUN_MS, String.valueOf(job.runForMs()));
       env.put(SimulatedRuntime.EXIT_CODE, String.valueOf(job.exitCode()));
     }
-    List<JobDefinition.InlineFile> files = null;
+    List<JobDefinition.InlineFile> files = new ArrayList<>();
     if (job.specBytes() > 0) {
       var random =
           new SplittableRandom(
@@ -45,10 +46,16 @@ public final class JobDefinitions {
         env.put(
             "SETTING_" + index, generateText(random, job.specBytes() / 2 / PADDING_VARIABLE_COUNT));
       }
-      files =
-          List.of(
-              new JobDefinition.InlineFile(
-                  "settings.conf", generateText(random, job.specBytes() / 2), null));
+      files.add(
+          new JobDefinition.InlineFile(
+              "settings.conf", generateText(random, job.specBytes() / 2), null));
+    }
+    if (job.renders() != null) {
+      String template =
+          "{{#services.%1$s}}{{task_id}} {{address}}:{{ports.%2$s}} check\n{{/services.%1$s}}"
+              .formatted(job.renders(), TraceJob.RENDERED_PORT);
+      files.add(
+          new JobDefinition.InlineFile(TraceJob.RENDERED_FILE, null, null, template, "SIGHUP"));
     }
     JobType type = JobType.valueOf(job.type().name());
     return JobDefinition.builder(job.id())
@@ -56,7 +63,8 @@ public final class JobDefinitions {
         .count(type == JobType.SYSTEM ? null : job.count())
         .command(COMMAND)
         .env(env)
-        .files(files)
+        .files(files.isEmpty() ? null : files)
+        .secrets(job.secret() == null ? null : Map.of("PASSWORD", job.secret()))
         .resources(
             new JobDefinition.Resources(
                 job.cpu() + "m",
@@ -102,7 +110,7 @@ public final class JobDefinitions {
         status == JobStatus.STOPPING || status == JobStatus.STOPPED);
   }
 
-  private static String generateText(SplittableRandom random, int length) {
+  static String generateText(SplittableRandom random, int length) {
     var bytes = new byte[length * 3 / 4];
     random.nextBytes(bytes);
     return Base64.getEncoder().encodeToString(bytes);

@@ -22,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** The server processes of a run, by server id. */
 final class LocalServers {
@@ -32,13 +33,16 @@ final class LocalServers {
   private final ControlClient control;
   private final List<String> jvmFlags;
   private final long linkDelayNanos;
+  private final UnaryOperator<String> qualifyJobName;
 
   LocalServers(
       ClusterFiles files,
       ChildProcesses processes,
       ControlClient control,
       List<String> jvmFlags,
-      long linkDelayNanos) {
+      long linkDelayNanos,
+      UnaryOperator<String> qualifyJobName) {
+    this.qualifyJobName = qualifyJobName;
     this.linkDelayNanos = linkDelayNanos;
     this.files = files;
     this.processes = processes;
@@ -51,11 +55,12 @@ final class LocalServers {
     processes.startProcess(
         getProcessName(serverId),
         JavaCommand.of(
-            JvmProfile.SERVER,
-            BenchServerMain.class.getName(),
-            configFile,
-            Files.createDirectories(getMarkDirectory(serverId)).toString(),
-            String.valueOf(linkDelayNanos)),
+                JvmProfile.SERVER,
+                BenchServerMain.class.getName(),
+                configFile,
+                Files.createDirectories(getMarkDirectory(serverId)).toString(),
+                String.valueOf(linkDelayNanos))
+            .withCommandPrefix(PrivateNetwork.createServerPrefix(serverId)),
         jvmFlags);
   }
 
@@ -108,7 +113,9 @@ final class LocalServers {
                     .setEnabled(true)
                     .addAllWorkerNames(workerNames)
                     .setJobName(
-                        target.getScope() == FaultTarget.Scope.JOB ? target.getArgument() : "")));
+                        target.getScope() == FaultTarget.Scope.JOB
+                            ? qualifyJobName.apply(target.getArgument())
+                            : "")));
   }
 
   void disableHook(int serverId, FaultKind kind) throws IOException, InterruptedException {

@@ -1,7 +1,6 @@
 package dev.tiller.bench.replay;
 
 import static java.net.HttpURLConnection.HTTP_OK;
-import static java.util.Objects.requireNonNull;
 
 import dev.tiller.bench.history.History;
 import dev.tiller.bench.report.ReaderSample;
@@ -9,31 +8,26 @@ import dev.tiller.bench.trace.TraceEvent;
 import dev.tiller.bench.trace.TraceJob;
 import dev.tiller.client.Api;
 import dev.tiller.client.ClientConfig;
-import dev.tiller.client.json.ApiJson;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import javax.net.ssl.SSLContext;
 
 /**
  * Repeats expensive reads against each server. It uses plain HTTP requests, because the Java client
  * would hide a 429 and the time of the first byte.
  */
 final class ReaderLoops {
-  private static final List<String> LIST_PATHS = List.of("/v1/tasks", "/v1/jobs", "/v1/workers");
+  private static final List<String> LIST_PATHS =
+      List.of("/v1/tasks?namespace=*&", "/v1/jobs?namespace=*&", "/v1/workers?");
   private static final TraceJob PLANNED_JOB =
       TraceJob.builder("planned", 5, 8).count(100_000).build();
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
+
   private static final long RETRY_DELAY_US = 250_000;
   private static final long SCRAPE_INTERVAL_US = 1_000_000;
 
@@ -55,11 +49,7 @@ final class ReaderLoops {
         requests.add(createRequest(server, readers.kind(), index));
       }
     }
-    try (HttpClient client =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .sslContext(createSslContext())
-            .build()) {
+    try (HttpClient client = PlainHttp.createClient(config)) {
       Concurrently.forEach(
           requests,
           request -> runLoop(client, request, readers, startUs + readers.durationMs() * 1_000));
@@ -112,29 +102,15 @@ final class ReaderLoops {
   private HttpRequest createRequest(URI server, TraceEvent.ReaderKind kind, int loopIndex) {
     String target =
         switch (kind) {
-          case LIST ->
-              LIST_PATHS.get(loopIndex % LIST_PATHS.size()) + "?limit=" + Api.MAX_PAGE_SIZE;
-          case PLAN -> "/v1/jobs/" + PLANNED_JOB.id() + "/plan";
-          case DISCOVERY -> "/v1/discovery/prometheus";
+          case LIST -> LIST_PATHS.get(loopIndex % LIST_PATHS.size()) + "limit=" + Api.MAX_PAGE_SIZE;
+          case PLAN -> "/v1/jobs/" + PLANNED_JOB.id() + "/plan?namespace=" + config.namespace();
+          case DISCOVERY -> "/v1/discovery/prometheus?namespace=*";
           case METRICS -> "/metrics";
         };
-    var request =
-        HttpRequest.newBuilder(server.resolve(target))
-            .header("Authorization", "Bearer " + config.token())
-            .timeout(REQUEST_TIMEOUT);
+    var request = PlainHttp.createRequest(config, server.resolve(target));
     if (kind == TraceEvent.ReaderKind.PLAN) {
-      request.POST(
-          HttpRequest.BodyPublishers.ofByteArray(
-              ApiJson.MAPPER.writeValueAsBytes(JobDefinitions.defineJob(PLANNED_JOB))));
+      request.POST(PlainHttp.encodeBody(JobDefinitions.defineJob(PLANNED_JOB)));
     }
     return request.build();
-  }
-
-  private SSLContext createSslContext() throws IOException {
-    var builder =
-        SslContextBuilder.forClient()
-            .sslProvider(SslProvider.JDK)
-            .trustManager(requireNonNull(config.caFile()).toFile());
-    return ((JdkSslContext) builder.build()).context();
   }
 }

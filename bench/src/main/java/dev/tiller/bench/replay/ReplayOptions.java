@@ -47,7 +47,7 @@ public final class ReplayOptions {
   @Option(names = "--hops", description = "Report the time of each hop and hand-off of a start.")
   boolean recordsHops;
 
-  @Option(names = "--no-standby", description = "Give each worker one connection instead of two.")
+  @Option(names = "--no-standby", description = "Give each worker only one connection.")
   boolean withoutStandby;
 
   @Option(names = "--no-server-faults", description = "Skip the faults and snapshots of servers.")

@@ -5,8 +5,10 @@ import static java.util.stream.Collectors.toSet;
 import dev.tiller.bench.check.Expectation;
 import dev.tiller.bench.check.MatchedJob;
 import dev.tiller.bench.history.History;
+import dev.tiller.bench.history.JobHistory;
 import dev.tiller.bench.history.RequestRecord;
 import dev.tiller.bench.report.ClientCounts;
+import dev.tiller.bench.report.FloodCounts;
 import dev.tiller.bench.report.Measurements;
 import dev.tiller.bench.trace.Trace;
 import dev.tiller.bench.trace.TraceEvent;
@@ -16,6 +18,7 @@ import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Leases;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -63,7 +66,7 @@ final class Replayer implements AutoCloseable {
     int maxInFlight = trace.getConfiguration().maxInFlight();
     var mainSender =
         new RequestSender(
-            testbed.createSenderConfig(),
+            testbed.createSenderConfig(JobHistory.NO_CONDITION),
             Math.clamp(1 + perSecond / REQUESTS_PER_SECOND_PER_CLIENT, 1, MAX_CLIENT_COUNT),
             maxInFlight == 0 ? DEFAULT_MAX_IN_FLIGHT : maxInFlight,
             serialChanges,
@@ -72,10 +75,13 @@ final class Replayer implements AutoCloseable {
         new RequestRouter(
             trace,
             mainSender,
-            windowSize ->
+            (condition, windowSize) ->
                 new RequestSender(
-                    testbed.createSenderConfig(), 1, windowSize, serialChanges, clock));
-    reasons = new ReasonPoller(testbed.clientConfig(), clock);
+                    testbed.createSenderConfig(condition), 1, windowSize, serialChanges, clock));
+    reasons =
+        new ReasonPoller(
+            condition -> testbed.tenants().configureCondition(testbed.clientConfig(), condition),
+            clock);
     Set<String> systemJobIds =
         trace
             .selectEvents(TraceEvent.Submit.class)
@@ -135,7 +141,11 @@ final class Replayer implements AutoCloseable {
       workersJoining = addsWorkers;
       switch (line.event()) {
         case TraceEvent.AddWorkers group -> addWorkers(group);
-        case TraceEvent.JobEvent event -> submitRequest(line.index(), event, clock.readMicros());
+        case TraceEvent.JobEvent event -> {
+          submitRequest(line.index(), event, clock.readMicros());
+          // Setup has no schedule, so the main window limits its rate.
+          sender.awaitMainSubmissions();
+        }
         case TraceEvent.Fault _ -> {
           faults.startFaults(List.of(line));
           faults.awaitFaults();
@@ -143,6 +153,7 @@ final class Replayer implements AutoCloseable {
         case TraceEvent.Configure _,
             TraceEvent.Wait _,
             TraceEvent.AwaitReason _,
+            TraceEvent.Flood _,
             TraceEvent.Readers _ -> {}
       }
     }
@@ -158,11 +169,15 @@ final class Replayer implements AutoCloseable {
     long originUs = clock.readMicros() + 300_000;
     faults.scheduleFaults(measureLines, originUs);
     clock.sleepUntil(originUs);
+    history.measureStartTime = Instant.now();
     history.measureStartUs = originUs;
     sampler.start();
     logger.info("measuring from time_us={}", originUs);
     var readerLoops =
-        new ReaderLoops(testbed.clientConfig(), clock, measurements.readerSamples::add);
+        new ReaderLoops(
+            testbed.tenants().configureCondition(testbed.clientConfig(), Tenants.READERS),
+            clock,
+            measurements.readerSamples::add);
     List<FutureTask<?>> actions = new ArrayList<>();
     for (Trace.Line line : measureLines) {
       long scheduledUs = originUs + getOffsetUs(line);
@@ -175,15 +190,19 @@ final class Replayer implements AutoCloseable {
         case TraceEvent.AwaitReason await ->
             actions.add(
                 Concurrently.start(
-                    await.jobId(),
-                    jobId ->
-                        measurements.reasonSamples.add(reasons.awaitReason(jobId, scheduledUs))));
+                    history.getJob(await.jobId()).condition,
+                    condition ->
+                        measurements.reasonSamples.add(
+                            reasons.awaitReason(await.jobId(), condition, scheduledUs))));
+        case TraceEvent.Flood flood ->
+            actions.add(Concurrently.start(scheduledUs, createFloodLoops(flood)::runLoops));
         case TraceEvent.Readers readers ->
             actions.add(
                 Concurrently.start(readers, loops -> readerLoops.runLoops(loops, scheduledUs)));
         case TraceEvent.Configure _, TraceEvent.Wait _, TraceEvent.Fault _ -> {}
       }
     }
+    sender.awaitMainSubmissions();
     loadFinished = true;
     for (FutureTask<?> action : actions) {
       Concurrently.awaitResult(action);
@@ -192,10 +211,20 @@ final class Replayer implements AutoCloseable {
     faults.awaitFaults();
     awaitSettled(true);
     measurements.elapsedUs = clock.readMicros() - originUs;
+    measurements.roundTripMs = fleets.measureRoundTripMs(originUs, originUs + measurements.traceUs);
   }
 
-  private void submitRequest(int lineIndex, TraceEvent.JobEvent event, long scheduledUs)
-      throws InterruptedException {
+  private FloodLoops createFloodLoops(TraceEvent.Flood flood) {
+    var counts = new FloodCounts(flood);
+    measurements.floodCounts.add(counts);
+    return new FloodLoops(
+        testbed.tenants().configureNamespace(testbed.clientConfig(), Tenants.FLOOD),
+        flood,
+        counts,
+        clock);
+  }
+
+  private void submitRequest(int lineIndex, TraceEvent.JobEvent event, long scheduledUs) {
     RequestRecord request = history.addRequest(lineIndex, event, scheduledUs);
     sender.submitRequest(request, history.getJob(event.jobId()).condition);
   }
@@ -248,7 +277,7 @@ final class Replayer implements AutoCloseable {
 
   private void recordFinalState() throws IOException, InterruptedException {
     try {
-      history.finalJobs = testbed.observer().readJobs();
+      history.finalJobs = testbed.observer().readJobs(testbed.tenants().getJobNamespaces());
     } catch (TillerException | IOException e) {
       logger.error("cannot read the jobs: {}", e.getMessage());
     }

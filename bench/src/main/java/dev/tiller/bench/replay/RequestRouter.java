@@ -1,5 +1,6 @@
 package dev.tiller.bench.replay;
 
+import dev.tiller.bench.history.JobHistory;
 import dev.tiller.bench.history.RequestRecord;
 import dev.tiller.bench.report.ClientCounts;
 import dev.tiller.bench.trace.Trace;
@@ -8,78 +9,100 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.IntFunction;
+import java.util.concurrent.Future;
+import java.util.function.BiFunction;
 
 /**
- * Gives each condition a client and a window of its own, as another user would have. Its requests
- * therefore delay no others within the replayer. Confined to the replaying thread.
+ * Gives each condition a client and a window of its own, as another user would have. A full window
+ * delays no other sender. Confined to the replaying thread.
  */
 final class RequestRouter implements AutoCloseable {
-  private record ConditionSender(RequestSender sender, ExecutorService executor) {}
+  /** Submits requests in order, on a thread that may block on the sender's window. */
+  private static final class SendQueue {
+    final RequestSender sender;
+    final ExecutorService executor;
+    Future<?> lastSubmission = CompletableFuture.completedFuture(true);
+
+    SendQueue(RequestSender sender, String threadName) {
+      this.sender = sender;
+      executor =
+          Executors.newSingleThreadExecutor(
+              Thread.ofPlatform().daemon().name(threadName).factory());
+    }
+
+    void addRequest(RequestRecord request) {
+      lastSubmission =
+          executor.submit(() -> {
+            sender.submitRequest(request);
+            return request;
+          });
+    }
+  }
 
   private static final int CONDITION_MAX_IN_FLIGHT = 512;
 
-  private final RequestSender mainSender;
-  private final Map<String, ConditionSender> sendersByCondition = new HashMap<>();
+  private final SendQueue mainQueue;
+  private final Map<String, SendQueue> queuesByCondition = new HashMap<>();
 
-  RequestRouter(Trace trace, RequestSender mainSender, IntFunction<RequestSender> createSender) {
-    this.mainSender = mainSender;
+  RequestRouter(
+      Trace trace,
+      RequestSender mainSender,
+      BiFunction<String, Integer, RequestSender> createSender) {
+    mainQueue = new SendQueue(mainSender, "main-sender");
+    queuesByCondition.put(JobHistory.NO_CONDITION, mainQueue);
     trace
         .selectEvents(TraceEvent.Submit.class)
         .map(submit -> submit.job().condition())
         .filter(Objects::nonNull)
-        .distinct()
         .forEach(condition ->
-            sendersByCondition.put(
+            queuesByCondition.computeIfAbsent(
                 condition,
-                new ConditionSender(
-                    createSender.apply(CONDITION_MAX_IN_FLIGHT),
-                    Executors.newSingleThreadExecutor(
-                        Thread.ofPlatform().daemon().name(condition).factory()))));
+                name -> new SendQueue(createSender.apply(name, CONDITION_MAX_IN_FLIGHT), name)));
   }
 
-  void submitRequest(RequestRecord request, String condition) throws InterruptedException {
-    ConditionSender own = sendersByCondition.get(condition);
-    if (own == null) {
-      mainSender.submitRequest(request);
+  /** Never blocks. */
+  void submitRequest(RequestRecord request, String condition) {
+    SendQueue queue = queuesByCondition.getOrDefault(condition, mainQueue);
+    // Bypassing an empty queue keeps a thread's wake-up out of the main latencies.
+    if (queue.equals(mainQueue)
+        && queue.lastSubmission.isDone()
+        && queue.sender.trySubmitRequest(request)) {
       return;
     }
-    var _ =
-        own.executor()
-            .submit(() -> {
-              own.sender().submitRequest(request);
-              return request;
-            });
+    queue.addRequest(request);
+  }
+
+  /** Waits until no request of a job without a condition waits for the window. */
+  void awaitMainSubmissions() throws IOException, InterruptedException {
+    Concurrently.awaitResult(mainQueue.lastSubmission);
   }
 
   void awaitResponses() throws IOException, InterruptedException {
-    mainSender.awaitResponses();
-    for (ConditionSender own : sendersByCondition.values()) {
-      Concurrently.awaitResult(own.executor().submit(() -> {}));
-      own.sender().awaitResponses();
+    for (SendQueue queue : queuesByCondition.values()) {
+      Concurrently.awaitResult(queue.lastSubmission);
+      queue.sender.awaitResponses();
     }
   }
 
   long getAcknowledgedCount() {
-    return mainSender.getAcknowledgedCount()
-        + sendersByCondition.values().stream()
-            .mapToLong(own -> own.sender().getAcknowledgedCount())
-            .sum();
+    return queuesByCondition.values().stream()
+        .mapToLong(queue -> queue.sender.getAcknowledgedCount())
+        .sum();
   }
 
   /** Returns the counts of the jobs that belong to no condition. */
   ClientCounts readCounts() {
-    return mainSender.readCounts();
+    return mainQueue.sender.readCounts();
   }
 
   @Override
   public void close() {
-    mainSender.close();
-    for (ConditionSender own : sendersByCondition.values()) {
-      own.sender().close();
-      own.executor().shutdownNow();
+    for (SendQueue queue : queuesByCondition.values()) {
+      queue.sender.close();
+      queue.executor.shutdownNow();
     }
   }
 }

@@ -83,7 +83,22 @@ final class RequestSender implements AutoCloseable {
 
   /** Blocks while the window is full. Latency counts from the scheduled time regardless. */
   void submitRequest(RequestRecord request) throws InterruptedException {
-    if (acquirePermits(1) && (!isSerialChange(request) || tryBeginChange(request))) {
+    if (acquirePermits(1)) {
+      beginRequest(request);
+    }
+  }
+
+  /** Returns false, and sends nothing, if the window is full or the requests are abandoned. */
+  boolean trySubmitRequest(RequestRecord request) {
+    if (abandoned || !window.tryAcquire()) {
+      return false;
+    }
+    beginRequest(request);
+    return true;
+  }
+
+  private void beginRequest(RequestRecord request) {
+    if (!isSerialChange(request) || tryBeginChange(request)) {
       sendRequest(request);
     }
   }

@@ -2,6 +2,7 @@ package dev.tiller.bench.replay;
 
 import dev.tiller.bench.report.Measurements;
 import dev.tiller.client.model.ClusterStatus;
+import dev.tiller.client.model.Failover;
 import dev.tiller.client.model.ServerStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -47,13 +48,13 @@ final class RunSampler implements AutoCloseable {
     this.monitor = monitor;
     this.measurements = measurements;
     this.unfaultedServerIds = unfaultedServerIds;
-    samplePlans();
+    sampleStatus();
     firstSnapshotCounts = probeServers(RunSampler::readSnapshotCount);
   }
 
   void start() {
     var _ = executor.scheduleAtFixedRate(this::sampleProcesses, 0, 1, TimeUnit.SECONDS);
-    var _ = executor.scheduleWithFixedDelay(this::samplePlans, 1, 1, TimeUnit.SECONDS);
+    var _ = executor.scheduleWithFixedDelay(this::sampleStatus, 1, 1, TimeUnit.SECONDS);
     if (measurements.traceUs >= MIN_GROWTH_RUN_US) {
       var _ =
           executor.scheduleAtFixedRate(
@@ -69,7 +70,7 @@ final class RunSampler implements AutoCloseable {
   void finishSampling() throws IOException, InterruptedException {
     executor.close();
     sampleProcesses();
-    samplePlans();
+    sampleStatus();
     probeServers(RunSampler::readSnapshotCount)
         .forEach((serverId, count) -> {
           if (count > firstSnapshotCounts.getOrDefault(serverId, 0L)) {
@@ -90,8 +91,8 @@ final class RunSampler implements AutoCloseable {
     measurements.processSamples.add(monitor.sampleProcesses());
   }
 
-  /** A server's count starts again at 0 when it restarts. */
-  private void samplePlans() {
+  /** A server's plan count starts again at 0 when it restarts. */
+  private void sampleStatus() {
     ClusterStatus status = testbed.observer().readStatus().orElse(null);
     if (status == null) {
       return;
@@ -99,6 +100,10 @@ final class RunSampler implements AutoCloseable {
     firstTerm = Math.min(firstTerm, status.term());
     measurements.electionCount = Math.max(measurements.electionCount, status.term() - firstTerm);
     for (ServerStatus server : status.servers()) {
+      Failover failover = server.lastFailover();
+      if (failover != null && failover.term() > firstTerm) {
+        measurements.failovers.put(failover.term(), server.id(), failover);
+      }
       if (server.reachable()) {
         long count = server.planCount();
         Long last = lastPlanCounts.put(server.id(), count);

@@ -65,7 +65,7 @@ final class ServerFaults {
           RECOVERY_TIMEOUT);
     }
     fault.endUs = clock.readMicros();
-    revertFault(fault.serverId, fault.event.kind());
+    revertFault(fault);
   }
 
   void awaitRecovery(FaultRecord fault) throws InterruptedException {
@@ -121,6 +121,7 @@ final class ServerFaults {
       case KILL -> servers.killServer(serverId);
       case TERMINATE -> servers.terminateServer(serverId);
       case PAUSE -> servers.pauseServer(serverId);
+      case PACKET_LOSS -> PrivateNetwork.beginLoss(serverId);
       case POWER_LOSS -> {
         servers.killServer(serverId);
         DiskDamage.deleteDirectory(servers.getMarkDirectory(serverId));
@@ -151,9 +152,13 @@ final class ServerFaults {
     }
   }
 
-  private void revertFault(int serverId, FaultKind kind) throws IOException, InterruptedException {
+  private void revertFault(FaultRecord fault) throws IOException, InterruptedException {
+    int serverId = fault.serverId;
+    FaultKind kind = fault.event.kind();
     if (kind.endsProcess()) {
       servers.startServer(serverId);
+    } else if (kind == FaultKind.PACKET_LOSS) {
+      fault.droppedPacketCount = PrivateNetwork.endLoss(serverId);
     } else if (kind == FaultKind.PAUSE) {
       servers.resumeServer(serverId);
     } else {

@@ -6,12 +6,12 @@ import static dev.tiller.cli.support.ServerPorts.PORTS_PER_SERVER;
 
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
+import com.sun.management.OperatingSystemMXBean;
 import dev.tiller.bench.control.ControlClient;
 import dev.tiller.bench.fleet.FleetService;
 import dev.tiller.bench.history.History;
 import dev.tiller.bench.trace.Trace;
 import dev.tiller.bench.trace.TraceEvent;
-import dev.tiller.cli.dev.FreePorts;
 import dev.tiller.cli.dev.JavaCommand;
 import dev.tiller.cli.dev.JvmProfile;
 import dev.tiller.cli.dev.ServerCache;
@@ -20,11 +20,13 @@ import dev.tiller.client.ClientConfig;
 import dev.tiller.client.model.ClusterStatus;
 import dev.tiller.core.model.Leases;
 import dev.tiller.core.model.Member;
+import dev.tiller.protocol.transport.FreePorts;
 import dev.tiller.protocol.transport.ServerAddresses;
 import dev.tiller.server.admin.ClusterFiles;
 import dev.tiller.server.admin.ClusterInitializer;
 import dev.tiller.server.config.ServerConfig;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -47,6 +49,7 @@ record Testbed(
     ClientConfig clientConfig,
     Map<Integer, ClientLink> clientLinks,
     ClusterObserver observer,
+    Tenants tenants,
     Fleets fleets,
     @Nullable LocalServers servers) {
   private static final int VOTER_COUNT = 5;
@@ -54,6 +57,7 @@ record Testbed(
   /** `tiller train` is a step of every installation, but would take longer than a small run. */
   private static final int MIN_WORKER_COUNT_FOR_TRAINING = 1_000;
 
+  private static final int MIN_PRETOUCHED_HEAP_MIB = 2048;
   private static final String FLEET_MAIN_CLASS = "dev.tiller.bench.BenchMain";
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
 
@@ -87,6 +91,9 @@ record Testbed(
     var control = new ControlClient(files.readCertificateAuthority());
     closer.register(control::close);
     List<String> serverJvmFlags = new ArrayList<>(options.serverJvmFlags);
+    if (trace.getConfiguration().serverHeapMb() > 0) {
+      serverJvmFlags.addFirst("-Xmx%dm".formatted(trace.getConfiguration().serverHeapMb()));
+    }
     if (options.recordsHops) {
       checkArgument(!external, "--hops needs local servers, and so does not work with --cluster");
       serverJvmFlags.add(HopRecordings.createJvmFlag(directory));
@@ -94,7 +101,8 @@ record Testbed(
     LocalServers servers =
         external
             ? null
-            : new LocalServers(files, processes, control, serverJvmFlags, linkDelayNanos);
+            : new LocalServers(
+                files, processes, control, serverJvmFlags, linkDelayNanos, trace::qualifyJobName);
     int workerCount =
         trace
             .selectEvents(TraceEvent.AddWorkers.class)
@@ -123,7 +131,7 @@ record Testbed(
     var observer = new ClusterObserver(clientConfig, members, clock);
     closer.register(observer::close);
     awaitEmptyCluster(observer, clock);
-
+    var tenants = new Tenants(trace, observer.getClient());
     var history = new History((int) members.stream().filter(Member::getVoter).count());
     boolean remote = !options.fleetAddresses.isEmpty();
     var fleets =
@@ -147,18 +155,20 @@ record Testbed(
                 new ClientLink(URI.create(ServerAddresses.formatHttpUrl(member)), linkDelayNanos)));
       }
     }
-    return new Testbed(history, clientConfig, clientLinks, observer, fleets, servers);
+    return new Testbed(history, clientConfig, clientLinks, observer, tenants, fleets, servers);
   }
 
-  /** Returns the configuration of the clients that send the trace's requests. */
-  ClientConfig createSenderConfig() {
-    return clientLinks.isEmpty()
-        ? clientConfig
-        : new ClientConfig(
-            clientLinks.values().stream().map(ClientLink::getAddress).toList(),
-            clientConfig.token(),
-            clientConfig.caFile(),
-            clientConfig.timeout());
+  /** Returns the configuration of the clients that send the requests of {@code condition}. */
+  ClientConfig createSenderConfig(String condition) {
+    return tenants.configureCondition(
+        clientLinks.isEmpty()
+            ? clientConfig
+            : new ClientConfig(
+                clientLinks.values().stream().map(ClientLink::getAddress).toList(),
+                clientConfig.token(),
+                clientConfig.caFile(),
+                clientConfig.timeout()),
+        condition);
   }
 
   private static List<Member> listLocalMembers(int serverCount, int requestedPort)
@@ -175,6 +185,22 @@ record Testbed(
         .toList();
   }
 
+  /**
+   * A worker with large specs keeps 0.6 MiB. In a smaller heap the collector takes cores from the
+   * servers, and in an untouched one the workers' threads wait for page faults.
+   */
+  private static List<String> createHeapFlags(int workerCount, int fleetCount) {
+    long memoryMib =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+    long heapMib = Math.min(workerCount * 5L / 4, memoryMib / 4) / fleetCount;
+    return heapMib < MIN_PRETOUCHED_HEAP_MIB
+        ? List.of()
+        : List.of(
+            "-Xms%dm".formatted(heapMib),
+            "-XX:SoftMaxHeapSize=%dm".formatted(heapMib),
+            "-XX:+AlwaysPreTouch");
+  }
+
   private static List<HostAndPort> startLocalFleets(
       int workerCount, ClusterFiles files, ChildProcesses processes, List<String> jvmFlags)
       throws IOException, InterruptedException {
@@ -187,8 +213,10 @@ record Testbed(
             "--cluster=" + files.directory(),
             "--port=0",
             "--port-file");
+    List<String> flags = new ArrayList<>(createHeapFlags(workerCount, fleetCount));
+    flags.addAll(jvmFlags);
     for (int number = 1; number <= fleetCount; number++) {
-      processes.startProcess("fleet-" + number, command, jvmFlags);
+      processes.startProcess("fleet-" + number, command, flags);
     }
     List<HostAndPort> addresses = new ArrayList<>();
     for (int number = 1; number <= fleetCount; number++) {

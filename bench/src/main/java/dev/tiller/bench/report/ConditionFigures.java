@@ -5,6 +5,7 @@ import static dev.tiller.bench.report.Figures.putSummary;
 import static dev.tiller.bench.trace.TraceEvent.Phase.MEASURE;
 import static java.util.stream.Collectors.toSet;
 
+import dev.tiller.bench.check.BlockedSlots;
 import dev.tiller.bench.check.MatchedJob;
 import dev.tiller.bench.history.History;
 import dev.tiller.bench.history.RequestRecord;
@@ -30,7 +31,8 @@ final class ConditionFigures {
     starts = new StartAccounting(history, jobs);
   }
 
-  void addFigures(ObjectNode figures, Collection<ReasonSample> reasonSamples) {
+  void addFigures(
+      ObjectNode figures, Collection<ReasonSample> reasonSamples, BlockedSlots blockedSlots) {
     List<RequestRecord> changes =
         jobs.stream()
             .flatMap(job -> job.job().changes.stream())
@@ -47,6 +49,10 @@ final class ConditionFigures {
         "placements_per_s",
         computeRate(starts.placementCount, firstUs, starts.lastStartUs));
     putSamples(figures, "start_ms", starts.latencies);
+    starts.slowest.describeSamples(blockedSlots).stream()
+        .findFirst()
+        .ifPresent(slowest -> figures.set("slowest_start", slowest));
+    putSamples(figures, "file_age_ms", FileAges.measureAges(history, jobs));
     figures.put("blocked", starts.blockedCount);
     figures.put("never_started", starts.neverStartedCount);
     figures.put("refused_requests", changes.stream().filter(RequestRecord::isRefused).count());

@@ -5,12 +5,14 @@ import static dev.tiller.bench.trace.TraceEvent.Phase.MEASURE;
 import static java.util.stream.Collectors.groupingBy;
 
 import com.google.common.collect.Range;
+import dev.tiller.bench.check.BlockedSlots;
 import dev.tiller.bench.check.Expectation;
 import dev.tiller.bench.check.MatchedJob;
 import dev.tiller.bench.check.Outages;
 import dev.tiller.bench.history.FaultRecord;
 import dev.tiller.bench.history.History;
 import dev.tiller.bench.history.TaskRecord;
+import dev.tiller.bench.scenario.Targets;
 import dev.tiller.bench.trace.FaultKind;
 import java.util.BitSet;
 import java.util.List;
@@ -30,9 +32,11 @@ final class FaultFigures {
   private static final int SLOW_SERVER_SECONDS = 2;
 
   private final History history;
+  private final BlockedSlots blockedSlots;
   private final List<MatchedJob> jobs;
 
-  FaultFigures(History history, List<MatchedJob> jobs) {
+  FaultFigures(History history, List<MatchedJob> jobs, BlockedSlots blockedSlots) {
+    this.blockedSlots = blockedSlots;
     this.history = history;
     this.jobs = jobs;
   }
@@ -61,15 +65,15 @@ final class FaultFigures {
     putMax(
         result,
         "worker_loss_recovery_ms",
-        history.faults.stream()
-            .filter(fault -> !fault.workers.isEmpty() && fault.event.kind().disablesNode())
-            .flatMapToLong(this::listReplacementTimes));
+        listWorkerLosses().flatMapToLong(fault -> listReplacementTimes(fault, _ -> true)));
+    putMax(
+        result,
+        "fitting_recovery_ms",
+        listWorkerLosses().flatMapToLong(this::listFittingReplacementTimes));
     putMax(
         result,
         "full_count_recovery_ms",
-        history.faults.stream()
-            .filter(fault -> !fault.workers.isEmpty() && fault.event.kind().disablesNode())
-            .flatMapToLong(this::listFullCountTimes));
+        listWorkerLosses().flatMapToLong(this::listFullCountTimes));
     putMax(
         result,
         "quorum_loss_recovery_ms",
@@ -83,6 +87,11 @@ final class FaultFigures {
         "longest_outage_ms",
         Outages.findPossible(history).asRanges().stream()
             .mapToLong(outage -> computeDuration(outage.upperEndpoint(), outage.lowerEndpoint())));
+    history.faults.stream()
+        .filter(fault -> fault.event.kind() == FaultKind.PACKET_LOSS)
+        .mapToLong(fault -> fault.droppedPacketCount)
+        .reduce(Long::sum)
+        .ifPresent(count -> result.put("dropped_packets", count));
     addDrainFigures(result);
     history.faults.stream()
         .filter(fault -> fault.event.minEntriesBehind() > 0)
@@ -139,10 +148,30 @@ final class FaultFigures {
         .mapToLong(fault -> computeDuration(fault.recoveredUs, fault.endUs));
   }
 
+  private Stream<FaultRecord> listWorkerLosses() {
+    return history.faults.stream()
+        .filter(fault -> !fault.workers.isEmpty() && fault.event.kind().disablesNode());
+  }
+
+  /** Omits the slots that were empty and fitted nowhere, even by preemption, when they were due. */
+  private LongStream listFittingReplacementTimes(FaultRecord fault) {
+    long dueUs = fault.startUs + Targets.WORKER_LOSS_RECOVERY_MS * 1_000L;
+    return listReplacementTimes(
+        fault,
+        expectation ->
+            expectation.tasks.stream()
+                    .anyMatch(task -> task.startUs <= dueUs && task.stopUs > dueUs)
+                || !blockedSlots.fitsNowhere(expectation, dueUs));
+  }
+
   /** From the fault until each task that it stopped ran again. */
-  private LongStream listReplacementTimes(FaultRecord fault) {
+  private LongStream listReplacementTimes(FaultRecord fault, Predicate<Expectation> filter) {
     return listExpectations()
-        .filter(expectation -> expectation.job.surgeAfterMs() == 0)
+        .filter(expectation ->
+            expectation.job.surgeAfterMs() == 0
+                && expectation.tasks.stream()
+                    .anyMatch(task -> fault.workers.get(task.worker.index())))
+        .filter(filter)
         .flatMapToLong(expectation ->
             listRestarts(
                 expectation,

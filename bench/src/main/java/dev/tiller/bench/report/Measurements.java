@@ -1,5 +1,8 @@
 package dev.tiller.bench.report;
 
+import com.google.common.collect.Table;
+import com.google.common.collect.TreeBasedTable;
+import dev.tiller.client.model.Failover;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,12 +21,20 @@ public final class Measurements {
   public final List<Long> diskBytes = new ArrayList<>();
 
   public final Map<Integer, Long> plansByServer = new TreeMap<>();
+
+  /** By term, and by the id of the server that measured. */
+  public final Table<Long, Integer, Failover> failovers = TreeBasedTable.create();
+
   public final Queue<ReasonSample> reasonSamples = new ConcurrentLinkedQueue<>();
   public final Queue<ReaderSample> readerSamples = new ConcurrentLinkedQueue<>();
+  public final List<FloodCounts> floodCounts = new ArrayList<>();
   public ClientCounts clientCounts = new ClientCounts(0, 0, 0, 0, 0);
 
   /** Null unless the servers recorded their hops. */
   public @Nullable HopTimes hopTimes;
+
+  /** Between the replayer and remote fleets under load; NaN if all fleets are local. */
+  public double roundTripMs = Double.NaN;
 
   public long setupUs;
 
@@ -34,6 +45,9 @@ public final class Measurements {
 
   /** The increase of the term. */
   public long electionCount;
+
+  /** The faults of the trace that were not injected. */
+  public int skippedFaultCount;
 
   public int snapshottedServerCount;
   public long snapshotMillis;

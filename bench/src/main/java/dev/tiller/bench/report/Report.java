@@ -8,11 +8,13 @@ import static java.util.stream.Collectors.groupingBy;
 import dev.tiller.bench.check.HistoryChecker;
 import dev.tiller.bench.check.MatchedJob;
 import dev.tiller.bench.check.Violation;
+import dev.tiller.bench.history.ExternalFault;
 import dev.tiller.bench.history.History;
 import dev.tiller.bench.history.JobHistory;
 import dev.tiller.bench.history.RequestRecord;
 import dev.tiller.bench.scenario.Target;
 import dev.tiller.bench.scenario.Targets;
+import dev.tiller.bench.trace.FaultKind;
 import dev.tiller.bench.trace.TraceEvent;
 import dev.tiller.bench.trace.TraceJson;
 import dev.tiller.core.model.StopReason;
@@ -89,19 +91,32 @@ public final class Report {
     CostFigures.addFigures(result, measurements, placementCount, starts.latencies);
     addTaskCounts(result);
     addRequestFigures(result);
-    new FaultFigures(history, jobs).addFigures(result, starts.latencies);
+    new FaultFigures(history, jobs, checks.blockedSlots()).addFigures(result, starts.latencies);
+    addExternalFaults(result);
     result.put("elections", measurements.electionCount);
+    long transferCount =
+        history.faults.stream()
+            .filter(fault -> fault.event.kind() == FaultKind.TRANSFER_LEADER)
+            .count();
+    result.put("unrequested_elections", Math.max(0, measurements.electionCount - transferCount));
+    FailoverFigures.addFigures(result, measurements.failovers, history);
+    result.put("skipped_faults", measurements.skippedFaultCount);
+    measurements.floodCounts.forEach(counts -> counts.addFigures(result));
     conditions.forEach((name, condition) ->
         condition.addFigures(
-            result.withObjectProperty("conditions").putObject(name), measurements.reasonSamples));
+            result.withObjectProperty("conditions").putObject(name),
+            measurements.reasonSamples,
+            checks.blockedSlots()));
     if (measurements.hopTimes != null) {
       new HopFigures(history, measurements.hopTimes).addFigures(result, jobs);
     }
     ReaderFigures.addFigures(result, measurements.readerSamples, history.measureStartUs);
     result.put("snapshotted_servers", measurements.snapshottedServerCount);
     result.put("snapshot_ms", measurements.snapshotMillis);
+    putNumber(result, "round_trip_ms", measurements.roundTripMs);
     putNumber(result, "setup_s", measurements.setupUs / 1e6);
     putNumber(result, "clock_error_ms", history.clockErrorUs / 1e3);
+    result.putArray("slowest_starts").addAll(starts.slowest.describeSamples(checks.blockedSlots()));
     ObjectNode violations = result.putObject("violations_by_kind");
     checks
         .counts()
@@ -184,6 +199,21 @@ public final class Report {
         : count * 1e6 / Math.max(measurements.traceUs, lastUs - history.measureStartUs);
   }
 
+  /** A fault's figures cover the changes scheduled in the whole seconds that it overlaps. */
+  private void addExternalFaults(ObjectNode result) {
+    long originMs = history.measureStartTime.toEpochMilli();
+    for (ExternalFault fault : history.externalFaults) {
+      int fromSecond =
+          Math.clamp(Math.floorDiv(fault.startUnixMs() - originMs, 1_000), 0, Integer.MAX_VALUE);
+      int toSecond =
+          Math.clamp(Math.floorDiv(fault.endUnixMs() - originMs, 1_000) + 1, 0, Integer.MAX_VALUE);
+      ObjectNode fields =
+          result.withArrayProperty("external_faults").addObject().put("name", fault.name());
+      putSummary(fields, "start_ms", starts.latencies.createSummary(fromSecond, toSecond));
+      putSummary(fields, "ack_ms", changeLatencies.createSummary(fromSecond, toSecond));
+    }
+  }
+
   private void addPlans(ObjectNode result) {
     Collection<Long> counts = measurements.plansByServer.values();
     var array = result.putArray("plans_by_server");
@@ -200,6 +230,7 @@ public final class Report {
     result.put("placements", listCounts(group -> group.placementCount).sum());
     result.put("superseded", listCounts(group -> group.supersededCount).sum());
     putNumber(result, "superseded_max_wait_ms", starts.maxSupersededWaitUs / 1e3);
+    result.put("blocked_superseded", listCounts(group -> group.blockedSupersededCount).sum());
     result.put("held_back", listCounts(group -> group.heldBackCount).sum());
     result.put("worker_faulted", listCounts(group -> group.workerFaultedCount).sum());
     result.put("preempted", checks.preemptedCount());

@@ -7,6 +7,7 @@ import dev.tiller.bench.check.Expectation;
 import dev.tiller.bench.check.MatchedJob;
 import dev.tiller.bench.history.FaultRecord;
 import dev.tiller.bench.history.History;
+import dev.tiller.bench.history.TaskRecord;
 import dev.tiller.bench.trace.TraceEvent.Phase;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -18,9 +19,11 @@ import java.util.Set;
 /** Assigns each task that a change asked for a start latency, or a reason for leaving it out. */
 final class StartAccounting {
   final Latencies latencies = new Latencies();
+  final SlowestStarts slowest;
   long placementCount;
   long neverStartedCount;
   long blockedCount;
+  long blockedSupersededCount;
   long supersededCount;
   long heldBackCount;
   long workerFaultedCount;
@@ -34,19 +37,22 @@ final class StartAccounting {
 
   StartAccounting(History history, List<MatchedJob> jobs) {
     this.history = history;
+    slowest = new SlowestStarts(history);
     lastStartUs = history.measureStartUs;
     for (MatchedJob job : jobs) {
       Set<Expectation> heldBack = findHeldBack(job);
-      Map<Expectation, Long> sampleEndsUs = new HashMap<>();
+      Map<Expectation, SlowestStarts.Sample> samples = new HashMap<>();
       job.expectations()
           .reversed()
-          .forEach(expectation -> accountExpectation(expectation, heldBack, sampleEndsUs));
+          .forEach(expectation -> accountExpectation(expectation, heldBack, samples));
     }
   }
 
-  /** {@code sampleEndsUs} has the end of the sample of each later expectation that has one. */
+  /** {@code samples} has the sample of each later expectation that has one. */
   private void accountExpectation(
-      Expectation expectation, Set<Expectation> heldBack, Map<Expectation, Long> sampleEndsUs) {
+      Expectation expectation,
+      Set<Expectation> heldBack,
+      Map<Expectation, SlowestStarts.Sample> samples) {
     boolean measured =
         expectation.change.event.phase() == Phase.MEASURE
             || expectation.scheduledUs >= history.measureStartUs;
@@ -54,12 +60,14 @@ final class StartAccounting {
     if (expectation.extra) {
       return;
     }
-    if (unstarted && expectation.deferred) {
+    if (expectation.substituted ? !expectation.lacksTask() : unstarted && expectation.deferred) {
       heldBackCount++;
       return;
     }
     if (unstarted && (expectation.awaitsDependency() || expectation.blocked)) {
-      if (!expectation.awaitsDependency() && !expectation.isSuperseded()) {
+      if (expectation.blocked && expectation.isSuperseded()) {
+        blockedSupersededCount++;
+      } else if (!expectation.awaitsDependency()) {
         blockedCount++;
       }
       return;
@@ -67,7 +75,7 @@ final class StartAccounting {
     if (unstarted && !expectation.isSuperseded()) {
       neverStartedCount++;
       if (measured) {
-        latencies.addSample(history.measureStartUs, expectation.scheduledUs, History.NEVER);
+        addSample(new SlowestStarts.Sample(expectation, History.NEVER, null));
       }
       return;
     }
@@ -84,20 +92,27 @@ final class StartAccounting {
       heldBackCount++;
     } else {
       long endUs = expectation.getFirstStartUs();
+      TaskRecord task = unstarted ? null : expectation.tasks.getFirst();
       if (unstarted) {
         supersededCount++;
         maxSupersededWaitUs =
             Math.max(maxSupersededWaitUs, expectation.supersededUs - expectation.scheduledUs);
         // The slot stays empty until its successor starts, however often it is superseded.
-        endUs =
-            sampleEndsUs.getOrDefault(
-                expectation.successor, requireNonNull(expectation.supersedingChange).ackUs);
+        SlowestStarts.Sample next = samples.get(expectation.successor);
+        endUs = next == null ? requireNonNull(expectation.supersedingChange).ackUs : next.endUs();
+        task = next == null ? null : next.task();
       }
       if (endUs >= expectation.scheduledUs || !unstarted) {
-        sampleEndsUs.put(expectation, endUs);
-        latencies.addSample(history.measureStartUs, expectation.scheduledUs, endUs);
+        var sample = new SlowestStarts.Sample(expectation, endUs, task);
+        samples.put(expectation, sample);
+        addSample(sample);
       }
     }
+  }
+
+  private void addSample(SlowestStarts.Sample sample) {
+    latencies.addSample(history.measureStartUs, sample.expectation().scheduledUs, sample.endUs());
+    slowest.addSample(sample);
   }
 
   /** Of each update's replacements, all but the first {@code maxParallel} to start. */

@@ -21,7 +21,12 @@ public enum Condition {
   CRASH_LOOP,
   HOT_JOB,
   READERS,
-  FULL_CLUSTER;
+  FULL_CLUSTER,
+  ZONE_LOSS,
+  FLOOD,
+  TEMPLATES,
+  /** Runs beside every other condition. */
+  PROBE;
 
   /**
    * What {@code all} stands for. A full cluster has no capacity for the other conditions' tasks.
@@ -29,7 +34,10 @@ public enum Condition {
   public static final ImmutableSet<Condition> ALL =
       Sets.immutableEnumSet(EnumSet.complementOf(EnumSet.of(FULL_CLUSTER)));
 
-  /** The targets of the other jobs. */
+  /** The state of {@link #ALL} exceeds the budget of the default heap. */
+  static final int ALL_SERVER_HEAP_MIB = 8_192;
+
+  /** The targets of the wave and the probe. */
   static final int P99_START_MS = 30;
 
   static final int MAX_START_MS = 500;
@@ -50,6 +58,10 @@ public enum Condition {
       case HOT_JOB -> events.addHotJob();
       case READERS -> events.addReaders();
       case FULL_CLUSTER -> events.addFullCluster();
+      case ZONE_LOSS -> events.addZoneLoss();
+      case FLOOD -> events.addFlood();
+      case TEMPLATES -> events.addTemplates();
+      case PROBE -> events.addProbe();
     }
   }
 
@@ -76,7 +88,11 @@ public enum Condition {
               atLeast("readers.min_server_responses_per_s", 2),
               atMost("readers.metrics_ms.max", 250),
               atMost("readers.failed", 0));
-      case FULL_CLUSTER -> List.of();
+      case ZONE_LOSS -> List.of(atMost("fitting_recovery_ms", Targets.WORKER_LOSS_RECOVERY_MS));
+      case FLOOD ->
+          List.of(atLeast("flood.jobs.writes_per_s", 1), atLeast("flood.secrets.writes_per_s", 1));
+      case TEMPLATES -> List.of(atMost(prefix + "file_age_ms.max", 2_000));
+      case FULL_CLUSTER, PROBE -> List.of();
     };
   }
 

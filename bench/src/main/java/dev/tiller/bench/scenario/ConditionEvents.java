@@ -2,6 +2,7 @@ package dev.tiller.bench.scenario;
 
 import static dev.tiller.bench.trace.TraceEvent.Phase.MEASURE;
 import static dev.tiller.bench.trace.TraceEvent.Phase.SETUP;
+import static java.util.stream.Collectors.joining;
 
 import dev.tiller.bench.trace.FaultKind;
 import dev.tiller.bench.trace.FaultTarget;
@@ -183,6 +184,58 @@ final class ConditionEvents {
                       : List.of(new TraceConstraint("${meta.zone}", "=", "z9"))));
     }
     purgeJobs("queued-", jobCount);
+  }
+
+  /** An eighth of the racks is cut off for two leases: all of zone z1, and then some of z2. */
+  void addZoneLoss() {
+    List<String> racks = trace.listRacks();
+    String prefixes =
+        racks.stream()
+            .filter(rack -> !rack.startsWith("w-z0-"))
+            .sorted()
+            .limit(Math.round(racks.size() / 8.0))
+            .collect(joining(","));
+    trace.addFault(
+        START_MS, FaultKind.ISOLATE, new FaultTarget("workers:" + prefixes), END_MS - START_MS);
+  }
+
+  void addFlood() {
+    trace.addEvent(
+        new TraceEvent.Flood(
+            START_MS,
+            MEASURE,
+            TraceEvent.FloodKind.JOBS,
+            trace.scaleCount(3_600),
+            END_MS - START_MS));
+    trace.addEvent(
+        new TraceEvent.Flood(
+            START_MS,
+            MEASURE,
+            TraceEvent.FloodKind.SECRETS,
+            trace.scaleCount(300),
+            END_MS - START_MS));
+  }
+
+  /** Every worker renders the addresses of a service, which rolls twice, two tasks at a time. */
+  void addTemplates() {
+    TraceJobBuilder backend =
+        createJob("backend", 10, 16)
+            .count(trace.scaleCount(3_000))
+            .ports(List.of(TraceJob.RENDERED_PORT))
+            .maxParallel(2);
+    trace.addFirstJob(
+        createJob("proxy", 10, 64).type(JobType.SYSTEM).priority(95).renders("backend").build());
+    trace.addFirstJob(backend.build());
+    submitJob(START_MS, backend.revision(2));
+    submitJob((START_MS + END_MS) / 2, backend.revision(3));
+  }
+
+  /** Submits 100 new jobs of one task each second, for as long as the trace lasts. */
+  void addProbe() {
+    int[] times = trace.drawArrivals(100, Math.max(1, trace.findEndMs() / 1_000));
+    for (int index = 0; index < times.length; index++) {
+      submitJob(times[index], createJob("probe-" + index, 10, 16));
+    }
   }
 
   private void addReaderLoops(TraceEvent.ReaderKind kind, int loopCount) {

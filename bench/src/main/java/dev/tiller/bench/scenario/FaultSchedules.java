@@ -10,6 +10,7 @@ import dev.tiller.bench.trace.TraceEvent;
 import dev.tiller.bench.trace.TraceJob;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntConsumer;
@@ -34,6 +35,7 @@ final class FaultSchedules {
     trace.addFault(5_000, FaultKind.SLOW_NETWORK, target, 15_000);
     trace.addFault(30_000, FaultKind.SLOW_DISK, target, 15_000);
     trace.addFault(55_000, FaultKind.SLOW_CPU, target, 15_000);
+    trace.addFault(80_000, FaultKind.PACKET_LOSS, target, 15_000);
   }
 
   /**
@@ -96,14 +98,14 @@ final class FaultSchedules {
   }
 
   /**
-   * Adds every type of fault in random order, repeatedly, with uniformly distributed gaps and
-   * durations. Faults overlap if {@code maxDurationMs} exceeds the gaps.
+   * Adds every type of fault that needs no root in random order, repeatedly, with uniformly
+   * distributed gaps and durations. Faults overlap if {@code maxDurationMs} exceeds the gaps.
    */
   static void addRandomFaults(TraceBuilder trace, int untilMs, int meanGapMs, int maxDurationMs) {
     Random random = trace.getRandom();
     var jobTarget = new FaultTarget("job:" + trace.addFixedJob("damaged").id());
     List<IntConsumer> faults = new ArrayList<>();
-    for (FaultKind kind : FaultKind.values()) {
+    for (FaultKind kind : EnumSet.complementOf(EnumSet.of(FaultKind.PACKET_LOSS))) {
       for (FaultTarget.Scope scope : kind.getScopes()) {
         faults.add(atMs -> {
           FaultTarget target =

@@ -6,11 +6,9 @@ import static dev.tiller.bench.trace.FaultTarget.LEADER;
 import static dev.tiller.bench.trace.TraceEvent.Phase.MEASURE;
 import static dev.tiller.bench.trace.TraceEvent.Phase.SETUP;
 
-import com.google.common.collect.Sets;
 import dev.tiller.bench.trace.FaultKind;
 import dev.tiller.bench.trace.Trace;
 import dev.tiller.bench.trace.TraceEvent;
-import dev.tiller.bench.trace.TraceJob;
 import dev.tiller.core.model.Leases;
 import java.util.Arrays;
 import java.util.Locale;
@@ -20,6 +18,7 @@ import java.util.Set;
 /** The benchmark scenarios. docs/benchmarks.md describes each one. */
 public enum Scenario {
   WAVE,
+  MIXED_WAVE,
   WAVE_ON_NETWORK,
   SLOW_NETWORK,
   SLOW_LEADER,
@@ -67,26 +66,40 @@ public enum Scenario {
 
   /** Equal arguments give equal traces. {@code scale} multiplies counts and rates, not times. */
   public Trace generateTrace(double scale, long seed) {
-    return generateTrace(scale, seed, Set.of());
+    return generateTrace(scale, seed, Variant.of(Set.of()));
   }
 
-  /** The scenario's own events do not depend on {@code conditions}. */
-  public Trace generateTrace(double scale, long seed, Set<Condition> conditions) {
+  /** The scenario's own events do not depend on the conditions of {@code variant}. */
+  public Trace generateTrace(double scale, long seed, Variant variant) {
     checkArgument(scale > 0 && scale <= 10, "scale=%s is not above 0 and at most 10", scale);
     ClusterSize size =
         this == LARGE_FLEET
             ? ClusterSize.scaleLargeFleet(scale)
             : ClusterSize.scaleReference(scale);
-    var trace = new TraceBuilder(toString(), size, scale, seed);
-    trace.addCluster(
-        this == FLEET_START ? MEASURE : SETUP,
-        this == OVERLOAD ? 100_000 : 0,
-        getRoundTripMs(),
-        Sets.immutableEnumSet(conditions));
+    var trace = new TraceBuilder(size, scale, variant, seed);
+    trace.addCluster(createConfiguration(size, variant), this == FLEET_START ? MEASURE : SETUP);
     addLoad(trace);
     addFaults(trace);
-    Sets.immutableEnumSet(conditions).forEach(condition -> condition.addEvents(trace));
+    variant.conditions().forEach(condition -> condition.addEvents(trace));
     return trace.build();
+  }
+
+  private TraceEvent.Configure createConfiguration(ClusterSize size, Variant variant) {
+    boolean hasNamespace =
+        this == MIXED_WAVE || variant.weight() > 0 || !variant.conditions().isEmpty();
+    return new TraceEvent.Configure(
+        0,
+        SETUP,
+        toString(),
+        variant.conditions().stream().map(Condition::toString).toList(),
+        TraceBuilder.countNonVoters(size),
+        this == OVERLOAD ? 100_000 : 0,
+        getRoundTripMs(),
+        hasNamespace ? "wave" : null,
+        variant.weight(),
+        variant.conditions().containsAll(Condition.ALL) ? Condition.ALL_SERVER_HEAP_MIB : 0,
+        variant.rate() == 1 ? 0 : variant.rate(),
+        variant.sustainedChangesPerSecond());
   }
 
   private int getRoundTripMs() {
@@ -102,13 +115,15 @@ public enum Scenario {
       case FLEET_START -> {}
       case LONG_LEASE ->
           trace.changeJobs(job -> job.toBuilder().leaseMs(3_600_000).surgeAfterMs(20_000).build());
-      case ROLLOUTS -> trace.addWave(WAVE_SECONDS).changeJobs(Scenario::addRolloutPolicy);
+      case ROLLOUTS -> trace.addWave(WAVE_SECONDS).changeJobs(MixedJobs::addRolloutPolicy);
+      case MIXED_WAVE ->
+          MixedJobs.mixJobs(trace.addWave(WAVE_SECONDS, TraceBuilder.WAVE_CHANGES_PER_SECOND, 0.5));
       case IDLE -> trace.addWait(WAVE_SECONDS);
-      case THROUGHPUT -> trace.addWave(WAVE_SECONDS, THROUGHPUT_CHANGES_PER_SECOND);
-      case OVERLOAD -> trace.addWave(10, 10 * THROUGHPUT_CHANGES_PER_SECOND);
+      case THROUGHPUT -> trace.addWave(WAVE_SECONDS, THROUGHPUT_CHANGES_PER_SECOND, 0);
+      case OVERLOAD -> trace.addWave(10, 10 * THROUGHPUT_CHANGES_PER_SECOND, 0);
       case FALSE_REPORTS -> trace.addWave(2 * WAVE_SECONDS);
       case QUORUM_LOSS -> trace.addWave(100);
-      case SLOW_LEADER, SLOW_FOLLOWER -> trace.addWave(75);
+      case SLOW_LEADER, SLOW_FOLLOWER -> trace.addWave(100);
       case LARGE_SPECS -> trace.addWave(WAVE_SECONDS).enlargeSpecs(10_000);
       case SOAK -> trace.addWave(SOAK_SECONDS).addBatchJobs(SOAK_SECONDS);
       case CHAOS -> trace.addWave(WAVE_SECONDS).addBatchJobs(WAVE_SECONDS);
@@ -118,20 +133,10 @@ public enum Scenario {
     }
   }
 
-  /** The policy depends only on the id, so that all versions of a job have the same. */
-  private static TraceJob addRolloutPolicy(TraceJob job) {
-    int hash = job.id().hashCode() & Integer.MAX_VALUE;
-    return job.toBuilder()
-        .maxParallel(1 + hash % 3)
-        .maxUnavailable(1 + hash / 3 % 2)
-        .maxSurge(hash / 6 % 3)
-        .build();
-  }
-
   private void addFaults(TraceBuilder trace) {
     switch (this) {
       case FLEET_START, THROUGHPUT, OVERLOAD, IDLE, LARGE_JOB, HARD_JOBS -> {}
-      case WAVE, WAVE_ON_NETWORK, SLOW_NETWORK -> FaultSchedules.addSnapshots(trace);
+      case WAVE, MIXED_WAVE, WAVE_ON_NETWORK, SLOW_NETWORK -> FaultSchedules.addSnapshots(trace);
       case SLOW_LEADER -> FaultSchedules.addSlowness(trace, LEADER);
       case SLOW_FOLLOWER -> FaultSchedules.addSlowness(trace, FOLLOWER);
       case TWO_SERVER_LOSS ->

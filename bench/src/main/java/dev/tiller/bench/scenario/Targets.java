@@ -2,11 +2,15 @@ package dev.tiller.bench.scenario;
 
 import static dev.tiller.bench.scenario.Target.atLeast;
 import static dev.tiller.bench.scenario.Target.atMost;
+import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Sets;
 import dev.tiller.bench.trace.TraceEvent;
 import dev.tiller.core.model.Leases;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 
 /** The targets of each scenario at full size, on one 32-core machine. */
 public final class Targets {
@@ -18,6 +22,11 @@ public final class Targets {
   /** The p99 while one follower is out of service. */
   private static final int DEGRADED_P99_MS = 15;
 
+  /** The time from a worker's loss until its tasks must run again. */
+  public static final int WORKER_LOSS_RECOVERY_MS = Leases.DEFAULT_LEASE_MILLIS + 3_000;
+
+  private static final int SATURATION_CHANGES_PER_SECOND = 20_000;
+
   private Targets() {}
 
   /** Returns nothing for a scenario that is not one of {@link Scenario}. */
@@ -26,28 +35,66 @@ public final class Targets {
     if (scenario == null) {
       return List.of();
     }
-    List<String> conditionNames = configuration.conditions();
+
     List<Target> targets = new ArrayList<>();
     targets.add(atMost("violations", 0));
     targets.add(atMost("never_started", 0));
     targets.add(atMost("healthy_tasks_stopped", 0));
-    if (conditionNames.isEmpty()
-        || (scenario != Scenario.WAVE && scenario != Scenario.LEADER_KILL)) {
-      targets.addAll(listScenarioTargets(scenario));
-    } else if (scenario == Scenario.LEADER_KILL) {
-      targets.add(atMost(MAX, Condition.MAX_START_MS));
+    if (configuration.conditions().isEmpty()
+        || !EnumSet.of(Scenario.WAVE, Scenario.MIXED_WAVE, Scenario.LEADER_KILL)
+            .contains(scenario)) {
+      targets.addAll(
+          configuration.rate() == 0 || configuration.rate() == 1
+              ? listScenarioTargets(scenario, configuration)
+              : listRateTargets(scenario, configuration.rate()));
     } else {
-      targets.add(atMost(P99, Condition.P99_START_MS));
-      targets.add(atMost(MAX, Condition.MAX_START_MS));
-      if (conditionNames.size() == 1) {
-        Condition.findByName(conditionNames.getFirst())
-            .ifPresent(condition -> targets.addAll(condition.listTargets()));
-      }
+      targets.addAll(listConditionTargets(configuration, scenario == Scenario.LEADER_KILL));
     }
     return targets;
   }
 
-  private static List<Target> listScenarioTargets(Scenario scenario) {
+  private static List<Target> listConditionTargets(
+      TraceEvent.Configure configuration, boolean killsLeader) {
+    Set<Condition> conditions =
+        configuration.conditions().stream()
+            .flatMap(name -> Condition.findByName(name).stream())
+            .collect(toSet());
+    boolean unweightedAll = conditions.containsAll(Condition.ALL) && configuration.weight() <= 1;
+    List<String> figures = new ArrayList<>();
+    if (!unweightedAll) {
+      figures.add("start_ms");
+    }
+    if (conditions.contains(Condition.PROBE)) {
+      figures.add("conditions.probe.start_ms");
+    }
+    List<Target> targets = new ArrayList<>();
+    for (String figure : figures) {
+      if (!killsLeader) {
+        targets.add(atMost(figure + ".p99", Condition.P99_START_MS));
+      }
+      targets.add(atMost(figure + ".max", Condition.MAX_START_MS));
+    }
+    Set<Condition> others = Sets.difference(conditions, Set.of(Condition.PROBE));
+    if (!killsLeader && unweightedAll) {
+      targets.add(atMost("unrequested_elections", 0));
+    } else if (!killsLeader && others.size() == 1) {
+      targets.addAll(others.iterator().next().listTargets());
+    }
+    return targets;
+  }
+
+  /** A rate of {@code throughput} must exceed the saturation target in order to show it. */
+  private static List<Target> listRateTargets(Scenario scenario, double rate) {
+    if (scenario == Scenario.MIXED_WAVE && rate <= 3) {
+      return List.of(atMost(P99, 100));
+    }
+    return scenario == Scenario.THROUGHPUT && rate > 2
+        ? List.of(atLeast("changes_per_s", SATURATION_CHANGES_PER_SECOND))
+        : List.of();
+  }
+
+  private static List<Target> listScenarioTargets(
+      Scenario scenario, TraceEvent.Configure configuration) {
     return switch (scenario) {
       case WAVE ->
           List.of(
@@ -57,27 +104,26 @@ public final class Targets {
               atLeast("snapshotted_servers", 1),
               atMost("server_cpu_s_per_1000", 0.7),
               atMost("server_live_heap_mib", 500),
-              atMost("server_rss_mib", 2_048));
+              atMost("server_rss_mib", 3_072));
+      case MIXED_WAVE -> List.of(atMost(P99, 25), atMost(MAX, 250));
       case WAVE_ON_NETWORK -> List.of(atMost("start_ms.p50", 10), atMost(P99, 25));
       case SLOW_NETWORK ->
           List.of(atMost("elections", 0), atMost(P99, 6 * Scenario.SLOW_ROUND_TRIP_MS));
-      case SLOW_LEADER ->
-          List.of(atMost(MAX, 1_000), atMost("slow_server_p99_ms", DEGRADED_P99_MS));
+      case SLOW_LEADER -> List.of(atMost(MAX, 500), atMost("slow_server_p99_ms", DEGRADED_P99_MS));
       case SLOW_FOLLOWER ->
-          List.of(atMost(MAX, 500), atMost("slow_server_p99_ms", DEGRADED_P99_MS));
-      case TWO_SERVER_LOSS -> List.of(atMost(MAX, 1_500));
+          List.of(atMost(MAX, 100), atMost("slow_server_p99_ms", DEGRADED_P99_MS));
+      case TWO_SERVER_LOSS -> List.of(atMost(MAX, 500));
       case FOLLOWER_RESTART, FOLLOWER_WIPE ->
-          List.of(atMost(P99, DEGRADED_P99_MS), atMost(MAX, 250), atMost(SERVING, 2_000));
-      case FOLLOWER_LAG, FOLLOWER_PAUSE -> List.of(atMost(P99, DEGRADED_P99_MS), atMost(MAX, 250));
+          List.of(atMost(P99, DEGRADED_P99_MS), atMost(MAX, 100), atMost(SERVING, 2_000));
+      case FOLLOWER_LAG, FOLLOWER_PAUSE -> List.of(atMost(P99, DEGRADED_P99_MS), atMost(MAX, 100));
       case LEADER_KILL -> List.of(atMost(MAX, 150), atMost(SERVING, 2_000));
-      case LEADER_PAUSE, LEADER_ISOLATE -> List.of(atMost(MAX, 500));
+      case LEADER_PAUSE, LEADER_ISOLATE -> List.of(atMost(MAX, 350));
       case LEADER_STALL -> List.of(atMost(MAX, 1_000));
       case ROLLING_RESTART -> List.of(atMost(MAX, 150), atMost("failed_requests", 0));
       case FULL_RESTART -> List.of(atMost(SERVING, 5_000), NO_LEASE_EXPIRES);
       case DAMAGED_STATE -> List.of(atMost("repair_ms", 5_000), atMost(P99, 25));
       case FALSE_REPORTS -> List.of(NO_LEASE_EXPIRES, atMost(MAX, 1_000));
-      case WORKER_LOSS ->
-          List.of(atMost("worker_loss_recovery_ms", Leases.DEFAULT_LEASE_MILLIS + 3_000));
+      case WORKER_LOSS -> List.of(atMost("worker_loss_recovery_ms", WORKER_LOSS_RECOVERY_MS));
       case QUORUM_LOSS ->
           List.of(atMost("acks_without_quorum", 0), atMost("quorum_loss_recovery_ms", 8_000));
       case LONG_LEASE -> List.of(NO_LEASE_EXPIRES, atMost("full_count_recovery_ms", 25_000));
@@ -91,7 +137,11 @@ public final class Targets {
               atMost("growth_percent.p99", 20));
       case OVERLOAD ->
           List.of(
-              atLeast("changes_per_s", 20_000),
+              atLeast(
+                  "changes_per_s",
+                  configuration.sustainedChangesPerS() == 0
+                      ? SATURATION_CHANGES_PER_SECOND
+                      : configuration.sustainedChangesPerS() * 9 / 10.0),
               atLeast("overloaded_responses", 1),
               NO_LEASE_EXPIRES);
       case IDLE -> List.of(atMost("server_cores", 1));

@@ -14,7 +14,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -25,20 +24,20 @@ final class TraceBuilder {
 
   static final FaultTarget ALL_WORKERS = new FaultTarget("workers:w");
 
-  private static final int WAVE_CHANGES_PER_SECOND = 2_000;
+  static final int WAVE_CHANGES_PER_SECOND = 2_000;
   private static final int WAVE_READS_PER_SECOND = 500;
   private static final int BATCH_JOBS_PER_SECOND = 100;
   private static final int WORKERS_PER_RACK = 40;
 
   /**
-   * Two connections for each worker must fit the servers that remain. Linux prefers the even half
-   * of its 28,232 ephemeral ports, so a connect slows down beyond 14,000 to one address.
+   * Three connections for each worker must fit the servers that remain after a kill, each of which
+   * may be limited to 20,000 open files.
    */
   private static final int WORKERS_PER_SERVER = 5_000;
 
   private static final int VOTER_COUNT = 5;
 
-  private final String scenarioName;
+  private final Variant variant;
   private final double scale;
   private final Random random;
   private final ClusterSize size;
@@ -46,8 +45,8 @@ final class TraceBuilder {
   private final List<TraceJob> population;
   private final List<TraceEvent> events = new ArrayList<>();
 
-  TraceBuilder(String scenarioName, ClusterSize size, double scale, long seed) {
-    this.scenarioName = scenarioName;
+  TraceBuilder(ClusterSize size, double scale, Variant variant, long seed) {
+    this.variant = variant;
     this.size = size;
     this.scale = scale;
     random = new Random(seed);
@@ -57,6 +56,15 @@ final class TraceBuilder {
 
   static FaultTarget targetZone(int zone) {
     return new FaultTarget("workers:w-z" + zone);
+  }
+
+  static int countNonVoters(ClusterSize size) {
+    return Math.max(0, Math.ceilDiv(size.workerCount(), WORKERS_PER_SERVER) - VOTER_COUNT);
+  }
+
+  /** Returns the time of the last event so far. */
+  int findEndMs() {
+    return (int) events.stream().mapToDouble(TraceEvent::atMs).max().orElse(0);
   }
 
   ClusterSize getSize() {
@@ -77,19 +85,8 @@ final class TraceBuilder {
   }
 
   /** Adds the workers, and submits the initial jobs in {@code jobPhase}. */
-  TraceBuilder addCluster(
-      Phase jobPhase, int maxInFlight, int roundTripMs, Set<Condition> conditions) {
-    int nonVoterCount =
-        Math.max(0, Math.ceilDiv(size.workerCount(), WORKERS_PER_SERVER) - VOTER_COUNT);
-    events.add(
-        new TraceEvent.Configure(
-            0,
-            SETUP,
-            scenarioName,
-            conditions.stream().map(Condition::toString).toList(),
-            nonVoterCount,
-            maxInFlight,
-            roundTripMs));
+  TraceBuilder addCluster(TraceEvent.Configure configuration, Phase jobPhase) {
+    events.add(configuration);
     int rackCount = Math.max(ClusterSize.MIN_WORKER_COUNT, size.workerCount() / WORKERS_PER_RACK);
     for (int rack = 0; rack < rackCount; rack++) {
       String zone = "z" + rack % ZONE_COUNT;
@@ -109,15 +106,20 @@ final class TraceBuilder {
   }
 
   TraceBuilder addWave(int durationSeconds) {
-    return addWave(durationSeconds, WAVE_CHANGES_PER_SECOND);
+    return addWave(durationSeconds, WAVE_CHANGES_PER_SECOND, 0);
   }
 
-  /** Adds changes and reads with Poisson arrivals, conditioned on their exact counts. */
-  TraceBuilder addWave(int durationSeconds, int changesPerSecond) {
-    var generator = new WaveGenerator(size, factory, population, random);
+  /**
+   * Adds changes and reads with Poisson arrivals, conditioned on their exact counts. Of them,
+   * {@code uniformFraction} pick their job uniformly.
+   */
+  TraceBuilder addWave(int defaultSeconds, int changesPerSecond, double uniformFraction) {
+    int durationSeconds = variant.waveSeconds() > 0 ? variant.waveSeconds() : defaultSeconds;
+    var generator = new WaveGenerator(size, factory, population, uniformFraction, random);
     int[] readTimes = drawArrivals(WAVE_READS_PER_SECOND, durationSeconds);
     int readIndex = 0;
-    for (int atMs : drawArrivals(changesPerSecond, durationSeconds)) {
+    for (int atMs :
+        drawArrivals((int) Math.round(changesPerSecond * variant.rate()), durationSeconds)) {
       while (readIndex < readTimes.length && readTimes[readIndex] < atMs) {
         events.add(generator.generateRead(readTimes[readIndex++]));
       }
@@ -192,7 +194,7 @@ final class TraceBuilder {
     return Trace.of(events);
   }
 
-  private int[] drawArrivals(int perSecond, int durationSeconds) {
+  int[] drawArrivals(int perSecond, int durationSeconds) {
     return IntStream.generate(() -> random.nextInt(durationSeconds * 1_000))
         .limit(scaleCount(perSecond * durationSeconds))
         .sorted()

@@ -36,6 +36,7 @@ final class WaveGenerator {
 
   private final ClusterSize size;
   private final JobFactory factory;
+  private final double uniformFraction;
   private final Random random;
   private final List<TraceJob> jobsByRank;
   private final double[] cumulativeWeights;
@@ -45,7 +46,13 @@ final class WaveGenerator {
   private long allocatedCpuMillis;
   private int nextJobNumber;
 
-  WaveGenerator(ClusterSize size, JobFactory factory, List<TraceJob> population, Random random) {
+  WaveGenerator(
+      ClusterSize size,
+      JobFactory factory,
+      List<TraceJob> population,
+      double uniformFraction,
+      Random random) {
+    this.uniformFraction = uniformFraction;
     this.size = size;
     this.factory = factory;
     this.random = random;
@@ -74,7 +81,7 @@ final class WaveGenerator {
 
   /** Reads follow the same distribution as changes, so that many are concurrent with one. */
   TraceEvent generateRead(int atMs) {
-    return new TraceEvent.Read(atMs, MEASURE, jobsByRank.get(drawRank()).id());
+    return new TraceEvent.Read(atMs, MEASURE, jobsByRank.get(drawRank(drawIsUniform())).id());
   }
 
   private TraceEvent updateJob(int atMs) {
@@ -151,14 +158,22 @@ final class WaveGenerator {
   }
 
   private int drawRunningRank(int maxCount) {
+    boolean uniform = drawIsUniform();
     int rank;
     do {
-      rank = drawRank();
+      rank = drawRank(uniform);
     } while (stoppedRanks.get(rank) || jobsByRank.get(rank).count() > maxCount);
     return rank;
   }
 
-  private int drawRank() {
+  private boolean drawIsUniform() {
+    return uniformFraction > 0 && random.nextDouble() < uniformFraction;
+  }
+
+  private int drawRank(boolean uniform) {
+    if (uniform) {
+      return random.nextInt(jobsByRank.size());
+    }
     double weight = random.nextDouble(cumulativeWeights[cumulativeWeights.length - 1]);
     int index = Arrays.binarySearch(cumulativeWeights, weight);
     return index >= 0 ? index : -index - 1;

@@ -4,10 +4,10 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.tiller.core.commands.Commands;
 import dev.tiller.core.controller.Controller;
-import dev.tiller.core.controller.ControllerCounters;
-import dev.tiller.core.controller.PlannerPool;
-import dev.tiller.core.controller.Tip;
+import dev.tiller.core.decision.ControllerCounters;
+import dev.tiller.core.decision.Tip;
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
@@ -18,11 +18,14 @@ import dev.tiller.core.model.IdempotencyKey;
 import dev.tiller.core.model.Incident;
 import dev.tiller.core.model.Leases;
 import dev.tiller.core.model.Member;
+import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Plan;
-import dev.tiller.core.scheduler.Effort;
-import dev.tiller.core.scheduler.Planner;
+import dev.tiller.core.placement.PlannerPool;
+import dev.tiller.core.planner.Effort;
+import dev.tiller.core.planner.Planner;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.EntryApplier;
+import dev.tiller.core.state.FeatureLevels;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,6 +61,7 @@ final class InProcessCluster implements PlannerPool {
       SERVER_IDS.stream().map(id -> Member.newBuilder().setId(id).setVoter(true).build()).toList();
   private static final int MAX_BATCHES_PER_ROUND = 4;
   private static final int MAX_COMMANDS_PER_ROUND = 64;
+  private static final int FLOWS_PER_NAMESPACE = 4;
   private static final int BUSY_ROUND_MS = 2;
   private static final int IDLE_ROUND_MS = 100;
 
@@ -113,7 +117,15 @@ final class InProcessCluster implements PlannerPool {
     return new Checkpoint(applied, nowMs);
   }
 
+  /** Each namespace has several tokens, and so several flows. */
   void submitCommand(Command.Builder command) {
+    String jobName = Commands.getJobName(command.build());
+    command
+        .getAuditBuilder()
+        .setAction(command.getKindCase().name())
+        .setTokenName("deployer" + random.nextInt(FLOWS_PER_NAMESPACE))
+        .setNamespace(jobName.isEmpty() ? "" : Namespaces.getNamespace(jobName))
+        .setSubject(Namespaces.getLocalName(jobName));
     commands.add(
         command
             .setIdempotencyKey(
@@ -137,6 +149,10 @@ final class InProcessCluster implements PlannerPool {
                 new Controller(
                     tip, this, random.split(), new ControllerCounters(_ -> {}), recorder));
     recordHistory();
+  }
+
+  void setStateBudget(long budgetBytes) {
+    recorder.measureLeaderAction("state_budget", () -> controller.recordStateBudget(budgetBytes));
   }
 
   /** The next {@code entryCount} entries do not apply, and their commands are decided again. */
@@ -199,7 +215,7 @@ final class InProcessCluster implements PlannerPool {
     decideCommands(workers::pollBatch, MAX_BATCHES_PER_ROUND, decided);
     decideCommands(commands::poll, MAX_COMMANDS_PER_ROUND, decided);
     boolean moreWork =
-        tip.isEntryFull() || recorder.measureLeaderCall("schedule_call", controller::scheduleJobs);
+        recorder.measureLeaderCall("schedule_call", controller::scheduleJobs) || tip.isEntryFull();
     List<Plan> plans = new ArrayList<>();
     for (long endUs = remainingEffortUs - PLANNING_US_PER_ROUND;
         remainingEffortUs > endUs && !evaluations.isEmpty(); ) {
@@ -309,7 +325,7 @@ final class InProcessCluster implements PlannerPool {
 
   private void recordHistory() {
     controller.recordHistory(0, Leases.DEFAULT_MAX_LEASE_MILLIS);
-    controller.recordClusterInfo(MEMBERS, EntryApplier.SUPPORTED_FEATURE_LEVEL);
+    controller.recordClusterInfo(MEMBERS, FeatureLevels.SUPPORTED);
   }
 
   private void setTime() {

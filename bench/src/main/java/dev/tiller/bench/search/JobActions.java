@@ -6,12 +6,12 @@ import dev.tiller.core.model.Command;
 import dev.tiller.core.model.DeleteVolume;
 import dev.tiller.core.model.DispatchJob;
 import dev.tiller.core.model.JobSpec;
-import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.PromoteJob;
 import dev.tiller.core.model.PutJob;
 import dev.tiller.core.model.ReadBarrier;
 import dev.tiller.core.model.RebalanceJob;
+import dev.tiller.core.model.RepairJob;
 import dev.tiller.core.model.RestartJob;
 import dev.tiller.core.model.RevertJob;
 import dev.tiller.core.model.ScaleJob;
@@ -20,8 +20,10 @@ import dev.tiller.core.model.StopJob;
 import dev.tiller.core.model.StopTask;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.WorkerState;
 import dev.tiller.server.http.views.JobViews;
 import dev.tiller.server.http.views.Visibility;
+import dev.tiller.server.http.views.WorkerViews;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -50,13 +52,16 @@ final class JobActions {
   }
 
   static TaskBehavior findBehavior(Map<String, JobGroup> groupsByPrefix, String jobName) {
-    JobGroup group = groupsByPrefix.get(jobName.substring(0, Math.max(0, jobName.indexOf('-'))));
+    String localName = Namespaces.getLocalName(jobName);
+    JobGroup group =
+        groupsByPrefix.get(localName.substring(0, Math.max(0, localName.indexOf('-'))));
     return group == null ? TaskBehavior.STEADY : group.behavior;
   }
 
-  String submitGroup() {
+  String submitGroup(List<String> namespaces) {
     var group =
-        new JobGroup("g" + groupsByPrefix.size(), draws, List.copyOf(groupsByPrefix.values()));
+        new JobGroup(
+            "g" + groupsByPrefix.size(), namespaces, draws, List.copyOf(groupsByPrefix.values()));
     groupsByPrefix.put(group.prefix, group);
     List<JobSpec> specs = group.createSpecs();
     (draws.drawOneIn(4) ? specs.reversed() : specs).forEach(this::putJob);
@@ -74,6 +79,7 @@ final class JobActions {
     List<JobState> jobs = drawJobs();
     int count = draws.drawCount(MAX_TASK_COUNT / Math.max(1, jobs.size()));
     boolean purge = draws.drawOneIn(2);
+    boolean force = draws.drawOneIn(3);
     List<Function<JobState, Command.Builder>> factories =
         List.of(
             job ->
@@ -81,7 +87,8 @@ final class JobActions {
                     .setScaleJob(ScaleJob.newBuilder().setName(job.name()).setCount(count)),
             job ->
                 Command.newBuilder()
-                    .setStopJob(StopJob.newBuilder().setName(job.name()).setPurge(purge)),
+                    .setStopJob(
+                        StopJob.newBuilder().setName(job.name()).setPurge(purge).setForce(force)),
             job ->
                 Command.newBuilder()
                     .setRevertJob(
@@ -92,7 +99,8 @@ final class JobActions {
             job ->
                 Command.newBuilder().setRebalanceJob(RebalanceJob.newBuilder().setName(job.name())),
             job -> Command.newBuilder().setRestartJob(RestartJob.newBuilder().setName(job.name())),
-            job -> Command.newBuilder().setStopTask(createTaskStop(job)),
+            job -> Command.newBuilder().setStopTask(createTaskStop(job).setForce(force)),
+            job -> Command.newBuilder().setRepairJob(RepairJob.newBuilder().setName(job.name())),
             job ->
                 Command.newBuilder()
                     .setDeleteVolume(DeleteVolume.newBuilder().setJobName(job.name())),
@@ -103,13 +111,14 @@ final class JobActions {
     commands.forEach(cluster::submitCommand);
     return jobs.isEmpty()
         ? "nothing"
-        : "%s of %d jobs from %s (count=%d purge=%s)"
+        : "%s of %d jobs from %s (count=%d purge=%s force=%s)"
             .formatted(
                 commands.getFirst().getKindCase(),
                 jobs.size(),
                 jobs.getFirst().name(),
                 count,
-                purge);
+                purge,
+                force);
   }
 
   String scaleRepeatedly() {
@@ -125,16 +134,6 @@ final class JobActions {
                   ScaleJob.newBuilder().setName(name).setCount(baseCount + draws.drawIndex(100))));
     }
     return "scale %s %d times around count=%d".formatted(name, changeCount, baseCount);
-  }
-
-  /** The quota may be below what the namespace already uses. */
-  String setQuota() {
-    long cpuMillis = 1_000L * draws.drawCount(500_000);
-    cluster.submitCommand(
-        Command.newBuilder()
-            .setPutNamespace(
-                Namespace.newBuilder().setName(Namespaces.DEFAULT).setQuotaCpuMillis(cpuMillis)));
-    return "set a quota of %d millicores".formatted(cpuMillis);
   }
 
   String readJobs() {
@@ -154,7 +153,13 @@ final class JobActions {
                 "read_plan",
                 job.name(),
                 () -> JobPreview.previewJob(now.state(), createUpdate(job), now.nowMs())));
-    return "read %d jobs".formatted(jobs.size());
+    for (WorkerState worker : draws.drawSubset(now.state().getWorkers().toList(), 100)) {
+      recorder.measureOtherCall(
+          "read_worker",
+          worker.info().getName(),
+          () -> WorkerViews.renderDetail(now.state(), worker, Visibility.REDACTED, _ -> true));
+    }
+    return "read %d jobs and some workers".formatted(jobs.size());
   }
 
   private static StopTask.Builder createTaskStop(JobState job) {

@@ -1,10 +1,12 @@
 package dev.tiller.bench.search;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.model.JobDefinition;
 import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.server.jobspec.JobSpecParser;
 import java.util.ArrayList;
@@ -34,13 +36,15 @@ final class JobGroup {
   final int jobCount;
   TaskBehavior behavior = TaskBehavior.STEADY;
 
+  private final List<String> namespaces;
   private final Draws draws;
   private final String type;
   private final int maxCount;
   private final Map<String, Object> fields = new TreeMap<>();
 
-  JobGroup(String prefix, Draws draws, List<JobGroup> earlierGroups) {
+  JobGroup(String prefix, List<String> namespaces, Draws draws, List<JobGroup> earlierGroups) {
     this.prefix = prefix;
+    this.namespaces = namespaces;
     this.draws = draws;
     type = draws.drawElement(List.of("service", "service", "service", "batch", "batch", "system"));
     jobCount =
@@ -60,7 +64,13 @@ final class JobGroup {
   }
 
   List<String> listNames() {
-    return IntStream.range(0, jobCount).mapToObj(index -> prefix + "-" + index).toList();
+    return IntStream.range(0, jobCount)
+        .mapToObj(index -> qualifyName(index, prefix + "-" + index))
+        .toList();
+  }
+
+  private String qualifyName(int jobIndex, String localName) {
+    return Namespaces.qualifyName(namespaces.get(jobIndex % namespaces.size()), localName);
   }
 
   List<JobSpec> createSpecs() {
@@ -77,9 +87,16 @@ final class JobGroup {
                   .replace(
                       prefix + "-" + PREVIOUS_INDEX,
                       index == 0 ? "absent" : prefix + "-" + (index - 1));
-          return JobSpecParser.parseJob(
-              prefix + "-" + index,
-              ApiJson.MAPPER.readValue(own.replace("[\"absent\"]", "[]"), JobDefinition.class));
+          JobSpec spec =
+              JobSpecParser.parseJob(
+                  prefix + "-" + index,
+                  ApiJson.MAPPER.readValue(own.replace("[\"absent\"]", "[]"), JobDefinition.class));
+          return spec.toBuilder()
+              .setName(qualifyName(index, spec.getName()))
+              .clearDependsOn()
+              .addAllDependsOn(
+                  Lists.transform(spec.getDependsOnList(), name -> qualifyName(index, name)))
+              .build();
         })
         .toList();
   }
@@ -131,10 +148,25 @@ final class JobGroup {
                       (first, _) -> first,
                       TreeMap::new)));
     }
+    drawInputs();
+    setSometimes("image", 6, "registry.example.com/team/app:" + INDEX);
+    setSometimes("user", 40, "app");
+    setSometimes("tags", 6, listValues("tag", draws.drawMagnitude(32)));
+    setSometimes("stop_signal", 8, "SIGINT");
+    setSometimes("stop_timeout", 8, "1m");
+    setSometimes(
+        "health_check", 4, new TreeMap<>(Map.of("type", "command", "command", List.of("./check"))));
+    setSometimes(
+        "artifacts",
+        8,
+        List.of(
+            new JobDefinition.Artifact(
+                "https://example.com/" + INDEX, "a".repeat(64), "download")));
+    setSometimes("init", 8, List.of(Map.of("name", "migrate", "command", List.of("./migrate"))));
     setSometimes("sidecars", 8, List.of(Map.of("name", "proxy", "command", List.of("./proxy"))));
     setSometimes(
         "volumes",
-        6,
+        4,
         List.of(Map.of(draws.drawOneIn(4) ? "host_volume" : "name", "data", "path", "data")));
     StopReason normalEnd = type.equals("batch") ? StopReason.COMPLETED : StopReason.NONE;
     behavior =
@@ -148,6 +180,26 @@ final class JobGroup {
             draws.drawElement(List.of(0L, 0L, 0L, 200L, 10_000L)));
   }
 
+  private void drawInputs() {
+    int maxBytes = Math.min(100_000, MAX_TOTAL_SPEC_BYTES / jobCount);
+    List<String> secretNames =
+        listValues("secret", draws.drawMagnitude(Math.min(256, maxBytes / 40)));
+    setSometimes("secrets", 5, Maps.uniqueIndex(secretNames, Ascii::toUpperCase));
+    List<String> paths = listValues("file", draws.drawMagnitude(Math.min(64, maxBytes / 200)));
+    String content = "c".repeat(draws.drawMagnitude(maxBytes / paths.size())) + INDEX;
+    String template = "{{secrets.secret0}}{{#services.j1}}{{address}}{{/services.j1}}" + content;
+    boolean isTemplate = draws.drawOneIn(2);
+    setSometimes(
+        "files",
+        4,
+        Lists.transform(
+            paths,
+            path ->
+                isTemplate
+                    ? new JobDefinition.InlineFile(path, null, null, template, null)
+                    : new JobDefinition.InlineFile(path, content, null)));
+  }
+
   private void drawResources() {
     List<Object> ports = new ArrayList<>();
     IntStream.range(0, draws.drawOneIn(4) ? draws.drawMagnitude(15) : 0)
@@ -159,16 +211,12 @@ final class JobGroup {
         draws.drawOneIn(4)
             ? "1" + INDEX + "MiB"
             : draws.drawMagnitude(draws.drawOneIn(6) ? 200_000 : 2_000) + "MiB";
-    fields.put(
-        "resources",
-        new TreeMap<>(
-            Map.of(
-                "cpu",
-                draws.drawMagnitude(draws.drawOneIn(3) ? 40_000 : 200) + "m",
-                "memory",
-                memory,
-                "ports",
-                ports)));
+    Map<String, Object> resources = new TreeMap<>(Map.of("memory", memory, "ports", ports));
+    resources.put("cpu", draws.drawMagnitude(draws.drawOneIn(3) ? 40_000 : 200) + "m");
+    if (draws.drawOneIn(8)) {
+      resources.putAll(Map.of("disk", "1GiB", "processes", 100));
+    }
+    fields.put("resources", resources);
   }
 
   private void drawPlacement() {
@@ -264,6 +312,7 @@ final class JobGroup {
             draws.drawElement(List.of("* * * * *", "30 1 * * *", "0 0 29 2 *")),
             draws.drawElement(List.of("UTC", "America/New_York")),
             draws.drawElement(List.of(JobDefinition.Overlap.values()))));
+    setSometimes("timeout", 6, "1m");
     setSometimes("parameters", 6, new JobDefinition.Parameters(null, List.of("REGION")));
     String other = earlierGroups.isEmpty() ? "missing" : draws.drawElement(earlierGroups).prefix;
     setSometimes(

@@ -5,7 +5,6 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.tiller.core.controller.Controller;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -17,7 +16,7 @@ import java.util.stream.Collectors;
 /** Samples the creating thread's stack while it takes certain steps. */
 final class StackSampler implements AutoCloseable {
   private static final long INTERVAL_NANOS = 100_000;
-  private static final int FRAME_COUNT = 3;
+  private static final int FRAME_COUNT = 8;
   private static final int STACK_COUNT = 3;
 
   private final Thread target = Thread.currentThread();
@@ -59,11 +58,12 @@ final class StackSampler implements AutoCloseable {
     Uninterruptibles.joinUninterruptibly(sampler);
   }
 
-  /** Returns the innermost frames of the controller's package. */
+  /** Returns the innermost frames of the core module. */
   private static String formatFrames(StackTraceElement[] stack) {
-    String prefix = Controller.class.getPackageName() + ".";
+    String prefix = "dev.tiller.core.";
     return Arrays.stream(stack)
         .filter(frame -> frame.getClassName().startsWith(prefix) && frame.getLineNumber() > 0)
+        .filter(frame -> !frame.getClassName().startsWith(prefix + "model."))
         .limit(FRAME_COUNT)
         .map(frame -> frame.getClassName().substring(prefix.length()) + "." + frame.getMethodName())
         .collect(Collectors.joining(" < "));

@@ -8,6 +8,8 @@ import dev.tiller.core.model.Command;
 import dev.tiller.core.model.DrainWorker;
 import dev.tiller.core.model.RemoveWorker;
 import dev.tiller.core.model.RevokeWorker;
+import dev.tiller.core.model.VolumeManifest;
+import dev.tiller.core.state.WorkerState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,8 @@ final class WorkerActions {
     DISCONNECT,
     RECONNECT,
     RESTART,
+    SWAP_DISKS,
+    ERASE_MANIFESTS,
     MOVE,
     SHRINK,
     FAIL_TASKS,
@@ -75,6 +79,31 @@ final class WorkerActions {
     return "add %d workers of %d cores".formatted(count, coreCount);
   }
 
+  String resolveUnclaimedVolumes() {
+    boolean adopts = draws.drawOneIn(2);
+    for (WorkerState worker : draws.drawSubset(cluster.getState().getWorkers().toList(), 8_000)) {
+      for (VolumeManifest volume : worker.worker().getUnclaimedVolumesList()) {
+        Command.Builder command = Command.newBuilder();
+        if (adopts) {
+          command
+              .getAdoptVolumeBuilder()
+              .setJobName(volume.getJobName())
+              .setSlotIndex(volume.getSlotIndex())
+              .setVolumeId(volume.getId())
+              .setWorkerName(worker.info().getName());
+        } else {
+          command
+              .getDeleteVolumeBuilder()
+              .setJobName(volume.getJobName())
+              .setVolumeId(volume.getId())
+              .setWorkerName(worker.info().getName());
+        }
+        cluster.submitCommand(command);
+      }
+    }
+    return (adopts ? "adopt" : "delete") + " unclaimed volumes";
+  }
+
   private void changeWorker(WorkerModel.Node node, Change change) {
     WorkerModel workers = cluster.workers;
     switch (change) {
@@ -84,9 +113,20 @@ final class WorkerActions {
       case SILENCE -> workers.silenceWorker(node, false);
       case DISCONNECT -> workers.silenceWorker(node, true);
       case RECONNECT -> workers.reconnectWorker(node);
-      case RESTART -> {
-        node.incarnation++;
-        workers.reconnectWorker(node);
+      case RESTART -> restartWorker(node);
+      case SWAP_DISKS -> {
+        WorkerModel.Node other = draws.drawElement(previousNodes);
+        VolumeDisk disk = other.getOrCreateDisk();
+        other.disk = node.getOrCreateDisk();
+        node.disk = disk;
+        restartWorker(node);
+      }
+      case ERASE_MANIFESTS -> {
+        // As after an upgrade from release 0.2.0.
+        VolumeDisk disk = node.getOrCreateDisk();
+        disk.listManifests()
+            .forEach(manifest -> disk.putVolume(manifest.toBuilder().clearSlotIndex().build()));
+        restartWorker(node);
       }
       case MOVE -> {
         node.info = node.info.toBuilder().setDatacenter("dc9").clearAttributes().build();
@@ -109,9 +149,17 @@ final class WorkerActions {
         cluster.submitCommand(
             Command.newBuilder()
                 .setRemoveWorker(
-                    RemoveWorker.newBuilder().setName(node.info.getName()).setForce(true)));
+                    RemoveWorker.newBuilder()
+                        .setName(node.info.getName())
+                        .setForce(true)
+                        .addAllVolumes(node.getOrCreateDisk().listManifests())));
       }
     }
+  }
+
+  private void restartWorker(WorkerModel.Node node) {
+    node.incarnation++;
+    cluster.workers.reconnectWorker(node);
   }
 
   private void setDrain(WorkerModel.Node node, boolean enabled, Duration deadline) {

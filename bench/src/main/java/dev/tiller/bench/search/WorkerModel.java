@@ -6,18 +6,21 @@ import static dev.tiller.server.gateway.BatchWeights.REPORT_WEIGHT;
 
 import dev.tiller.core.model.Capabilities;
 import dev.tiller.core.model.Command;
+import dev.tiller.core.model.LostConnection;
 import dev.tiller.core.model.Registration;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.TaskReport;
+import dev.tiller.core.model.Volumes;
 import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.core.model.WorkerReports;
 import dev.tiller.core.model.WorkerSession;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.IntTrie;
+import dev.tiller.core.state.SlotVolumes;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.server.gateway.BatchWeights;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -28,6 +31,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.SequencedSet;
 import java.util.function.Function;
@@ -43,9 +47,19 @@ final class WorkerModel {
     boolean faulty;
     boolean registered;
 
+    /** Null until the worker has had a volume. */
+    @Nullable VolumeDisk disk;
+
     Node(WorkerInfo info, long incarnation) {
       this.info = info;
       this.incarnation = incarnation;
+    }
+
+    VolumeDisk getOrCreateDisk() {
+      if (disk == null) {
+        disk = new VolumeDisk();
+      }
+      return disk;
     }
   }
 
@@ -88,6 +102,7 @@ final class WorkerModel {
           .sorted()
           .map(Capabilities::createAttribute)
           .forEach(capable::addAttributes);
+      capable.addAttributes(Capabilities.createAttribute(Capabilities.HOST_VOLUME + ".data"));
     }
     renewingNodes.add(addNode(capable.addAllAttributes(info.getAttributesList()).build(), 1));
   }
@@ -138,14 +153,24 @@ final class WorkerModel {
     var batch = WorkerBatch.newBuilder();
     int weight = 0;
     while (weight < MAX_BATCH_WEIGHT && !renewingNodes.isEmpty()) {
-      weight += addRenewal(renewingNodes.removeFirst(), batch);
+      Node node = renewingNodes.removeFirst();
+      weight += addRenewal(node, batch);
+      if (!node.silent && node.disk != null) {
+        weight += node.disk.addDifferences(state, node.info.getName(), node.incarnation, batch);
+      }
     }
     for (;
         weight < MAX_BATCH_WEIGHT && !disconnectedNodes.isEmpty();
         weight += BatchWeights.STATUS_CHANGE_WEIGHT) {
       WorkerState worker = state.findWorker(disconnectedNodes.removeFirst().info.getName());
-      if (worker != null) {
+      if (worker != null && worker.id() % 2 == 0) {
         batch.addDisconnections(createSession(worker.id(), worker.incarnation()));
+      } else if (worker != null) {
+        batch.addLostConnections(
+            LostConnection.newBuilder()
+                .setSession(createSession(worker.id(), worker.incarnation()))
+                .setServerId(1)
+                .setConnectionCount(1));
       }
     }
     while (weight < MAX_BATCH_WEIGHT && hasDueReports()) {
@@ -192,13 +217,26 @@ final class WorkerModel {
     if (worker == null || node == null || node.silent) {
       return;
     }
+    if (node.disk != null) {
+      worker.worker().getDeletedVolumeIdsList().forEach(node.disk::deleteVolume);
+    }
     worker.forEachChangedTask(
         previous,
         (_, jobName, _, slot) -> {
           if (slot != null) {
             readSlot(node, findBehavior.apply(jobName), slot);
+            createVolume(node, jobName, slot);
           }
         });
+  }
+
+  private void createVolume(Node node, String jobName, Slot slot) {
+    if (slot.getVolume().getCreationPending() && Volumes.isOnWorker(slot, node.info)) {
+      node.getOrCreateDisk()
+          .putVolume(
+              SlotVolumes.createManifest(
+                  state, Objects.requireNonNull(state.findJob(jobName)), slot));
+    }
   }
 
   private void readSlot(Node node, TaskBehavior behavior, Slot slot) {

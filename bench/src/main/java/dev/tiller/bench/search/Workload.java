@@ -22,6 +22,7 @@ final class Workload {
   private final InProcessCluster cluster;
   private final JobActions jobs;
   private final WorkerActions workers;
+  private final NamespaceActions namespaces;
 
   Workload(InProcessCluster.Checkpoint checkpoint, double scale, long seed, StepRecorder recorder) {
     this.recorder = recorder;
@@ -32,19 +33,25 @@ final class Workload {
             checkpoint, seed, recorder, name -> JobActions.findBehavior(groupsByPrefix, name));
     jobs = new JobActions(cluster, draws, recorder, groupsByPrefix);
     workers = new WorkerActions(cluster, draws);
+    namespaces = new NamespaceActions(cluster, draws);
   }
 
   void runActions() {
     List<Supplier<String>> actions =
         List.of(
-            jobs::submitGroup,
-            jobs::submitGroup,
+            this::submitGroup,
+            this::submitGroup,
             jobs::updateGroup,
             jobs::updateGroup,
             jobs::commandJobs,
             jobs::commandJobs,
             jobs::scaleRepeatedly,
-            () -> draws.drawOneIn(4) ? jobs.setQuota() : jobs.readJobs(),
+            () -> draws.drawOneIn(3) ? namespaces.setLimits() : jobs.readJobs(),
+            () -> draws.drawOneIn(2) ? namespaces.changeSecrets() : namespaces.changeTokens(),
+            () ->
+                draws.drawOneIn(3)
+                    ? workers.resolveUnclaimedVolumes()
+                    : namespaces.recreateNamespace(),
             workers::changeWorkers,
             workers::changeWorkers,
             workers::changeWorkers,
@@ -60,7 +67,7 @@ final class Workload {
     }
     int actionCount = 4 + draws.drawIndex(8);
     for (int index = 0; index < actionCount; index++) {
-      recorder.recordAction(index == 0 ? jobs.submitGroup() : draws.drawElement(actions).get());
+      recorder.recordAction(index == 0 ? submitGroup() : draws.drawElement(actions).get());
       cluster.runRounds(draws.drawElement(WAITS_MS), draws.drawElement(EFFORTS_MS));
     }
   }
@@ -69,8 +76,12 @@ final class Workload {
     return cluster.getState();
   }
 
+  private String submitGroup() {
+    return jobs.submitGroup(namespaces.drawNamespaces());
+  }
+
   private String disturbServers() {
-    return switch (draws.drawIndex(4)) {
+    return switch (draws.drawIndex(5)) {
       case 0 -> {
         cluster.planners = draws.drawElement(List.of(InProcessCluster.Planners.values()));
         yield "planners become " + cluster.planners;
@@ -79,6 +90,11 @@ final class Workload {
         int entryCount = draws.drawMagnitude(16);
         cluster.dropEntries(entryCount);
         yield "drop %d entries".formatted(entryCount);
+      }
+      case 2 -> {
+        long budgetBytes = (long) draws.drawElement(List.of(64, 256, 4_096)) << 20;
+        cluster.setStateBudget(budgetBytes);
+        yield "set a state budget of %d bytes".formatted(budgetBytes);
       }
       default -> {
         cluster.changeLeader();

@@ -3,6 +3,7 @@ package dev.tiller.bench.server;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import dev.tiller.bench.trace.FaultKind;
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.Member;
@@ -13,10 +14,10 @@ import dev.tiller.protocol.wire.PeerStatus;
 import dev.tiller.server.ServerHooks;
 import dev.tiller.server.config.ServerConfig;
 import dev.tiller.server.consensus.ReplicatedLog;
+import dev.tiller.server.consensus.ReplicatedLog.SnapshotParser;
 import dev.tiller.server.consensus.storage.DiskHook;
-import dev.tiller.server.consensus.storage.FileContent;
+import dev.tiller.server.consensus.storage.SnapshotContent;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumSet;
@@ -168,6 +169,11 @@ final class FaultHooks implements ServerHooks {
   /** Claims that every lease has run out long ago, and that every peer is unresponsive. */
   @Override
   public PeerMessage filterPeerMessage(int serverId, PeerMessage message) {
+    if (message.hasHealth() && isEnabled(FaultKind.FALSE_REPORTS)) {
+      return PeerMessage.newBuilder()
+          .setHealth(message.getHealth().toBuilder().addAllSilentServerIds(peerIds))
+          .build();
+    }
     if (!message.hasStatus() || !isEnabled(FaultKind.FALSE_REPORTS)) {
       return message;
     }
@@ -239,6 +245,11 @@ final class FaultHooks implements ServerHooks {
     }
 
     @Override
+    public void onBacklogged(long index, ByteString entry) {
+      delegate.onBacklogged(index, entry);
+    }
+
+    @Override
     public void onLeadershipAcquired(long term, long epoch) {
       leaderTerm = term;
       delegate.onLeadershipAcquired(term, epoch);
@@ -256,7 +267,7 @@ final class FaultHooks implements ServerHooks {
     }
 
     @Override
-    public CompletableFuture<FileContent> captureSnapshot(long index) {
+    public CompletableFuture<SnapshotContent> captureSnapshot(long index) {
       return delegate
           .captureSnapshot(index)
           .thenApply(writer ->
@@ -269,8 +280,8 @@ final class FaultHooks implements ServerHooks {
     }
 
     @Override
-    public Runnable readSnapshot(InputStream input) throws IOException {
-      return delegate.readSnapshot(input);
+    public SnapshotParser createSnapshotParser() {
+      return delegate.createSnapshotParser();
     }
   }
 }

@@ -78,11 +78,11 @@ final class ServerProbe implements ControlServer.Handler {
               new ThreadThrottle(
                   server.getExecutor(Component.REPLICA), () -> hooks.isEnabled(kind)));
     } else if (kind == FaultKind.FALSE_REPORTS && fault.getEnabled()) {
-      Thread.startVirtualThread(this::repeatAccusations);
+      Thread.startVirtualThread(this::repeatFalseReports);
     }
   }
 
-  private void repeatAccusations() {
+  private void repeatFalseReports() {
     while (hooks.isEnabled(FaultKind.FALSE_REPORTS)) {
       damage.reportWorkersDown();
       Uninterruptibles.sleepUninterruptibly(ACCUSATION_INTERVAL);

@@ -9,7 +9,7 @@ import dev.tiller.core.model.Worker;
 import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.model.WorkerSession;
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.EntryApplier;
+import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.JobSummary;
 import dev.tiller.core.state.TransactionApplier;
@@ -28,7 +28,7 @@ import java.util.function.UnaryOperator;
 
 /** Damages one server's state and log. A returned check becomes true with the repair. */
 final class StateDamage {
-  private static final JobSummary STALE_SUMMARY = new JobSummary(0, -7, -7, 0, 0, 0);
+  private static final JobSummary STALE_SUMMARY = new JobSummary(0, -7, -7, 0, 0, 0, 0, 0);
 
   private static final WorkerUsage STALE_USAGE = new WorkerUsage(1_000_000, 1_000_000, 0);
   private static final long WRONG_STABLE_VERSION = 987_654_321;
@@ -143,7 +143,7 @@ final class StateDamage {
             tip, transaction.toBuilder().setRepair(true).build(), sequence);
     Entry entry =
         Entry.newBuilder()
-            .setFeatureLevel(EntryApplier.SUPPORTED_FEATURE_LEVEL)
+            .setFeatureLevel(FeatureLevels.SUPPORTED)
             .setPredecessor(tip.getHead())
             .setTerm(term)
             .setSequence(sequence)

@@ -27,6 +27,8 @@ public enum FaultKind {
   SLOW_DISK(SERVER),
   /** The thread that applies entries and decides commands runs at a fifth of its speed. */
   SLOW_CPU(SERVER),
+  /** The kernel drops 15% of the packets that the server sends. */
+  PACKET_LOSS(SERVER),
   /** SIGKILL, then a restart with an empty disk. */
   WIPE(SERVER, WORKERS),
   /** SIGKILL, then a restart with an older copy of the disk. */
@@ -86,7 +88,7 @@ public enum FaultKind {
   }
 
   public boolean slowsServer() {
-    return this == SLOW_NETWORK || this == SLOW_DISK || this == SLOW_CPU;
+    return this == SLOW_NETWORK || this == SLOW_DISK || this == SLOW_CPU || this == PACKET_LOSS;
   }
 
   /** Whether a server with this fault may be unable to be part of a quorum. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.tiller.bench.trace.TraceEvent.Configure;
 import dev.tiller.bench.trace.TraceEvent.Phase;
+import dev.tiller.core.model.Namespaces;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Writer;
@@ -70,9 +71,18 @@ public record Trace(List<Line> lines) {
   }
 
   public Configure getConfiguration() {
-    return selectEvents(Configure.class)
-        .findFirst()
-        .orElse(new Configure(0, Phase.SETUP, "custom", List.of(), 0, 0, 0));
+    return selectEvents(Configure.class).findFirst().orElse(Configure.of("custom", List.of()));
+  }
+
+  /** Returns the name by which the servers know the job. */
+  public String qualifyJobName(String jobId) {
+    String condition =
+        selectEvents(TraceEvent.Submit.class)
+            .filter(submit -> submit.jobId().equals(jobId))
+            .findFirst()
+            .map(submit -> submit.job().condition())
+            .orElse(null);
+    return Namespaces.qualifyName(getConfiguration().resolveNamespace(condition), jobId);
   }
 
   private static TraceEvent parseEvent(ObjectReader reader, String text, Path file, int index) {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.tiller.core.model.Namespaces;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = TraceEvent.Read.class, name = "read"),
   @JsonSubTypes.Type(value = TraceEvent.AwaitReason.class, name = "await_reason"),
   @JsonSubTypes.Type(value = TraceEvent.Readers.class, name = "readers"),
+  @JsonSubTypes.Type(value = TraceEvent.Flood.class, name = "flood"),
   @JsonSubTypes.Type(value = TraceEvent.Wait.class, name = "wait"),
   @JsonSubTypes.Type(value = TraceEvent.Fault.class, name = "fault")
 })
@@ -48,6 +50,12 @@ public sealed interface TraceEvent {
    * @param nonVoters servers in addition to the five voters
    * @param maxInFlight the most unanswered requests of the measure phase; 0 for the default
    * @param roundTripMs added to every link between clients, servers and workers
+   * @param namespace of the jobs without a condition. If it is set, they and each condition have a
+   *     namespace and a token of their own; otherwise all use "default" and the admin token.
+   * @param weight of {@code namespace}; 0 for the default
+   * @param serverHeapMb the maximum heap of local servers; 0 for the default
+   * @param rate the multiple of the scenario's rate of changes, which selects targets; 0 for 1
+   * @param sustainedChangesPerS the highest rate that the cluster sustains, if it was measured
    */
   record Configure(
       double atMs,
@@ -56,7 +64,12 @@ public sealed interface TraceEvent {
       List<String> conditions,
       @JsonInclude(Include.NON_DEFAULT) int nonVoters,
       @JsonInclude(Include.NON_DEFAULT) int maxInFlight,
-      @JsonInclude(Include.NON_DEFAULT) double roundTripMs)
+      @JsonInclude(Include.NON_DEFAULT) double roundTripMs,
+      @Nullable String namespace,
+      @JsonInclude(Include.NON_DEFAULT) int weight,
+      @JsonInclude(Include.NON_DEFAULT) int serverHeapMb,
+      @JsonInclude(Include.NON_DEFAULT) double rate,
+      @JsonInclude(Include.NON_DEFAULT) int sustainedChangesPerS)
       implements TraceEvent {
     public Configure {
       checkArgument(scenario != null, "scenario is required");
@@ -66,6 +79,22 @@ public sealed interface TraceEvent {
           roundTripMs >= 0 && roundTripMs <= 1_000,
           "round_trip_ms=%s is not from 0 to 1000",
           roundTripMs);
+      checkArgument(
+          weight >= 0 && serverHeapMb >= 0 && rate >= 0 && sustainedChangesPerS >= 0,
+          "weight, server_heap_mb, rate or sustained_changes_per_s is negative");
+      checkArgument(weight == 0 || namespace != null, "weight requires namespace");
+    }
+
+    public static Configure of(String scenario, List<String> conditions) {
+      return new Configure(0, Phase.SETUP, scenario, conditions, 0, 0, 0, null, 0, 0, 0, 0);
+    }
+
+    /** {@code condition} is null or empty for the scenario's own jobs. */
+    public String resolveNamespace(@Nullable String condition) {
+      if (namespace == null) {
+        return Namespaces.DEFAULT;
+      }
+      return condition == null || condition.isEmpty() ? namespace : condition;
     }
 
     public long computeOneWayDelayNanos() {
@@ -152,6 +181,25 @@ public sealed interface TraceEvent {
     DISCOVERY,
     /** {@code /metrics}, once a second. */
     METRICS
+  }
+
+  /** Runs closed loops of plain HTTP writes, spread over the servers, in the namespace "flood". */
+  record Flood(double atMs, Phase phase, FloodKind kind, int connections, long durationMs)
+      implements TraceEvent {
+    public Flood {
+      checkArgument(kind != null, "kind is required");
+      checkArgument(
+          connections > 0 && durationMs > 0, "connections and duration_ms must be positive");
+      checkArgument(phase != Phase.SETUP, "flood requires phase=measure");
+    }
+  }
+
+  /** What each connection of a {@link Flood} writes. */
+  enum FloodKind {
+    /** New versions of a job without tasks. */
+    JOBS,
+    /** New values of a secret of 60 KB. */
+    SECRETS
   }
 
   /** Extends the measure phase to {@code atMs}. */

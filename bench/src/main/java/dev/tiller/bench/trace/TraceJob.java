@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param specBytes the size of further variables and files, whose content depends only on the id
  * @param leaseMs 0 for the default, as with {@code surgeAfterMs}, {@code maxSurge} and {@code
  *     maxUnavailable}
+ * @param secret the name of a secret that the tasks get as a variable
+ * @param renders the id of a job whose addresses the tasks get in a template
  * @param condition names the separate figures in which the job counts; absent for the main figures
  */
 public record TraceJob(
@@ -45,9 +47,17 @@ public record TraceJob(
     @JsonInclude(Include.NON_DEFAULT) int surgeAfterMs,
     @JsonInclude(Include.NON_DEFAULT) int maxSurge,
     @JsonInclude(Include.NON_DEFAULT) int maxUnavailable,
+    @Nullable String secret,
+    @Nullable String renders,
     @Nullable String condition) {
   /** Carries the revision to the tasks, whose workers report it. */
   public static final String REVISION_VARIABLE = "TILLER_BENCH_REVISION";
+
+  /** The file of {@code renders}. Each line begins with a task id. */
+  public static final String RENDERED_FILE = "addresses.conf";
+
+  /** The port that the job in {@code renders} must have. */
+  public static final String RENDERED_PORT = "http";
 
   static final int DEFAULT_PRIORITY = 50;
 
@@ -91,6 +101,8 @@ public record TraceJob(
         .surgeAfterMs(surgeAfterMs)
         .maxSurge(maxSurge)
         .maxUnavailable(maxUnavailable)
+        .secret(secret)
+        .renders(renders)
         .condition(condition);
   }
 
@@ -115,6 +127,8 @@ public record TraceJob(
         && constraints.equals(other.constraints)
         && ports.equals(other.ports)
         && Objects.equals(spread, other.spread)
+        && Objects.equals(secret, other.secret)
+        && Objects.equals(renders, other.renders)
         && Objects.equals(runForMs, other.runForMs);
   }
 

@@ -27,6 +27,8 @@ public final class TraceJobBuilder {
   private int surgeAfterMs;
   private int maxSurge;
   private int maxUnavailable;
+  private @Nullable String secret;
+  private @Nullable String renders;
   private @Nullable String condition;
 
   TraceJobBuilder(String id, int cpu, int memoryMb) {
@@ -125,6 +127,16 @@ public final class TraceJobBuilder {
     return this;
   }
 
+  public TraceJobBuilder secret(@Nullable String secret) {
+    this.secret = secret;
+    return this;
+  }
+
+  public TraceJobBuilder renders(@Nullable String renders) {
+    this.renders = renders;
+    return this;
+  }
+
   public TraceJobBuilder condition(@Nullable String condition) {
     this.condition = condition;
     return this;
@@ -153,6 +165,8 @@ public final class TraceJobBuilder {
         surgeAfterMs,
         maxSurge,
         maxUnavailable,
+        secret,
+        renders,
         condition);
   }
 }

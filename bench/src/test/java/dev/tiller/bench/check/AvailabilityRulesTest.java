@@ -95,6 +95,24 @@ class AvailabilityRulesTest {
     assertViolations(TASK_NOT_STOPPED, violationCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 0", "0, 1"})
+  void lateExtraTaskOfAPurgedJobIsMatchedByItsRevision(int maxSurge, int violationCount) {
+    String fields = "'max_parallel':1,'max_surge':" + maxSurge;
+    builder.submitJob(0, "j", fields);
+    builder.submitJob(100, "j", fields + ",'revision':2");
+    builder.stopJob(110, "j", true);
+    builder.submitJob(113, "j", fields + ",'revision':3").version = 1;
+    builder.submitJob(116, "j", fields + ",'revision':4").version = 2;
+    stopTask(builder.startTask(5, "j", 0, 1, 0), 130);
+    TaskRecord extra = builder.startTask(120, "j", 1, 2, 1);
+    extra.jobVersion = 2;
+    stopTask(extra, 130);
+    builder.startTask(140, "j", 0, 4, 0);
+
+    assertViolations(Violation.Kind.UNEXPECTED_TASK, violationCount);
+  }
+
   @Test
   void extraSlotLetsARolloutStopAnotherTask() {
     String fields = "'count':2,'max_parallel':1,'max_surge':1";
@@ -108,6 +126,39 @@ class AvailabilityRulesTest {
 
     stopTask(builder.startTask(10_010, "j", 2, 2, 1), 10_300);
     assertViolations(BUDGET_EXCEEDED, 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9000, 0", "3000, 1"})
+  void taskThatSurvivedAScaleDownIsSurplusOnlyUntilTheScaleUp(long scaleMs, int violationCount) {
+    String fields = "'count':3,'max_parallel':1";
+    builder.submitJob(0, "j", fields);
+    builder.scaleJob(scaleMs, "j", 2);
+    builder.scaleJob(scaleMs + 1, "j", 3);
+    builder.submitJob(10_000, "j", fields + ",'revision':2");
+    for (int slot = 0; slot < 3; slot++) {
+      long stopMs = slot < 2 ? 10_100 : 10_300;
+      stopTask(builder.startTask(5, "j", slot, 1, 0), stopMs);
+      builder.startTask(stopMs + 100, "j", slot, 2, 0);
+    }
+
+    assertViolations(BUDGET_EXCEEDED, violationCount);
+  }
+
+  @Test
+  void adoptedExtraSlotIsNoSurplusInALaterRollout() {
+    String fields = "'max_parallel':1,'max_surge':1,'revision':";
+    builder.submitJob(0, "j", fields + 1);
+    builder.submitJob(10_000, "j", fields + 2);
+    stopTask(builder.startTask(5, "j", 0, 1, 0), 10_100);
+    builder.scaleJob(10_050, "j", 2);
+    builder.submitJob(30_000, "j", "'count':2," + fields + 3);
+    stopTask(builder.startTask(10_010, "j", 1, 2, 1), 30_100);
+    stopTask(builder.startTask(10_200, "j", 0, 2, 0), 30_100);
+    builder.startTask(30_200, "j", 0, 3, 0);
+    builder.startTask(30_200, "j", 1, 3, 1);
+
+    assertViolations(BUDGET_EXCEEDED, 1);
   }
 
   @Test
@@ -149,6 +200,39 @@ class AvailabilityRulesTest {
     builder.scaleJob(10_050, "j", 2);
 
     assertViolations(NEEDLESS_EXTRA_SLOT, 0);
+  }
+
+  /** The start of slot 2, whose task has a higher id, bounds when slot 1's task was replaced. */
+  @ParameterizedTest
+  @CsvSource({"12000, 0", "12003, 1"})
+  void lateStopOfAnExtraTaskNeedsProofOfAnOrderNearTheScaleUp(long startMs, int violationCount) {
+    stopTask(updateWithExtraTask("'max_surge':1"), 14_000);
+    builder.scaleJob(11_000, "j", 3);
+    builder.startTask(14_010, "j", 1, 2, 1);
+    builder.startTask(startMs, "j", 2, 2, 0);
+
+    assertViolations(HEALTHY_TASK_STOPPED, violationCount);
+  }
+
+  /** The task of slot 1 is outdated in revision 3, and the rollout replaces it 10 s later. */
+  @ParameterizedTest
+  @CsvSource({"2, 1, 0", "1, 1, 1", "2, 2, 1"})
+  void adoptedSlotWithAnOutdatedTaskDoesNotCountTowardMaxSurge(
+      int newCount, int newExtraCount, int violationCount) {
+    String fields = "'max_parallel':1,'max_surge':1,'revision':";
+    builder.submitJob(0, "j", fields + 1);
+    stopTask(builder.startTask(5, "j", 0, 1, 0), 19_000);
+    builder.submitJob(10_000, "j", fields + 2);
+    stopTask(builder.startTask(10_010, "j", 1, 2, 1), 20_100);
+    builder.submitJob(10_050, "j", "'count':" + newCount + "," + fields + 3);
+    for (int index = 0; index < newExtraCount; index++) {
+      stopTask(builder.startTask(10_100 + index, "j", 2 + index, 3, 1), 21_000);
+    }
+    for (int slot = 0; slot < newCount; slot++) {
+      builder.startTask(19_100 + slot * 1_100L, "j", slot, 3, 0);
+    }
+
+    assertViolations(NEEDLESS_EXTRA_SLOT, violationCount);
   }
 
   @ParameterizedTest

@@ -145,6 +145,21 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void blockedJobsHideNoMissingTaskThatFitsOnlyOneWorker() {
+    builder.submitJob(0, "cpu", "'cpu':900");
+    builder.submitJob(0, "memory", "'memory_mb':900");
+    builder.startTask(5, "cpu", 0, 1, 0);
+    builder.startTask(5, "memory", 0, 1, 1);
+    for (int index = 0; index < 20; index++) {
+      builder.submitJob(10, "blocked" + index, "'cpu':200,'memory_mb':" + (200 + index));
+    }
+    builder.submitJob(10, "fits-a", "'memory_mb':900");
+    builder.submitJob(10, "fits-b", "'cpu':900");
+
+    assertThat(findViolations()).containsExactly(TASK_MISSING, TASK_MISSING);
+  }
+
+  @Test
   void taskOfStoppedJobMustStop() {
     builder.submitJob(0, "j", "");
     builder.stopJob(100, "j", false);
@@ -250,6 +265,23 @@ class HistoryCheckerTest {
     HistoryChecker.Result result = checkHistory(builder.build());
     assertThat(result.preemptedCount()).isEqualTo(expectedCount);
     assertThat(result.counts().count(HEALTHY_TASK_STOPPED)).isEqualTo(1 - expectedCount);
+  }
+
+  /** Worker c stays empty, so the preemption at 5,105 ms is needless if c had joined before. */
+  @ParameterizedTest
+  @CsvSource({"9000, 60, 0", "5200, 60, 0", "4000, 60, 1", "0, 60, 1", "9000, 50, 1"})
+  void workerHasNoFreeCapacityBeforeItJoins(long joinMs, int priority, int expectedViolationCount) {
+    builder.addWorker(joinMs, "c", "dc1");
+    builder.submitJob(0, "victim", "'cpu':450");
+    builder.submitJob(0, "neighbor", "'cpu':500");
+    builder.submitJob(5_100, "other", "'priority':%d,'cpu':600".formatted(priority));
+    stopTask(builder.startTask(5, "victim", 0, 1, 0), 5_105);
+    builder.startTask(5, "neighbor", 0, 1, 1);
+    builder.startTask(5_110, "other", 0, 1, 0);
+    builder.startTask(9_000, "victim", 0, 1, 1);
+
+    assertThat(checkHistory(builder.build()).counts().count(HEALTHY_TASK_STOPPED))
+        .isEqualTo(expectedViolationCount);
   }
 
   /** The preemptor has taskId=20, so "late" reserved its worker first only with a lower id. */

@@ -2,10 +2,11 @@ package dev.tiller.bench.report;
 
 import static dev.tiller.bench.history.HistoryBuilder.stopTask;
 import static dev.tiller.bench.trace.TraceEvent.Phase.MEASURE;
-import static dev.tiller.bench.trace.TraceEvent.Phase.SETUP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.bench.history.FaultRecord;
+import dev.tiller.bench.history.FileVersion;
+import dev.tiller.bench.history.History;
 import dev.tiller.bench.history.HistoryBuilder;
 import dev.tiller.bench.history.RequestRecord;
 import dev.tiller.bench.history.TaskRecord;
@@ -18,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 class ReportTest {
@@ -253,6 +256,48 @@ class ReportTest {
     assertThat(result.get("server_rss_mib").asDouble()).isEqualTo(3);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 2500", "false, 9000"})
+  void fileIsStaleFromTheStartOfATaskThatItLacks(boolean updated, double expectedAgeMs) {
+    builder.submitJob(0, "backend", "");
+    builder.submitJob(0, "proxy", "'renders':'backend','condition':'templates'");
+    TaskRecord first = builder.startTask(5, "backend", 0, 1, 0);
+    TaskRecord proxy = builder.startTask(10, "proxy", 0, 1, 1);
+    builder.scaleJob(995, "backend", 2);
+    TaskRecord second = builder.startTask(1_000, "backend", 1, 1, 0);
+    History history = builder.build();
+    history.endUs = 10_000_000;
+    // A version that still lacks the task does not reset the age.
+    history.fileVersions.put(
+        proxy,
+        List.of(
+            new FileVersion(10_000, first.id),
+            new FileVersion(2_000_000, first.id),
+            new FileVersion(3_500_000, updated ? second.id : first.id)));
+
+    JsonNode result = buildResult("templates");
+    assertThat(result.at("/conditions/templates/file_age_ms/max").asDouble())
+        .isEqualTo(expectedAgeMs);
+    assertThat(result.get("targets_met").toString()).contains("file_age_ms.max <= 2000\":false");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"500, 41000", "501, 22000"})
+  void zoneLossTargetOmitsOnlyReplacementsThatDoNotFit(int cpu, double expectedRecoveryMs) {
+    builder.submitJob(0, "early", "'cpu':500");
+    builder.submitJob(0, "late", "'cpu':" + cpu);
+    builder.addWorker(0, "a2", "dc1");
+    builder.addFault(FaultKind.ISOLATE, "workers:a,a2", 10_000, 50_000);
+    stopTask(builder.startTask(5, "early", 0, 1, 0), 29_000, StopReason.LEASE_EXPIRED);
+    stopTask(builder.startTask(5, "late", 0, 1, 2), 29_000, StopReason.LEASE_EXPIRED);
+    builder.startTask(32_000, "early", 0, 1, 1);
+    builder.startTask(51_000, "late", 0, 1, 0);
+
+    JsonNode result = buildResult("zone-loss");
+    assertThat(result.get("fitting_recovery_ms").asDouble()).isEqualTo(expectedRecoveryMs);
+    assertThat(result.get("worker_loss_recovery_ms").asDouble()).isEqualTo(41_000);
+  }
+
   private JsonNode buildResult(String... conditions) {
     measurements.traceUs = 60_000_000;
     measurements.elapsedUs = 60_000_000;
@@ -266,7 +311,7 @@ class ReportTest {
                 "fleet-1", new ProcessSample(50, 0, 9 << 20))));
     JsonNode result =
         new Report(builder.build(), measurements)
-            .buildResult(new TraceEvent.Configure(0, SETUP, "wave", List.of(conditions), 0, 0, 0));
+            .buildResult(TraceEvent.Configure.of("wave", List.of(conditions)));
     assertThat(TraceJson.MAPPER.writeValueAsString(result)).doesNotContain("\n", "Infinity", "NaN");
     return result;
   }

@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.within;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import dev.tiller.bench.history.History;
 import dev.tiller.bench.trace.FaultKind;
 import dev.tiller.bench.trace.Trace;
 import dev.tiller.bench.trace.TraceEvent;
 import dev.tiller.bench.trace.TraceJob;
+import dev.tiller.core.model.JobType;
 import java.util.DoubleSummaryStatistics;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class ScenarioTest {
@@ -112,15 +116,97 @@ class ScenarioTest {
 
     assertThat(events.stream().filter(waveEvents::contains).toList()).isEqualTo(wave);
     assertThat(events)
+        .filteredOn(event -> !waveEvents.contains(event))
         .anyMatch(event ->
-            event instanceof TraceEvent.Submit submit
-                && condition.toString().equals(submit.job().condition()));
+            switch (event) {
+              case TraceEvent.Submit submit ->
+                  condition.toString().equals(submit.job().condition());
+              case TraceEvent.Flood _ -> condition == Condition.FLOOD;
+              case TraceEvent.Fault _ -> condition == Condition.ZONE_LOSS;
+              default -> false;
+            });
     assertThat(events.size() - wave.size()).isBetween(1, 500);
+  }
+
+  @Test
+  void durationExtendsTheWaveAtTheSameRate() {
+    List<TraceEvent.Read> reads =
+        Scenario.WAVE
+            .generateTrace(0.01, 7, new Variant(Set.of(), 1, 200, 0, 0))
+            .selectEvents(TraceEvent.Read.class)
+            .toList();
+
+    assertThat(reads).hasSize(1_000);
+    assertThat(reads.getLast().atMs()).isBetween(195_000.0, 200_000.0);
+  }
+
+  @Test
+  void mixedWaveIsAsDefinedAtThreeTimesTheRate() {
+    Trace trace = Scenario.MIXED_WAVE.generateTrace(0.1, 7, new Variant(Set.of(), 3, 0, 0, 0));
+    List<TraceJob> jobs =
+        trace
+            .selectEvents(TraceEvent.Submit.class)
+            .filter(submit -> submit.phase() == SETUP)
+            .map(TraceEvent.Submit::job)
+            .toList();
+    List<TraceJob> services = jobs.stream().filter(job -> job.id().startsWith("j")).toList();
+    Multiset<String> changeCounts = HashMultiset.create();
+    trace
+        .selectEvents(TraceEvent.JobEvent.class)
+        .filter(event -> event.phase() == MEASURE && !(event instanceof TraceEvent.Read))
+        .forEach(event -> changeCounts.add(event.jobId()));
+
+    assertThat(changeCounts).hasSize(36_000);
+    assertThat(services.stream().filter(job -> changeCounts.contains(job.id())).count())
+        .as("half of the changes are uniform")
+        .isGreaterThan(3_800);
+    assertThat(jobs).filteredOn(job -> job.type() == JobType.SYSTEM).hasSize(5);
+    assertThat(services)
+        .hasSize(4_000)
+        .allMatch(job ->
+            job.specBytes() >= 1_000
+                && job.specBytes() <= 10_000
+                && !job.ports().isEmpty()
+                && job.maxParallel() > 0);
+    assertThat(
+            services.stream().filter(job -> job.secret() != null || job.renders() != null).count())
+        .isCloseTo(400, within(60L));
+    assertThat(Targets.listTargets(trace.getConfiguration()))
+        .map(Target::toString)
+        .contains("start_ms.p99 <= 100");
+  }
+
+  @Test
+  void zoneLossCutsOffAnEighthOfTheWorkers() {
+    Trace trace = Scenario.IDLE.generateTrace(1, 7, Variant.of(Set.of(Condition.ZONE_LOSS)));
+    var history = new History(5);
+    trace.selectEvents(TraceEvent.AddWorkers.class).forEach(group -> history.addWorkers(group, 0));
+
+    assertThat(
+            trace
+                .selectEvents(TraceEvent.Fault.class)
+                .map(fault -> history.selectWorkers(fault.target().getArgument()).cardinality()))
+        .containsExactly(1_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "20, true"})
+  void waveHasATargetBesideAllConditionsOnlyWithAWeight(int weight, boolean expected) {
+    TraceEvent.Configure configuration =
+        Scenario.WAVE
+            .generateTrace(0.002, 7, new Variant(Condition.ALL, 1, 0, weight, 0))
+            .getConfiguration();
+    List<String> targets =
+        Targets.listTargets(configuration).stream().map(Target::toString).toList();
+
+    assertThat(configuration.serverHeapMb()).isEqualTo(8_192);
+    assertThat(targets).contains("conditions.probe.start_ms.p99 <= 30");
+    assertThat(targets.contains("start_ms.p99 <= 30")).isEqualTo(expected);
   }
 
   private static List<TraceEvent> listEvents(double scale, Set<Condition> conditions) {
     return Scenario.WAVE
-        .generateTrace(scale, 3, conditions)
+        .generateTrace(scale, 3, Variant.of(conditions))
         .selectEvents(TraceEvent.class)
         .skip(1)
         .toList();
@@ -134,7 +220,8 @@ class ScenarioTest {
                 .selectEvents(TraceEvent.Fault.class)
                 .map(TraceEvent.Fault::kind)
                 .distinct())
-        .hasSizeGreaterThanOrEqualTo(FaultKind.values().length - 2);
+        .hasSizeGreaterThanOrEqualTo(
+            EnumSet.complementOf(EnumSet.of(FaultKind.PACKET_LOSS)).size() - 2);
   }
 
   private static List<TraceJob> listInitialJobs() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import dev.tiller.bench.scenario.Condition;
 import dev.tiller.bench.scenario.Scenario;
+import dev.tiller.bench.scenario.Variant;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.file.Files;
@@ -22,7 +23,7 @@ class TraceTest {
 
   @Test
   void writtenTraceIsReadBackUnchanged() throws IOException {
-    Trace trace = Scenario.CHAOS.generateTrace(0.01, 1, EnumSet.allOf(Condition.class));
+    Trace trace = Scenario.CHAOS.generateTrace(0.01, 1, Variant.of(EnumSet.allOf(Condition.class)));
     var text = new StringWriter();
     trace.writeTrace(text);
 

@@ -2,9 +2,10 @@ package dev.tiller.cli.admin;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Maps;
+import com.google.common.base.Splitter;
 import dev.tiller.cli.support.CommandException;
 import dev.tiller.cli.support.ServerPorts;
+import dev.tiller.core.model.Namespaces;
 import dev.tiller.protocol.tls.Credentials;
 import dev.tiller.protocol.tls.JoinToken;
 import dev.tiller.server.jobspec.Fields;
@@ -107,8 +108,16 @@ final class AgentOptions {
   @Option(
       names = "--host-volume",
       paramLabel = "NAME=PATH[:ro]",
-      description = "A file or directory that jobs may mount as host_volume NAME. Repeatable.")
+      description =
+          "A file or directory that jobs of the default namespace may mount as host_volume NAME. Repeatable.")
   Map<String, String> hostVolumes = new LinkedHashMap<>();
+
+  @Option(
+      names = "--host-volume-namespaces",
+      paramLabel = "NAME=NAMESPACES",
+      description =
+          "Offers host volume NAME to these namespaces instead, such as logs=ops,audit or 'logs=*'. Repeatable.")
+  Map<String, String> hostVolumeNamespaces = new LinkedHashMap<>();
 
   @Option(
       names = "--allow-user",
@@ -117,8 +126,15 @@ final class AgentOptions {
       description = "A value that a job's user may have, besides the task user. Repeatable.")
   List<String> allowedUsers = new ArrayList<>();
 
-  @Option(names = "--no-standby", description = "Keep no second connection for immediate failover.")
+  @Option(names = "--no-standby", description = "Keep only one connection to the servers.")
   boolean noStandby;
+
+  @Option(
+      names = "--reset-history",
+      description =
+          "Forget which history this worker has followed. Use it for one start, after the servers"
+              + " of a mistaken recovery have been stopped.")
+  boolean resetsHistory;
 
   @Option(
       names = "--stop-tasks-on-exit",
@@ -131,7 +147,7 @@ final class AgentOptions {
   }
 
   WorkerConfig createConfig() throws IOException {
-    hostVolumes.keySet().forEach(volumeName -> Fields.parseName("--host-volume", volumeName));
+    Map<String, WorkerConfig.HostVolume> volumes = parseHostVolumes();
     List<Path> allHiddenPaths = new ArrayList<>(hiddenPaths);
     JoinToken joinToken = null;
     if (joinTokenFile != null) {
@@ -155,10 +171,34 @@ final class AgentOptions {
             taskUser,
             allHiddenPaths,
             exposedPaths.stream().map(WorkerConfig.HostPath::parse).toList(),
-            Maps.transformValues(hostVolumes, WorkerConfig.HostPath::parse),
+            volumes,
             allowedUsers),
         !noStandby,
         stopTasksOnExit);
+  }
+
+  private Map<String, WorkerConfig.HostVolume> parseHostVolumes() {
+    for (String volumeName : hostVolumeNamespaces.keySet()) {
+      if (!hostVolumes.containsKey(volumeName)) {
+        throw new CommandException(
+            "--host-volume-namespaces names %s, but there is no --host-volume %s=PATH"
+                .formatted(volumeName, volumeName));
+      }
+    }
+    Map<String, WorkerConfig.HostVolume> volumes = new LinkedHashMap<>();
+    hostVolumes.forEach((volumeName, path) -> {
+      List<String> namespaces =
+          Splitter.on(',')
+              .trimResults()
+              .splitToList(hostVolumeNamespaces.getOrDefault(volumeName, Namespaces.DEFAULT));
+      namespaces.stream()
+          .filter(namespace -> !namespace.equals(Namespaces.ALL))
+          .forEach(namespace -> Fields.parseName("--host-volume-namespaces", namespace));
+      volumes.put(
+          Fields.parseName("--host-volume", volumeName),
+          new WorkerConfig.HostVolume(WorkerConfig.HostPath.parse(path), namespaces));
+    });
+    return volumes;
   }
 
   /** Returns null if the worker is enrolled, and the file has since been deleted or emptied. */

@@ -3,6 +3,7 @@ package dev.tiller.cli.admin;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.net.HostAndPort;
+import com.google.common.primitives.Booleans;
 import dev.tiller.cli.support.ClientOptions;
 import dev.tiller.cli.support.CommandException;
 import dev.tiller.cli.support.EnvironmentFile;
@@ -187,13 +188,25 @@ public final class ClusterCommands {
                   "Declare that this rebooted server's disk is not an old copy, so that it votes"
                       + " at once. The membership stays.")
           boolean trustsDisk,
+      @Option(
+              names = "--keep-epoch",
+              description =
+                  "Declare that --survivors was run on another server by mistake, so that this"
+                      + " server elects a leader again. The membership stays.")
+          boolean keepsEpoch,
       @Mixin Output output)
       throws IOException {
-    if (trustsDisk == (survivorIds != null)) {
-      throw new CommandException("give either --survivors or --trust-disk");
+    if (Booleans.countTrue(survivorIds != null, trustsDisk, keepsEpoch) != 1) {
+      throw new CommandException("give exactly one of --survivors, --trust-disk and --keep-epoch");
     }
     ServerConfig config = ServerConfig.loadConfig(configPath);
-    if (survivorIds == null) {
+    if (keepsEpoch) {
+      ClusterRecovery.keepEpoch(config, LocalDisk.DEFAULT_MARK_DIRECTORY);
+      output.printMessage(
+          new Recovery(config.serverId(), null),
+          "Server %d now keeps its epoch. Stop the servers of the mistaken recovery, and start it."
+              .formatted(config.serverId()));
+    } else if (survivorIds == null) {
       ClusterRecovery.trustDisk(config, LocalDisk.DEFAULT_MARK_DIRECTORY);
       output.printMessage(
           new Recovery(config.serverId(), null),

@@ -41,11 +41,17 @@ public final class NamespaceCommands {
               paramLabel = "N",
               description = "The highest priority of a job.")
           @Nullable Integer maxPriority,
+      @Option(
+              names = "--weight",
+              paramLabel = "N",
+              description = "Its share of the servers' work under load, from 1 (default) to 1000.")
+          @Nullable Integer weight,
       @Mixin ClientOptions client,
       @Mixin Output output) {
     Acknowledgement result =
         client.execute(
-            Api.putNamespace(name, new NamespaceDefinition(new Amounts(cpu, memory), maxPriority)));
+            Api.putNamespace(
+                name, new NamespaceDefinition(new Amounts(cpu, memory), maxPriority, weight)));
     output.printMessage(result, name + ": " + Formats.formatValue(result.outcome()));
   }
 
@@ -60,7 +66,8 @@ public final class NamespaceCommands {
             .addColumn("CPU quota", row -> row.quota() == null ? null : row.quota().cpu())
             .addColumn("Memory", row -> row.usage().memory())
             .addColumn("Memory quota", row -> row.quota() == null ? null : row.quota().memory())
-            .addColumn("Max priority", NamespaceInfo::maxPriority));
+            .addColumn("Max priority", NamespaceInfo::maxPriority)
+            .addColumn("Weight", NamespaceInfo::weight));
   }
 
   @Command(name = "delete", description = "Delete a namespace that has no job.")

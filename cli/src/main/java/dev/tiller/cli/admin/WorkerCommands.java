@@ -2,9 +2,11 @@ package dev.tiller.cli.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tiller.cli.job.VolumeCommands;
 import dev.tiller.cli.support.ClientOptions;
 import dev.tiller.cli.support.CommandException;
 import dev.tiller.cli.support.ExitCodes;
+import dev.tiller.cli.support.Formats;
 import dev.tiller.cli.support.ListOptions;
 import dev.tiller.cli.support.Output;
 import dev.tiller.cli.support.PollTimer;
@@ -14,6 +16,7 @@ import dev.tiller.client.model.Acknowledgement;
 import dev.tiller.client.model.ChangeOutcome;
 import dev.tiller.client.model.DrainState;
 import dev.tiller.client.model.WorkerDetail;
+import dev.tiller.client.model.WorkerRemoval;
 import dev.tiller.client.model.WorkerStatus;
 import dev.tiller.worker.TillerWorker;
 import java.io.IOException;
@@ -46,7 +49,8 @@ public final class WorkerCommands implements Callable<Integer> {
           requireNonNull(command).commandLine(),
           "give a command, or --servers and --data-dir to run a worker");
     }
-    ShutdownHooks.closeOnShutdown(TillerWorker.start(agentOptions.createConfig()));
+    ShutdownHooks.closeOnShutdown(
+        TillerWorker.start(agentOptions.createConfig(), agentOptions.resetsHistory));
     Thread.currentThread().join();
     return ExitCodes.SUCCESS;
   }
@@ -122,11 +126,17 @@ public final class WorkerCommands implements Callable<Integer> {
           boolean force,
       @Mixin ClientOptions client,
       @Mixin Output output) {
-    Acknowledgement result =
+    WorkerRemoval result =
         client.execute(force ? Api.forceRemoveWorker(name) : Api.removeWorker(name));
-    output.printMessage(
+    String outcome = result.outcome() == ChangeOutcome.UNCHANGED ? "does not exist" : "removed";
+    output.printResult(
         result,
-        name + (result.outcome() == ChangeOutcome.UNCHANGED ? ": does not exist" : ": removed"));
+        () ->
+            "%s: %s\n%s"
+                .formatted(
+                    Formats.escapeControlCharacters(name),
+                    outcome,
+                    VolumeCommands.describeRemovedVolumes(result)));
   }
 
   @Command(

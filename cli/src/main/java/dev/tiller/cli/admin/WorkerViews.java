@@ -20,7 +20,9 @@ final class WorkerViews {
         .addColumn("Address", WorkerSummary::address)
         .addColumn("Status", WorkerSummary::status)
         .addColumn("Drain", worker -> worker.drain() == DrainState.NONE ? null : worker.drain())
-        .addColumn("Fault", worker -> worker.faulty() ? "faulty" : null)
+        .addColumn(
+            "Fault",
+            worker -> worker.diskPressure() ? "disk_pressure" : worker.faulty() ? "faulty" : null)
         .addColumn("CPU", worker -> worker.usedCpuMillis() + "/" + worker.cpuMillis() + "m")
         .addColumn("Memory", worker -> worker.usedMemoryMib() + "/" + worker.memoryMib() + "MiB")
         .addColumn("Tasks", WorkerSummary::taskCount);

@@ -9,6 +9,7 @@ import dev.tiller.cli.support.Output;
 import dev.tiller.cli.support.ServerPorts;
 import dev.tiller.cli.support.ShutdownHooks;
 import dev.tiller.core.model.Member;
+import dev.tiller.protocol.transport.FreePorts;
 import dev.tiller.protocol.transport.ServerAddresses;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

@@ -5,6 +5,7 @@ import dev.tiller.cli.support.Output;
 import dev.tiller.cli.support.ServerPorts;
 import dev.tiller.client.Api;
 import dev.tiller.client.TillerClient;
+import dev.tiller.protocol.transport.FreePorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The server's ahead-of-time cache: linked classes and method profiles (JEP 483, JEP 515), recorded
- * from a server that follows and leads. journal/cold-code.md has the figures.
+ * from a server that restarts, follows and leads. journal/cold-code.md has the figures.
  */
 public final class ServerCache {
   private static final int SERVER_COUNT = 3;
@@ -94,6 +95,12 @@ public final class ServerCache {
       cluster.waitUntilServing(TIMEOUT);
       new LocalWorkers(cluster, directory, List.of()).startWorkers(0, WORKER_COUNT, TIMEOUT);
       var workload = new TrainingWorkload(client);
+
+      // Only the second process is recorded. It replays the log and fetches a snapshot.
+      cluster.killServer(RECORDED_SERVER_ID);
+      workload.changeJobs();
+      cluster.startServer(RECORDED_SERVER_ID);
+      cluster.waitUntilServing(TIMEOUT);
 
       client.execute(Api.transferLeader(FAILING_SERVER_ID));
       workload.changeJobs();

@@ -1,5 +1,7 @@
 package dev.tiller.cli.dev;
 
+import static java.util.stream.Collectors.toMap;
+
 import dev.tiller.client.Api;
 import dev.tiller.client.ApiRequest;
 import dev.tiller.client.TillerClient;
@@ -100,7 +102,7 @@ final class TrainingWorkload {
         .type(batch ? JobType.BATCH : JobType.SERVICE)
         .count(chooseCount(random))
         .command(List.of("./task", Long.toString(random.nextLong())))
-        .env(batch ? Map.of(SimulatedRuntime.RUN_MS, "50") : Map.of("REGION", "north"))
+        .env(batch ? Map.of(SimulatedRuntime.RUN_MS, "50") : createEnvironment(shape))
         .resources(
             new JobDefinition.Resources(
                 shape.nextInt(100, 4000) + "m",
@@ -116,6 +118,13 @@ final class TrainingWorkload {
                 : new JobDefinition.Update(
                     shape.nextInt(4) == 0 ? 2 : 0, null, null, false, null, "0s"))
         .build();
+  }
+
+  /** A third of the environments are large enough to be stored as chunks. */
+  private static Map<String, String> createEnvironment(SplittableRandom random) {
+    return IntStream.range(0, random.nextInt(3) == 0 ? 60 : 1)
+        .boxed()
+        .collect(toMap(index -> "VARIABLE_" + index, _ -> Long.toString(random.nextLong())));
   }
 
   private static int chooseCount(SplittableRandom random) {

@@ -136,13 +136,22 @@ public final class JobCommands {
       @Option(names = "--purge", description = "Also delete the jobs and their history.")
           boolean purge,
       @Option(
+              names = "--force",
+              description =
+                  "Limit shutdown_delay to 10s and stop_timeout to 30s, even if already stopping.")
+          boolean force,
+      @Option(
               names = {"-d", "--detach"},
               description = "Return as soon as the change is saved.")
           boolean detach,
       @Mixin ClientOptions client,
       @Mixin Output output)
       throws InterruptedException {
-    var results = client.executeAll(names.stream().map(name -> Api.stopJob(name, purge)).toList());
+    var results =
+        client.executeAll(
+            names.stream()
+                .map(name -> force ? Api.forceStopJob(name, purge) : Api.stopJob(name, purge))
+                .toList());
     int exitCode = ExitCodes.SUCCESS;
     List<JobChange> changes = new ArrayList<>();
     for (int index = 0; index < names.size(); index++) {
@@ -175,7 +184,8 @@ public final class JobCommands {
       @Mixin ClientOptions client,
       @Mixin Output output)
       throws InterruptedException {
-    return stopJobs(names, /* purge= */ true, /* detach= */ true, client, output);
+    return stopJobs(
+        names, /* purge= */ true, /* force= */ false, /* detach= */ true, client, output);
   }
 
   @Command(name = "history", description = "List a job's versions and their differences.")

@@ -116,6 +116,8 @@ final class JobFiles {
       if (failure != null) {
         Output.printProgress(describeFailure(entries.get(index), failure));
         failureCount++;
+      } else {
+        printWarnings(entries.get(index), results.get(index).join().warnings());
       }
     }
     if (failureCount > 0) {
@@ -123,6 +125,14 @@ final class JobFiles {
           "%d of %d jobs have no plan".formatted(failureCount, entries.size()));
     }
     return results.stream().map(CompletableFuture::join).toList();
+  }
+
+  static void printWarnings(JobFileEntry entry, @Nullable List<String> warnings) {
+    if (warnings != null) {
+      warnings.forEach(warning ->
+          Output.printProgress(
+              "warning: job %s: %s".formatted(entry.formatQualifiedName(), warning)));
+    }
   }
 
   static String describeFailure(JobFileEntry entry, TillerException failure) {

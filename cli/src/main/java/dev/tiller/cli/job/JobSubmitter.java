@@ -73,6 +73,7 @@ final class JobSubmitter {
       TillerException failure = ClientOptions.getFailure(results.get(index));
       if (failure == null) {
         changes.add(results.get(index).join());
+        JobFiles.printWarnings(entry, changes.getLast().warnings());
       } else {
         reportFailure(
             entry, JobFiles.describeFailure(entry, failure), Failures.getExitCode(failure));

@@ -104,6 +104,11 @@ final class JobViews {
       if (revision.revertedToVersion() != null) {
         text.append(", restores version ").append(revision.revertedToVersion());
       }
+      if (revision.deletedVersionCount() > 0) {
+        text.append(
+            "\n  %d earlier versions are no longer kept; these changes include theirs, by any token:"
+                .formatted(revision.deletedVersionCount()));
+      }
       text.append('\n').append(Diffs.renderDiff(revision.changes()));
     }
     return text.toString();

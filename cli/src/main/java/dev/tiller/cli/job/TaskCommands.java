@@ -70,19 +70,24 @@ public final class TaskCommands {
   void stopTask(
       @Parameters(paramLabel = "TASK_ID") long id,
       @Option(
+              names = "--force",
+              description =
+                  "Limit shutdown_delay to 10s and stop_timeout to 30s, even if already stopping.")
+          boolean force,
+      @Option(
               names = {"-d", "--detach"},
               description = "Return as soon as the change is saved.")
           boolean detach,
       @Mixin ClientOptions client,
       @Mixin Output output)
       throws InterruptedException {
-    Acknowledgement result = client.execute(Api.stopTask(id));
+    Acknowledgement result = client.execute(force ? Api.forceStopTask(id) : Api.stopTask(id));
     output.printMessage(
         result,
         "task "
             + id
             + (result.outcome() == ChangeOutcome.UNCHANGED
-                ? ": already stopping or stopped"
+                ? ": already stopping or stopped" + (force ? "" : "; --force shortens a stop")
                 : ": stopping"));
     var timer = new PollTimer();
     while (!detach && !hasEnded(client, id)) {

@@ -6,6 +6,9 @@ import dev.tiller.cli.support.Output;
 import dev.tiller.cli.support.Table;
 import dev.tiller.client.Api;
 import dev.tiller.client.model.VolumeInfo;
+import dev.tiller.client.model.VolumeStatus;
+import dev.tiller.client.model.WorkerRemoval;
+import dev.tiller.core.model.Namespaces;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -16,11 +19,15 @@ import picocli.CommandLine.Parameters;
 /** {@code tiller volume}. */
 @Command(
     name = "volume",
-    description = "List and delete the volumes of jobs' slots.",
+    description = "List, adopt and delete the volumes of jobs' slots.",
     synopsisSubcommandLabel = "COMMAND",
     addMethodSubcommands = false)
 public final class VolumeCommands {
-  @Command(name = "list", description = "List the slots that have volumes, also of purged jobs.")
+  private static final String WORKER_DESCRIPTION = "Selects one of several workers that hold ID.";
+
+  @Command(
+      name = "list",
+      description = "List the volumes, also unclaimed ones and those of purged jobs.")
   void listVolumes(
       @Parameters(paramLabel = "JOB", arity = "0..1") @Nullable String job,
       @Mixin ClientOptions client,
@@ -31,32 +38,85 @@ public final class VolumeCommands {
             .addColumn("ID", VolumeInfo::id)
             .addColumnIf(client.hasAllNamespaces(), "Namespace", VolumeInfo::namespace)
             .addColumn("Job", VolumeInfo::job)
-            .addColumn("Slot", VolumeInfo::slot)
+            .addColumn("Slot", volume -> volume.slot() < 0 ? null : volume.slot())
             .addColumn("Worker", VolumeInfo::worker)
+            .addColumn("Status", VolumeInfo::status)
             .addColumn("In use", volume -> volume.inUse() ? "yes" : "no"));
   }
 
-  @Command(name = "delete", description = "Delete the data of slots that have no live task.")
+  @Command(name = "delete", description = "Delete the data of volumes that no task uses.")
   void deleteVolumes(
-      @Parameters(paramLabel = "JOB") String job,
+      @Parameters(paramLabel = "JOB", arity = "0..1") @Nullable String job,
       @Option(names = "--slot", paramLabel = "INDEX", description = "Delete this slot's volumes.")
           @Nullable Integer slot,
       @Option(names = "--all", description = "Delete those of every slot.") boolean all,
+      @Option(names = "--id", paramLabel = "ID", description = "Delete this volume, without JOB.")
+          @Nullable Long id,
+      @Option(names = "--worker", paramLabel = "WORKER", description = WORKER_DESCRIPTION)
+          @Nullable String worker,
       @Mixin ClientOptions client,
       @Mixin Output output) {
-    if (all == (slot != null)) {
-      throw new CommandException("give either --slot or --all");
+    if (id != null && job == null && slot == null && !all) {
+      output.printMessage(
+          client.execute(Api.deleteVolumeById(id, worker)), "volume %d: deleted".formatted(id));
+      return;
+    } else if (job == null || id != null || worker != null || all == (slot != null)) {
+      throw new CommandException("give JOB with either --slot or --all, or else --id");
     }
     List<Integer> slots = slot != null ? List.of(slot) : listIdleSlots(client, job);
     slots.forEach(index -> client.execute(Api.deleteVolume(job, index)));
     output.printMessage(slots, "%s: deleted the volumes of slots %s".formatted(job, slots));
   }
 
+  @Command(
+      name = "adopt",
+      description =
+          "Give an unclaimed volume to a slot of its job that has no live task. The slot's own"
+              + " volume becomes unclaimed.")
+  void adoptVolume(
+      @Parameters(paramLabel = "ID") long id,
+      @Option(
+              names = "--slot",
+              paramLabel = "INDEX",
+              description = "The slot; by default the one that the volume came from.")
+          @Nullable Integer slot,
+      @Option(names = "--worker", paramLabel = "WORKER", description = WORKER_DESCRIPTION)
+          @Nullable String worker,
+      @Mixin ClientOptions client,
+      @Mixin Output output) {
+    output.printMessage(
+        client.execute(Api.adoptVolume(id, worker, slot)), "volume %d: adopted".formatted(id));
+  }
+
+  /** Returns the lines that follow the removal of a worker, or an empty string. */
+  public static String describeRemovedVolumes(WorkerRemoval removal) {
+    if (removal.volumes() == null || removal.volumes().isEmpty()) {
+      return "";
+    }
+    var text = new StringBuilder("It held these volumes:");
+    for (VolumeInfo volume : removal.volumes()) {
+      text.append(
+          "\n  volume %d: job %s, %s"
+              .formatted(
+                  volume.id(),
+                  Namespaces.qualifyName(volume.namespace(), volume.job()),
+                  volume.status() == VolumeStatus.UNCLAIMED
+                      ? "unclaimed"
+                      : "slot " + volume.slot()));
+    }
+    return text
+        + "\nTheir slots start no task until a worker of this name returns with the data, or"
+        + " `tiller volume delete --id ID` gives it up.\n";
+  }
+
   /** Throws if any is in use, so that the command deletes all or none. */
   private static List<Integer> listIdleSlots(ClientOptions client, String job) {
-    List<VolumeInfo> volumes = client.listAll(Api.listVolumes(job));
+    List<VolumeInfo> volumes =
+        client.listAll(Api.listVolumes(job)).stream()
+            .filter(volume -> volume.status() != VolumeStatus.UNCLAIMED)
+            .toList();
     if (volumes.isEmpty()) {
-      throw new CommandException("job %s has no volumes".formatted(job));
+      throw new CommandException("job %s has no volumes in its slots".formatted(job));
     }
     if (volumes.stream().anyMatch(VolumeInfo::inUse)) {
       throw new CommandException(

@@ -3,6 +3,7 @@ package dev.tiller.cli.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ObjectArrays;
 import dev.tiller.protocol.tls.CertificateAuthority;
 import dev.tiller.protocol.tls.Identity;
 import java.io.IOException;
@@ -30,5 +31,27 @@ final class AgentOptionsTest {
         .writeTo(directory.resolve("tls"));
 
     assertThat(options.createConfig().joinToken()).isNull();
+  }
+
+  @Test
+  void hostVolumeIsOfferedToTheDefaultNamespaceUnlessOthersAreNamed() throws IOException {
+    assertThat(parseNamespaces()).containsExactly("default");
+    assertThat(parseNamespaces("--host-volume-namespaces=logs=a,b")).containsExactly("a", "b");
+    assertThat(parseNamespaces("--host-volume-namespaces=logs=*")).containsExactly("*");
+    assertThatThrownBy(() -> parseNamespaces("--host-volume-namespaces=log=a"))
+        .hasMessageContaining("no --host-volume log=PATH");
+    assertThatThrownBy(() -> parseNamespaces("--host-volume-namespaces=logs=a,"))
+        .hasMessageContaining("--host-volume-namespaces");
+  }
+
+  private static List<String> parseNamespaces(String... options) throws IOException {
+    String[] required = {"--servers=127.0.0.1", "--data-dir=data", "--host-volume=logs=/logs:ro"};
+    return CommandLine.populateCommand(
+            new AgentOptions(), ObjectArrays.concat(required, options, String.class))
+        .createConfig()
+        .isolation()
+        .hostVolumes()
+        .get("logs")
+        .namespaces();
   }
 }

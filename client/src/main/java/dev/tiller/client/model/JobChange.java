@@ -1,4 +1,25 @@
 package dev.tiller.client.model;
 
-/** The result of a write to a job. For a dispatch, {@code name} is the child's. */
-public record JobChange(String name, long version, ChangeOutcome outcome, String namespace) {}
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of a write to a job. For a dispatch, {@code name} is the child's.
+ *
+ * @param warnings absent if there are none
+ */
+public record JobChange(
+    String name,
+    long version,
+    ChangeOutcome outcome,
+    String namespace,
+    @Nullable List<String> warnings) {
+
+  public JobChange(String name, long version, ChangeOutcome outcome, String namespace) {
+    this(name, version, outcome, namespace, null);
+  }
+
+  public JobChange withWarnings(List<String> texts) {
+    return texts.isEmpty() ? this : new JobChange(name, version, outcome, namespace, texts);
+  }
+}

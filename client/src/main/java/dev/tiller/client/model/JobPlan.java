@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param replaceCount tasks that would be replaced
  * @param preemptCount tasks of other jobs that would be stopped to free capacity
  * @param blockedCount tasks that would fit on no worker
+ * @param warnings absent if there are none
  */
 public record JobPlan(
     String name,
@@ -24,7 +25,27 @@ public record JobPlan(
     int blockedCount,
     @Nullable String blockedReason,
     List<Placement> placements,
-    String namespace) {
+    String namespace,
+    @Nullable List<String> warnings) {
+
+  public JobPlan withWarnings(List<String> texts) {
+    return texts.isEmpty()
+        ? this
+        : new JobPlan(
+            name,
+            currentVersion,
+            changes,
+            placeCount,
+            replaceCount,
+            stopCount,
+            keepCount,
+            preemptCount,
+            blockedCount,
+            blockedReason,
+            placements,
+            namespace,
+            texts);
+  }
 
   /** The number of new tasks that one worker would get. */
   public record Placement(String worker, int taskCount) {}

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param token the name of the token that created it; absent if the cluster did so itself
  * @param restart it was created to replace the tasks, with the same definition
+ * @param deletedVersionCount how many versions between this one and the retained one before it are
+ *     no longer kept. If it is not 0, {@code changes} includes theirs, which other tokens may have
+ *     made.
  */
 public record JobRevision(
     long version,
@@ -18,4 +21,5 @@ public record JobRevision(
     JobDefinition definition,
     List<FieldChange> changes,
     @Nullable String token,
-    boolean restart) {}
+    boolean restart,
+    long deletedVersionCount) {}

@@ -2,8 +2,17 @@ package dev.tiller.client.model;
 
 import org.jspecify.annotations.Nullable;
 
-/** The limits of a namespace. An absent one is unlimited. */
-public record NamespaceDefinition(@Nullable Amounts quota, @Nullable Integer maxPriority) {
+/**
+ * The limits of a namespace. An absent one is unlimited.
+ *
+ * @param weight its share of the servers' work, relative to other namespaces; 1 if absent
+ */
+public record NamespaceDefinition(
+    @Nullable Amounts quota, @Nullable Integer maxPriority, @Nullable Integer weight) {
+  public NamespaceDefinition(@Nullable Amounts quota, @Nullable Integer maxPriority) {
+    this(quota, maxPriority, null);
+  }
+
   /** {@code cpu} such as "500m" or "2", {@code memory} such as "4GiB". */
   public record Amounts(@Nullable String cpu, @Nullable String memory) {}
 }

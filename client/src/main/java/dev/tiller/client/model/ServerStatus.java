@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param lag log entries by which it trails the most advanced server
  * @param fingerprint a hash of its state at {@code appliedIndex}, in hex
  * @param workerCount workers whose primary connection it holds
+ * @param lastFailover the latest change of leader since it started
  */
 public record ServerStatus(
     int id,
@@ -21,4 +22,5 @@ public record ServerStatus(
     long lag,
     String fingerprint,
     long planCount,
-    int workerCount) {}
+    int workerCount,
+    @Nullable Failover lastFailover) {}

@@ -1,6 +1,9 @@
 package dev.tiller.client.model;
 
-/** A worker and its load. It is {@code faulty} while new tasks avoid it. */
+/**
+ * A worker and its load. It is {@code faulty} while new tasks avoid it, and gets none while it has
+ * {@code diskPressure}.
+ */
 public record WorkerSummary(
     String name,
     String datacenter,
@@ -12,4 +15,5 @@ public record WorkerSummary(
     int memoryMib,
     long usedCpuMillis,
     long usedMemoryMib,
-    int taskCount) {}
+    int taskCount,
+    boolean diskPressure) {}

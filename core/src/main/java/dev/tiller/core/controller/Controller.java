@@ -1,22 +1,51 @@
 package dev.tiller.core.controller;
 
 import com.google.common.primitives.Ints;
+import dev.tiller.core.commands.Admission;
+import dev.tiller.core.commands.AuditPolicy;
+import dev.tiller.core.commands.CommandConditions;
+import dev.tiller.core.commands.Commands;
+import dev.tiller.core.commands.JobCommands;
+import dev.tiller.core.commands.KeyRetention;
+import dev.tiller.core.commands.NamespaceCommands;
+import dev.tiller.core.commands.SecretCommands;
+import dev.tiller.core.commands.TaskReports;
+import dev.tiller.core.commands.TokenCommands;
+import dev.tiller.core.commands.TokenSweep;
+import dev.tiller.core.commands.VolumeCommands;
+import dev.tiller.core.commands.VolumeReports;
+import dev.tiller.core.commands.WorkerCommands;
+import dev.tiller.core.decision.ControllerCounters;
+import dev.tiller.core.decision.JobQueue;
+import dev.tiller.core.decision.Results;
+import dev.tiller.core.decision.StepKind;
+import dev.tiller.core.decision.StepListener;
+import dev.tiller.core.decision.Steps;
+import dev.tiller.core.decision.Tip;
+import dev.tiller.core.decision.WorkQueue;
+import dev.tiller.core.leases.Epochs;
+import dev.tiller.core.leases.LeaseMonitor;
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.ClusterInfo;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
+import dev.tiller.core.model.EarlyPlan;
 import dev.tiller.core.model.Entry;
 import dev.tiller.core.model.IdempotencyRecord;
 import dev.tiller.core.model.Incident;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Member;
 import dev.tiller.core.model.Plan;
+import dev.tiller.core.model.RemoveWorker;
 import dev.tiller.core.model.Transaction;
+import dev.tiller.core.model.WorkerBatch;
+import dev.tiller.core.placement.PlacementQueue;
+import dev.tiller.core.placement.PlannerPool;
+import dev.tiller.core.reconcile.JobRepair;
 import dev.tiller.core.state.Digests;
-import dev.tiller.core.state.EntryApplier;
+import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
-import dev.tiller.core.state.StateBudget;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -26,27 +55,19 @@ import java.util.random.RandomGenerator;
  * proposes its entries. All memory here can be recovered from the state. Confined to one thread.
  */
 public final class Controller {
-  /** A key is kept for one to two generations. Each lasts this long unless it has many keys. */
-  private static final long IDEMPOTENCY_GENERATION_NANOS = 300_000_000_000L;
-
-  private static final int LARGE_GENERATION_SIZE = 200_000;
-
-  /** Twice a client's default timeout. */
-  private static final long LARGE_GENERATION_NANOS = 30_000_000_000L;
-
-  private static final int MAX_GENERATION_SIZE = 1_000_000;
-
   private final Tip tip;
+  private final WorkQueue work;
   private final JobQueue queue;
   private final Steps steps;
-  private final JobScheduler scheduler;
-  private final Placer placer;
+  private final WorkRounds scheduler;
+  private final PlacementQueue placements;
   private final JobCommands jobCommands;
+  private final VolumeCommands volumeCommands;
   private final WorkerCommands workerCommands;
   private final LeaseMonitor leaseMonitor;
   private final long termMarkId;
-  private long oldestAcceptedSequence;
-  private long generationStartNanos;
+  private final KeyRetention keyRetention;
+  private final TokenSweep tokenSweep;
 
   public Controller(
       Tip tip, PlannerPool pool, RandomGenerator random, ControllerCounters counters) {
@@ -61,19 +82,37 @@ public final class Controller {
       StepListener listener) {
     this.tip = tip;
     this.steps = new Steps(tip, listener);
-    this.queue = new JobQueue(tip);
-    this.scheduler = new JobScheduler(tip, queue, steps, pool, counters);
-    this.placer = scheduler.getPlacer();
+    this.work = new WorkQueue(tip, counters.shares);
+    this.queue = new JobQueue(tip, work);
+    this.scheduler = new WorkRounds(tip, queue, work, steps, pool, counters);
+    this.placements = scheduler.getPlacements();
     this.jobCommands = new JobCommands(tip, queue);
+    this.volumeCommands = new VolumeCommands(tip, queue);
     this.workerCommands =
         new WorkerCommands(
             tip,
             new TaskReports(
-                tip, queue, scheduler.getTrackedJobs(), placer.getFaultyWorkers(), counters));
+                tip,
+                queue,
+                work,
+                scheduler.getTrackedJobs(),
+                placements.getFaultyWorkers(),
+                counters));
     this.leaseMonitor = new LeaseMonitor(tip, queue, counters);
     this.termMarkId = random.nextLong() | 1;
-    this.generationStartNanos = tip.getNowNanos();
+    this.keyRetention = new KeyRetention(tip);
+    this.tokenSweep = new TokenSweep(tip);
     scheduler.recoverQueue();
+  }
+
+  /** Queues those of {@code jobNames} that seem to need something, ahead of the recovery scan. */
+  public void queueUnsettledJobs(Iterable<String> jobNames) {
+    jobNames.forEach(scheduler.getRecoveryScan()::queueIfUnsettled);
+  }
+
+  /** Decides a command that is not late. */
+  public CommandResult decideCommand(Command command, int originId, long acceptedSequence) {
+    return decideCommand(command, originId, acceptedSequence, false);
   }
 
   /**
@@ -81,19 +120,21 @@ public final class Controller {
    *
    * @param acceptedSequence the sequence that server {@code originId} had applied when it accepted
    *     the command
+   * @param isLate whether the command is too old to have an effect. The reports of a batch still
+   *     count, because their numbers order them
    */
-  public CommandResult decideCommand(Command command, int originId, long acceptedSequence) {
+  public CommandResult decideCommand(
+      Command command, int originId, long acceptedSequence, boolean isLate) {
     steps.beginStep(
         command.hasWorkerBatch() ? "server " + originId : Commands.describeCommand(command));
-    CommandResult result = decideOnce(command, acceptedSequence);
+    CommandResult result = decideOnce(command, acceptedSequence, isLate);
     scheduler.getBulkWindow().recordReports(command.getWorkerBatch());
     steps.endStep(command.hasWorkerBatch() ? StepKind.WORKER_BATCH : StepKind.COMMAND);
     return result;
   }
 
-  private CommandResult decideOnce(Command command, long acceptedSequence) {
-    boolean delayed = acceptedSequence < oldestAcceptedSequence;
-    if (delayed
+  private CommandResult decideOnce(Command command, long acceptedSequence, boolean isLate) {
+    if (isLate
         && command.getWorkerBatch().getRenewalsCount()
                 + command.getWorkerBatch().getRegistrationsCount()
             > 0) {
@@ -103,7 +144,9 @@ public final class Controller {
       return Results.createError(Code.UNAVAILABLE, "the batch's renewals were delayed");
     }
     if (!command.hasIdempotencyKey()) {
-      return decideGuarded(command);
+      return isLate && !command.hasWorkerBatch() && !command.hasReadBarrier()
+          ? Results.LATE
+          : decideGuarded(command);
     }
     long commandHash =
         command.hasRequestHash() ? command.getRequestHash() : Digests.hashRecord(0, command);
@@ -113,21 +156,20 @@ public final class Controller {
           ? earlier.getResult()
           : Results.createError(Code.INVALID, "Idempotency-Key was used for another request");
     }
-    if (delayed || acceptedSequence < tip.getState().getPreviousGeneration().firstSequence()) {
-      return Results.createError(
-          Code.OUTCOME_UNKNOWN,
-          "the request was delayed for too long since acceptedSequence=%d",
-          acceptedSequence);
+    if (isLate || acceptedSequence < tip.getState().getPreviousGeneration().firstSequence()) {
+      return Results.LATE;
     }
     CommandResult result = decideGuarded(command);
     // A refusal is recorded too: a delayed copy of the command must not succeed later.
     Transaction.Builder transaction =
         Transaction.newBuilder()
             .addIdempotencyRecords(
-                IdempotencyRecord.newBuilder()
-                    .setKey(command.getIdempotencyKey())
-                    .setCommandHash(commandHash)
-                    .setResult(result));
+                keyRetention.protectRecord(
+                    Commands.getFlow(tip.getState(), command).namespace(),
+                    IdempotencyRecord.newBuilder()
+                        .setKey(command.getIdempotencyKey())
+                        .setCommandHash(commandHash)
+                        .setResult(result)));
     if (command.hasAudit() && result.getCode() == Code.APPLIED) {
       transaction.setAudit(AuditPolicy.createWrite(tip, command.getAudit(), result));
     }
@@ -160,17 +202,18 @@ public final class Controller {
       case REVERT_JOB -> jobCommands.revertJob(command.getRevertJob());
       case PROMOTE_JOB -> jobCommands.promoteJob(command.getPromoteJob());
       case REBALANCE_JOB -> jobCommands.rebalanceJob(command.getRebalanceJob());
-      case DELETE_VOLUME -> VolumeCommands.deleteVolume(tip, queue, command.getDeleteVolume());
+      case DELETE_VOLUME -> volumeCommands.deleteVolume(command.getDeleteVolume());
+      case ADOPT_VOLUME -> volumeCommands.adoptVolume(command.getAdoptVolume());
       case RESTART_JOB -> jobCommands.restartJob(command.getRestartJob());
       case STOP_TASK -> jobCommands.stopTask(command.getStopTask());
       case DISPATCH_JOB -> jobCommands.dispatchJob(command.getDispatchJob());
       case DRAIN_WORKER -> workerCommands.drainWorker(command.getDrainWorker());
-      case REMOVE_WORKER -> leaseMonitor.removeWorker(command.getRemoveWorker());
+      case REMOVE_WORKER -> removeWorker(command.getRemoveWorker());
       case PUT_SECRET -> SecretCommands.putSecret(tip, command.getPutSecret());
       case DELETE_SECRET -> SecretCommands.deleteSecret(tip, command.getDeleteSecret());
       case RELEASE_HOLD -> Epochs.releaseHold(tip);
       case ENROL_WORKER -> workerCommands.enrolWorker(command.getEnrolWorker());
-      case WORKER_BATCH -> workerCommands.recordBatch(command.getWorkerBatch());
+      case WORKER_BATCH -> recordBatch(command.getWorkerBatch());
       case REVOKE_WORKER -> workerCommands.revokeWorker(command.getRevokeWorker());
       case PUT_TOKEN -> TokenCommands.putToken(tip, command.getPutToken());
       case REVOKE_TOKEN -> TokenCommands.revokeToken(tip, command.getRevokeToken());
@@ -182,13 +225,29 @@ public final class Controller {
       case BEGIN_BATCH -> CommandResult.newBuilder().setCode(Code.BATCH_BEGUN).build();
       case READ_BARRIER -> Results.UNCHANGED;
       case RECORD_AUDIT -> Results.APPLIED;
-      case PUT_NAMESPACE -> NamespaceCommands.putNamespace(tip, command.getPutNamespace());
+      case PUT_NAMESPACE ->
+          NamespaceCommands.putNamespace(tip, volumeCommands, command.getPutNamespace());
       case DELETE_NAMESPACE ->
-          NamespaceCommands.deleteNamespace(tip, command.getDeleteNamespace().getName());
+          NamespaceCommands.deleteNamespace(
+              tip, volumeCommands, command.getDeleteNamespace().getName());
       case ADD_SERVER, REMOVE_SERVER, TRANSFER_LEADER, KIND_NOT_SET ->
           Results.createError(
               Code.INVALID, "the leader does not know command=%s", command.getKindCase());
     };
+  }
+
+  private CommandResult removeWorker(RemoveWorker command) {
+    CommandResult result = leaseMonitor.removeWorker(command);
+    if (result.getCode() == Code.APPLIED) {
+      volumeCommands.recordRemoval(command);
+    }
+    return result;
+  }
+
+  private CommandResult recordBatch(WorkerBatch batch) {
+    CommandResult result = workerCommands.recordBatch(batch);
+    batch.getVolumeReportsList().forEach(report -> VolumeReports.recordReport(tip, queue, report));
+    return result;
   }
 
   private CommandResult repairJob(String name) {
@@ -196,7 +255,7 @@ public final class Controller {
     if (job == null || !JobRepair.repairJob(tip, job)) {
       return Results.UNCHANGED;
     }
-    placer.retryJob(name);
+    placements.retryJob(name);
     return Results.APPLIED;
   }
 
@@ -209,11 +268,6 @@ public final class Controller {
     }
     tip.recordIncident(Incident.Kind.TRANSACTION_REJECTED, subject, failure);
     return Results.createError(Code.INTERNAL_ERROR, "%s", failure);
-  }
-
-  /** A command that was accepted before {@code sequence} counts as delayed, and has no effect. */
-  public void setOldestAcceptedSequence(long sequence) {
-    oldestAcceptedSequence = sequence;
   }
 
   public void recordStateBudget(long budgetBytes) {
@@ -229,13 +283,18 @@ public final class Controller {
     scheduler.getBulkWindow().setMaxOrderCount(count);
   }
 
+  /** Call it after the command that {@code plan} came with has been applied. */
+  public void addEarlyPlan(int serverId, EarlyPlan plan) {
+    placements.addEarlyPlan(serverId, plan);
+  }
+
   public void addPlan(Plan plan) {
-    placer.addPlan(plan);
+    placements.addPlan(plan);
   }
 
   /** Plans the jobs that {@code serverId} was asked to plan, without waiting for their timeout. */
   public void abandonEvaluations(int serverId) {
-    placer.abandonEvaluations(serverId);
+    placements.abandonEvaluations(serverId);
   }
 
   /**
@@ -258,21 +317,14 @@ public final class Controller {
     steps.runStep(
         StepKind.TIMERS,
         () -> {
-          placer.handleTimers();
+          placements.handleTimers();
           if (leaseMonitor.isScanDue()) {
             leaseMonitor.scanWorkers(attestations.get());
           }
           return true;
         });
-    long keyCount = tip.getState().getCurrentGeneration().records().size();
-    long lifetimeNanos =
-        keyCount < LARGE_GENERATION_SIZE ? IDEMPOTENCY_GENERATION_NANOS : LARGE_GENERATION_NANOS;
-    if (keyCount >= MAX_GENERATION_SIZE
-        || StateBudget.isGenerationFull(tip.getState())
-        || tip.getNowNanos() - generationStartNanos >= lifetimeNanos) {
-      generationStartNanos = tip.getNowNanos();
-      tip.commitTransaction(Transaction.newBuilder().setRotateIdempotencyRecords(true).build());
-    }
+    steps.runStep(StepKind.COLLECTION, keyRetention::advanceGeneration);
+    steps.runStep(StepKind.COLLECTION, tokenSweep::rewriteTokens);
   }
 
   /**
@@ -288,8 +340,7 @@ public final class Controller {
   public void recordClusterInfo(List<Member> members, int commonFeatureLevel) {
     ClusterInfo info = tip.getState().getClusterInfo();
     int featureLevel =
-        Ints.max(
-            EntryApplier.MIN_WRITTEN_FEATURE_LEVEL, info.getFeatureLevel(), commonFeatureLevel);
+        Ints.max(FeatureLevels.MIN_WRITTEN, info.getFeatureLevel(), commonFeatureLevel);
     boolean sameMembers = info.getMembersList().equals(members);
     if (sameMembers && info.getFeatureLevel() == featureLevel) {
       return;
@@ -308,9 +359,11 @@ public final class Controller {
   /** Queues again the jobs that {@code entry}, which will not apply, had changed. */
   public void retryEntry(Entry entry) {
     leaseMonitor.forgetCheckedWorkers();
+    keyRetention.restartCopying();
+    tokenSweep.restartSweep();
     for (Transaction transaction : entry.getTransactionsList()) {
       for (JobWrite write : transaction.getJobWritesList()) {
-        placer.retryJob(write.getName());
+        placements.retryJob(write.getName());
       }
     }
   }
@@ -321,15 +374,15 @@ public final class Controller {
 
   /** Returns how many jobs are dirty or with a planner. */
   public int getQueuedJobCount() {
-    return queue.size() + placer.getPlanningJobCount();
+    return queue.size() + placements.getPlanningJobCount();
   }
 
-  /** Returns how many jobs with small changes wait for the thread. */
-  public int getDirtyJobCount() {
-    return queue.size(Lane.CHANGES);
+  /** Users' commands wait there too, so that {@link #scheduleJobs} decides them in their turn. */
+  public WorkQueue getWorkQueue() {
+    return work;
   }
 
   public int getBlockedJobCount() {
-    return placer.getBlockedJobCount();
+    return placements.getBlockedJobCount();
   }
 }

@@ -1,5 +1,14 @@
 package dev.tiller.core.controller;
 
+import dev.tiller.core.commands.JobCommands;
+import dev.tiller.core.commands.NamespaceCommands;
+import dev.tiller.core.decision.ControllerCounters;
+import dev.tiller.core.decision.JobQueue;
+import dev.tiller.core.decision.StepListener;
+import dev.tiller.core.decision.Steps;
+import dev.tiller.core.decision.TaskEnds;
+import dev.tiller.core.decision.Tip;
+import dev.tiller.core.decision.WorkQueue;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.EndedTask;
@@ -12,6 +21,8 @@ import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.TaskEnd;
+import dev.tiller.core.placement.InlinePlanners;
+import dev.tiller.core.reconcile.JobStrategy;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
@@ -49,7 +60,9 @@ public record JobPreview(
   public static JobPreview previewJob(ClusterState state, JobSpec spec, long wallMillis) {
     Tip tip = new Tip(state, 0, 0);
     tip.setTime(0, wallMillis);
-    JobQueue queue = new JobQueue(tip);
+    var counters = new ControllerCounters(_ -> {});
+    var work = new WorkQueue(tip, counters.shares);
+    JobQueue queue = new JobQueue(tip, work);
     InlinePlanners planners =
         new InlinePlanners(tip, new Random(0)) {
           // Victims and other waiting jobs get no plan, or it would schedule the whole queue.
@@ -62,14 +75,9 @@ public record JobPreview(
                     .toList());
           }
         };
-    JobScheduler scheduler =
-        new JobScheduler(
-            tip,
-            queue,
-            new Steps(tip, StepListener.NONE),
-            planners,
-            new ControllerCounters(_ -> {}));
-    planners.setPlanReceiver(scheduler.getPlacer()::addPlan);
+    WorkRounds scheduler =
+        new WorkRounds(tip, queue, work, new Steps(tip, StepListener.NONE), planners, counters);
+    planners.setPlanReceiver(scheduler.getPlacements()::addPlan);
     PutJob.Builder command = PutJob.newBuilder().setSpec(spec);
     CommandResult result =
         NamespaceCommands.decideWithinLimits(
@@ -88,7 +96,7 @@ public record JobPreview(
   }
 
   /** Returns the number of preempted tasks. */
-  private static int runScheduler(Tip tip, JobScheduler scheduler, String jobName) {
+  private static int runScheduler(Tip tip, WorkRounds scheduler, String jobName) {
     int preemptedCount = 0;
     for (int round = 0; round < MAX_ROUND_COUNT; round++) {
       // Retaining the writes would make each garbage collection copy them.
@@ -113,7 +121,7 @@ public record JobPreview(
       if (endedCount == 0) {
         break;
       }
-      scheduler.getPlacer().retryJob(jobName);
+      scheduler.getPlacements().retryJob(jobName);
     }
     return preemptedCount;
   }

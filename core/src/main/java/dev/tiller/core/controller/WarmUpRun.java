@@ -1,5 +1,7 @@
 package dev.tiller.core.controller;
 
+import dev.tiller.core.decision.ControllerCounters;
+import dev.tiller.core.decision.Tip;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.Entry;
 import dev.tiller.core.model.IdempotencyKey;
@@ -17,6 +19,7 @@ import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.model.WorkerReports;
 import dev.tiller.core.model.WorkerSession;
+import dev.tiller.core.placement.InlinePlanners;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.EntryApplier;
 import java.util.List;

@@ -12,6 +12,9 @@ public final class Capabilities {
   public static final String ATTRIBUTE_PREFIX = "capability.";
   public static final String ATTRIBUTE_VALUE = "true";
 
+  /** The attribute of a worker that takes no tasks because its disk is nearly full. */
+  public static final String DISK_PRESSURE_ATTRIBUTE = "disk_pressure";
+
   public static final String ARTIFACTS = "artifacts";
   public static final String AUXILIARY_COMMANDS = "init_and_sidecars";
   public static final String CONTAINERS = "containers";

@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** The first 128 bits of the SHA-256 of a chunk, so that no user can name another's content. */
 public record ContentId(long high, long low) {
@@ -15,8 +16,11 @@ public record ContentId(long high, long low) {
   }
 
   public static ContentId hashData(ByteString data) {
-    ByteBuffer hash =
-        ByteBuffer.wrap(Hashing.sha256().hashBytes(data.asReadOnlyByteBuffer()).asBytes());
+    return hashData(data.toByteArray());
+  }
+
+  public static ContentId hashData(byte[] data) {
+    ByteBuffer hash = ByteBuffer.wrap(Hashing.sha256().hashBytes(data).asBytes());
     return new ContentId(hash.getLong(), hash.getLong());
   }
 
@@ -28,6 +32,22 @@ public record ContentId(long high, long low) {
       ids.add(new ContentId(bytes.getLong(), bytes.getLong()));
     }
     return ids;
+  }
+
+  /** Removes the ids that {@code template} lists from {@code ids}. */
+  public static void removeListedIds(Set<ContentId> ids, TaskTemplate template) {
+    // A Bloom filter of one word. Most calls look for one or two ids, so it rejects nearly all.
+    long filter = 0;
+    for (ContentId id : ids) {
+      filter |= 1L << id.high;
+    }
+    ByteBuffer bytes = template.getContentIds().asReadOnlyByteBuffer();
+    for (int offset = bytes.position(); offset < bytes.limit(); offset += BYTES) {
+      long high = bytes.getLong(offset);
+      if ((filter & 1L << high) != 0) {
+        ids.remove(new ContentId(high, bytes.getLong(offset + Long.BYTES)));
+      }
+    }
   }
 
   public Content toContent(ByteString data) {

@@ -33,6 +33,21 @@ public final class JobSpecs {
     return task.getSecretsCount() > 0;
   }
 
+  /**
+   * Returns the placement against which workers are matched. The namespace is not in the stored
+   * one, since that would change the revision of existing jobs.
+   */
+  public static Placement getEffectivePlacement(JobSpec spec) {
+    for (int index = 0; index < spec.getTask().getVolumesCount(); index++) {
+      if (spec.getTask().getVolumes(index).hasHostVolume()) {
+        return spec.getPlacement().toBuilder()
+            .setHostVolumeNamespace(Namespaces.getNamespace(spec.getName()))
+            .build();
+      }
+    }
+    return spec.getPlacement();
+  }
+
   /** Returns the value for {@code JobVersion.revision}. */
   public static long computeRevision(JobSpec spec, long runId) {
     JobSpec replacingParts =

@@ -2,10 +2,14 @@ package dev.tiller.core.model;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Functions on slots and their tasks. */
 public final class Slots {
+  /** The longest stop timeout of an expedited task. */
+  public static final int EXPEDITED_STOP_TIMEOUT_MILLIS = 30_000;
+
   private Slots() {}
 
   /** Returns the live tasks of {@code slot}, oldest first. */
@@ -22,6 +26,16 @@ public final class Slots {
     List<Task> tasks = new ArrayList<>(slot.getPredecessorsList());
     tasks.add(slot.getTask());
     return tasks;
+  }
+
+  public static int countLiveTasks(@Nullable Slot slot) {
+    return slot == null ? 0 : slot.getPredecessorsCount() + (slot.hasTask() ? 1 : 0);
+  }
+
+  /** Returns an element of {@link #getLiveTasks}, without allocating the list. */
+  public static Task getLiveTask(@Nullable Slot slot, int position) {
+    Objects.requireNonNull(slot);
+    return position < slot.getPredecessorsCount() ? slot.getPredecessors(position) : slot.getTask();
   }
 
   /** Returns a builder of {@code slot} whose live tasks are {@code tasks}, oldest first. */

@@ -1,7 +1,15 @@
 package dev.tiller.core.model;
 
+import org.jspecify.annotations.Nullable;
+
 /** Functions on the volumes of slots. */
 public final class Volumes {
+  /** Bounds a worker's record. */
+  public static final int MAX_UNCLAIMED_COUNT = 256;
+
+  /** Bounds a worker's inventory, to about 2 MiB. */
+  public static final int MAX_HELD_COUNT = 8192;
+
   private Volumes() {}
 
   /** Returns whether each slot of {@code spec} has a volume of its own. */
@@ -16,5 +24,36 @@ public final class Volumes {
 
   public static boolean isOnWorker(SlotOrBuilder slot, WorkerInfo worker) {
     return slot.hasVolume() && slot.getVolume().getWorkerName().equals(worker.getName());
+  }
+
+  /** Returns whether the slot's record exists only to keep its volume. */
+  public static boolean hasOnlyVolume(Slot slot) {
+    return slot.hasVolume() && !slot.hasTask() && !slot.hasLastEnd();
+  }
+
+  /** Returns whether {@code held}, which is the directory of {@code volume}, changes its record. */
+  public static boolean awaitsReport(SlotVolume volume, HeldVolume held) {
+    return (volume.getCreationPending() || volume.getMissing()) && !held.getIncomplete();
+  }
+
+  public static @Nullable VolumeManifest findUnclaimed(WorkerOrBuilder worker, long volumeId) {
+    for (VolumeManifest manifest : worker.getUnclaimedVolumesList()) {
+      if (manifest.getId() == volumeId) {
+        return manifest;
+      }
+    }
+    return null;
+  }
+
+  /** A worker deletes by id, so it would delete both directories. */
+  public static String describeSharedId(String workerName, long volumeId) {
+    return "worker=%s has two directories with id=%d; rename the unclaimed one to an unused id first"
+        .formatted(workerName, volumeId);
+  }
+
+  /** Returns whether the worker's record has the id as that of an unclaimed or deleted volume. */
+  public static boolean isListed(Worker worker, long volumeId) {
+    return findUnclaimed(worker, volumeId) != null
+        || worker.getDeletedVolumeIdsList().contains(volumeId);
   }
 }

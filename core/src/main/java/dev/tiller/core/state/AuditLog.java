@@ -7,11 +7,17 @@ import dev.tiller.core.model.AuditRecord;
 import dev.tiller.core.model.AuditRecordList;
 import dev.tiller.core.model.AuditWrite;
 import io.lacuna.bifurcan.IList;
+import io.lacuna.bifurcan.IMap;
+import io.lacuna.bifurcan.ISortedSet;
 import io.lacuna.bifurcan.List;
+import io.lacuna.bifurcan.Map;
+import io.lacuna.bifurcan.SortedSet;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
@@ -25,12 +31,21 @@ import java.util.zip.InflaterInputStream;
  */
 public record AuditLog(
     IList<AuditChunk> chunks,
+    IMap<String, Ownership> ownerships,
     long chunkBytes,
     long chunkDigest,
     IList<AuditRecord> openRecords,
     int openBytes,
     long openDigest) {
-  static final AuditLog EMPTY = new AuditLog(List.empty(), 0, 0, List.empty(), 0, 0);
+  /** Derived: the chunks that one namespace is charged for. */
+  public record Ownership(String owner, long byteCount, ISortedSet<Long> firstNumbers) {
+    private static final Ownership NONE = new Ownership("", 0, new SortedSet<>());
+  }
+
+  static final AuditLog EMPTY = new AuditLog(List.empty(), Map.empty(), 0, 0, List.empty(), 0, 0);
+
+  /** Of the chunks from before feature level 3. No namespace has this name. */
+  private static final String UNKNOWN_OWNER = "?";
 
   private static final int BUFFER_BYTES = 8192;
 
@@ -39,21 +54,30 @@ public record AuditLog(
     return chunks.size() == 0 ? 0 : chunks.last().getFirstNumber() + chunks.last().getRecordCount();
   }
 
+  /** Returns the owner that is charged the most. The log must have a chunk. */
+  public Ownership findLargestOwnership() {
+    return Collections.max(
+        ownerships.values().toList(), Comparator.comparingLong(Ownership::byteCount));
+  }
+
+  public long getOwnedBytes(String namespace) {
+    return ownerships.get(namespace, Ownership.NONE).byteCount();
+  }
+
+  public AuditChunk getChunk(long firstNumber) {
+    return chunks.nth(getChunkIndex(firstNumber));
+  }
+
   /** Only the leader compresses, because two versions of zlib may produce different bytes. */
-  public AuditChunk compressOpenRecords() {
+  public static ByteString compressRecords(Iterable<AuditRecord> records) {
     ByteString.Output data = ByteString.newOutput(BUFFER_BYTES);
     try (var deflater = new Deflater(Deflater.BEST_SPEED);
         OutputStream output = new DeflaterOutputStream(data, deflater, BUFFER_BYTES)) {
-      AuditRecordList.newBuilder().addAllRecords(openRecords).build().writeTo(output);
+      AuditRecordList.newBuilder().addAllRecords(records).build().writeTo(output);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
-    return AuditChunk.newBuilder()
-        .setFirstNumber(getFirstOpenNumber())
-        .setRecordCount((int) openRecords.size())
-        .setLastRecordedAtMs(openRecords.last().getRecordedAtMs())
-        .setData(data.toByteString())
-        .build();
+    return data.toByteString();
   }
 
   public static AuditRecordList decompressChunk(AuditChunk chunk) {
@@ -77,43 +101,75 @@ public record AuditLog(
   }
 
   AuditLog applyWrite(AuditWrite write) {
-    AuditLog log = write.hasSealedChunk() ? addChunk(write.getSealedChunk()) : this;
-    log = write.getDropOldestChunk() ? log.dropOldestChunk() : log;
-    for (AuditRecord record : write.getRecordsList()) {
-      log = log.addRecord(record);
+    AuditLog log = this;
+    if (write.hasSealedChunk()) {
+      AuditChunk sealed = write.getSealedChunk();
+      log = withOpenRecords(List.empty(), 0, 0).countChunk(chunks.addLast(sealed), sealed, 1);
     }
-    return log;
+    if (write.getDropOldestChunk()) {
+      log = log.countChunk(log.chunks.removeFirst(), log.chunks.first(), -1);
+    }
+    for (AuditRecord record : write.getRecordsList()) {
+      log =
+          log.withOpenRecords(
+              log.openRecords.addLast(record),
+              log.openBytes + record.getSerializedSize(),
+              log.openDigest + hashRecord(record));
+    }
+    return write.hasRewrittenChunk() ? log.rewriteChunk(write.getRewrittenChunk()) : log;
   }
 
-  private AuditLog addChunk(AuditChunk chunk) {
-    return new AuditLog(
-        chunks.addLast(chunk),
-        chunkBytes + chunk.getData().size(),
-        chunkDigest + hashRecord(chunk),
-        List.empty(),
-        0,
-        0);
+  private AuditLog rewriteChunk(AuditChunk chunk) {
+    long index = getChunkIndex(chunk.getFirstNumber());
+    if (!chunk.getData().isEmpty()) {
+      IList<AuditChunk> updated = chunks.set(index, chunk);
+      return countChunk(updated, chunks.nth(index), -1).countChunk(updated, chunk, 1);
+    }
+    IList<AuditChunk> remaining =
+        index == 0
+            ? chunks.removeFirst()
+            : chunks.slice(0, index).concat(chunks.slice(index + 1, chunks.size()));
+    return countChunk(remaining, chunks.nth(index), -1);
   }
 
-  private AuditLog dropOldestChunk() {
-    AuditChunk oldest = chunks.first();
+  private long getChunkIndex(long firstNumber) {
+    int index =
+        Collections.binarySearch(
+            chunks.toList(),
+            AuditChunk.newBuilder().setFirstNumber(firstNumber).build(),
+            Comparator.comparingLong(AuditChunk::getFirstNumber));
+    if (index < 0) {
+      throw new InvariantViolationException("no audit chunk has firstNumber=%d", firstNumber);
+    }
+    return index;
+  }
+
+  /** Returns the log with {@code newChunks}, and with {@code chunk} counted {@code sign} times. */
+  private AuditLog countChunk(IList<AuditChunk> newChunks, AuditChunk chunk, int sign) {
+    String owner = chunk.hasOwner() ? chunk.getOwner() : UNKNOWN_OWNER;
+    Ownership old = ownerships.get(owner, Ownership.NONE);
+    long addedBytes = sign * (long) chunk.getData().size();
+    var ownership =
+        new Ownership(
+            owner,
+            old.byteCount() + addedBytes,
+            sign > 0
+                ? old.firstNumbers().add(chunk.getFirstNumber())
+                : old.firstNumbers().remove(chunk.getFirstNumber()));
     return new AuditLog(
-        chunks.removeFirst(),
-        chunkBytes - oldest.getData().size(),
-        chunkDigest - hashRecord(oldest),
+        newChunks,
+        ownership.firstNumbers().size() == 0
+            ? ownerships.remove(owner)
+            : ownerships.put(owner, ownership),
+        chunkBytes + addedBytes,
+        chunkDigest + sign * hashRecord(chunk),
         openRecords,
         openBytes,
         openDigest);
   }
 
-  private AuditLog addRecord(AuditRecord record) {
-    return new AuditLog(
-        chunks,
-        chunkBytes,
-        chunkDigest,
-        openRecords.addLast(record),
-        openBytes + record.getSerializedSize(),
-        openDigest + hashRecord(record));
+  private AuditLog withOpenRecords(IList<AuditRecord> records, int byteCount, long digest) {
+    return new AuditLog(chunks, ownerships, chunkBytes, chunkDigest, records, byteCount, digest);
   }
 
   private static long hashRecord(MessageLite record) {

@@ -1,6 +1,8 @@
 package dev.tiller.core.state;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Streams;
 import dev.tiller.core.model.ChainHead;
 import dev.tiller.core.model.ClusterInfo;
 import dev.tiller.core.model.IdempotencyKey;
@@ -33,12 +35,17 @@ public final class ClusterState {
   long lastTaskId;
   ClusterInfo clusterInfo = ClusterInfo.getDefaultInstance();
   HashTrie<String, JobState> jobs = HashTrie.createEmpty(JobState::name, ClusterState::hashName);
+  // The job of the latest write, which the rest of its step looks up several times.
+  private @Nullable JobState writtenJob;
   JobLinks jobLinks = JobLinks.EMPTY;
   ContentStore contents = ContentStore.EMPTY;
   // Derived; see StateBudget.
   long recordChargeBytes;
   long systemSlotChargeBytes;
+  IMap<String, NamespaceCharge> namespaceCharges = Map.empty();
   IntTrie<WorkerState> workers = IntTrie.empty();
+  // Replaced whenever workers changes, except in the tasks of a worker that is not draining.
+  private Object workerRecordsVersion = new Object();
   IMap<String, Integer> workerIdsByName = Map.empty();
   IntTrie<Long> renewalSequences = IntTrie.empty();
   IMap<String, Token> tokens = Map.empty();
@@ -60,11 +67,14 @@ public final class ClusterState {
     lastTaskId = source.lastTaskId;
     clusterInfo = source.clusterInfo;
     jobs = source.jobs;
+    writtenJob = source.writtenJob;
     jobLinks = source.jobLinks;
     contents = source.contents;
     recordChargeBytes = source.recordChargeBytes;
     systemSlotChargeBytes = source.systemSlotChargeBytes;
+    namespaceCharges = source.namespaceCharges;
     workers = source.workers;
+    workerRecordsVersion = source.workerRecordsVersion;
     workerIdsByName = source.workerIdsByName;
     renewalSequences = source.renewalSequences;
     tokens = source.tokens;
@@ -100,7 +110,7 @@ public final class ClusterState {
 
   /** Returns the records under {@code name}, also if the job is purged or damaged. */
   public @Nullable JobState findJob(String name) {
-    return jobs.get(name);
+    return writtenJob != null && writtenJob.name().equals(name) ? writtenJob : jobs.get(name);
   }
 
   public @Nullable JobState findVisibleJob(String name) {
@@ -126,6 +136,23 @@ public final class ClusterState {
     return jobs.size();
   }
 
+  /** Returns the visible jobs of a namespace other than the default one, as a lazy view. */
+  public Iterable<JobState> getNamespaceJobs(String namespace) {
+    return Iterables.filter(
+        getLinkedJobs(JobLinks.Relation.MEMBER, namespace), JobState::isVisible);
+  }
+
+  /** Like {@link #getNamespaceJobs}, for the jobs that have volumes, purged ones too. */
+  public Iterable<JobState> getVolumeOwners(String namespace) {
+    return getLinkedJobs(JobLinks.Relation.VOLUME_OWNER, namespace);
+  }
+
+  private Iterable<JobState> getLinkedJobs(JobLinks.Relation relation, String targetName) {
+    return Iterables.transform(
+        jobLinks.getNames(relation, targetName),
+        name -> Objects.requireNonNull(findJob(name), name));
+  }
+
   public JobLinks getJobLinks() {
     return jobLinks;
   }
@@ -148,6 +175,14 @@ public final class ClusterState {
   /** Returns the workers by id. */
   public IntTrie<WorkerState> getWorkers() {
     return workers;
+  }
+
+  /**
+   * Returns true only if the workers differ from those of {@code other} in nothing but the tasks of
+   * workers that are not draining. Takes constant time.
+   */
+  public boolean hasSameWorkerRecords(ClusterState other) {
+    return workerRecordsVersion.equals(other.workerRecordsVersion);
   }
 
   public @Nullable WorkerState findWorker(int workerId) {
@@ -178,11 +213,28 @@ public final class ClusterState {
     return getRenewalSequence(task.getWorkerId());
   }
 
+  /** Returns the token without the namespaces that were deleted, or null if it is revoked. */
   public @Nullable Token findToken(String hash) {
+    Token stored = findStoredToken(hash);
+    return stored == null ? null : NamespaceRemovals.applyRemovals(clusterInfo, stored);
+  }
+
+  /** Returns every token that {@link #findToken} finds. */
+  public Iterable<Token> getTokens() {
+    return () ->
+        Streams.stream(getStoredTokens())
+            .map(stored -> NamespaceRemovals.applyRemovals(clusterInfo, stored))
+            .filter(Objects::nonNull)
+            .iterator();
+  }
+
+  /** Returns the record before {@link NamespaceRemovals}, so it must not authorize a request. */
+  public @Nullable Token findStoredToken(String hash) {
     return tokens.get(hash, null);
   }
 
-  public Iterable<Token> getTokens() {
+  /** Returns every record that {@link #findStoredToken} finds. */
+  public Iterable<Token> getStoredTokens() {
     return () -> iterateValues(tokens);
   }
 
@@ -216,6 +268,13 @@ public final class ClusterState {
     return currentGeneration;
   }
 
+  /** Adds the sum of {@link PendingHashes} to the digest. */
+  public ClusterState addToDigest(long sum) {
+    ClusterState copy = new ClusterState(this);
+    copy.digest += sum;
+    return copy;
+  }
+
   public ClusterState withHead(ChainHead newHead) {
     ClusterState copy = new ClusterState(this);
     copy.head = newHead;
@@ -226,6 +285,7 @@ public final class ClusterState {
   public ClusterState withJob(JobState job) {
     ClusterState copy = new ClusterState(this);
     copy.jobs = jobs.with(job.name(), job);
+    copy.writtenJob = job;
     return copy;
   }
 
@@ -239,23 +299,42 @@ public final class ClusterState {
   /** Replaces a worker outside the log and the digest, to rebuild its derived records. */
   public ClusterState withWorker(WorkerState worker) {
     ClusterState copy = new ClusterState(this);
-    copy.workers = workers.with(worker.id(), worker);
+    copy.setWorkers(workers.with(worker.id(), worker));
     return copy;
   }
 
   /**
    * Writes a job and what is derived from it, on a private copy.
    *
-   * @param recordsChanged false if only slots were overwritten
+   * @param recordsChanged false if only slots were overwritten, and {@link JobState#hasVolumes} is
+   *     the same
    */
   void replaceJob(@Nullable JobState old, @Nullable JobState updated, boolean recordsChanged) {
     String name = Objects.requireNonNull(updated == null ? old : updated).name();
     jobs = jobs.with(name, updated);
+    writtenJob = updated;
     if (recordsChanged) {
-      jobLinks = jobLinks.replaceJob(old == null ? JobState.createEmpty(name) : old, updated);
+      jobLinks = jobLinks.replaceJob(name, old, updated);
+      StateBudget.chargeJob(this, name, old, updated);
+    }
+    if (recordsChanged
+        || old == null
+        || updated == null
+        || !old.getSummary().hasSameUsage(updated.getSummary())) {
       namespaces = namespaces.replaceJob(name, old, updated);
-      StateBudget.chargeJob(this, old, -1);
-      StateBudget.chargeJob(this, updated, 1);
+    }
+  }
+
+  void setWorkers(IntTrie<WorkerState> newWorkers) {
+    workers = newWorkers;
+    workerRecordsVersion = new Object();
+  }
+
+  /** Replaces a worker by one that differs only in its tasks, on a private copy of {@code base}. */
+  void replaceTasks(WorkerState worker, ClusterState base) {
+    workers = workers.with(worker.id(), worker, base.workers);
+    if (worker.isDraining()) {
+      setWorkers(workers);
     }
   }
 

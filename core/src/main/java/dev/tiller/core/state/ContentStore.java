@@ -5,9 +5,10 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.tiller.core.model.Content;
 import dev.tiller.core.model.ContentId;
 import dev.tiller.core.model.JobVersion;
+import dev.tiller.core.model.TaskTemplate;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.zip.CRC32C;
@@ -37,8 +38,17 @@ public final class ContentStore {
       return UnsafeByteOperations.unsafeWrap(bytes);
     }
 
-    private Chunk addJobs(int count) {
+    Chunk addJobs(int count) {
       return new Chunk(idHigh, idLow, bytes, checksum, jobCount + count);
+    }
+
+    boolean hasValidChecksum() {
+      return checksum == computeChecksum(bytes);
+    }
+
+    /** Returns this chunk's term of {@link #sumReferences}. */
+    long sumReferences() {
+      return (idHigh ^ idLow) * jobCount;
     }
 
     private static int computeChecksum(byte[] bytes) {
@@ -73,15 +83,28 @@ public final class ContentStore {
     return chunk.getData();
   }
 
-  /** Returns the distinct {@code contents} that a write must carry. */
-  public List<Content> selectMissing(List<Content> contents) {
-    Set<ContentId> seenIds = new HashSet<>();
-    return contents.stream()
-        .filter(content -> {
-          ContentId id = ContentId.of(content);
-          return seenIds.add(id) && chunks.get(id) == null;
-        })
-        .toList();
+  /**
+   * Returns the distinct {@code contents} that a write must carry.
+   *
+   * @param stored a template of this state. Its ids need no search of the store
+   */
+  public List<Content> selectMissing(List<Content> contents, TaskTemplate stored) {
+    if (contents.isEmpty()) {
+      return contents;
+    }
+    Set<ContentId> candidateIds = new ObjectOpenHashSet<>(contents.size());
+    for (Content content : contents) {
+      candidateIds.add(ContentId.of(content));
+    }
+    ContentId.removeListedIds(candidateIds, stored);
+    List<Content> missing = new ArrayList<>(candidateIds.size());
+    for (Content content : contents) {
+      ContentId id = ContentId.of(content);
+      if (candidateIds.remove(id) && chunks.get(id) == null) {
+        missing.add(content);
+      }
+    }
+    return missing;
   }
 
   /**
@@ -104,10 +127,10 @@ public final class ContentStore {
       Chunk chunk = updated.get(id);
       if (chunk == null) {
         Content content = suppliedById.get(id);
-        if (content == null || !ContentId.hashData(content.getData()).equals(id)) {
+        chunk = content == null ? null : Chunk.create(content, 0);
+        if (chunk == null || !ContentId.hashData(chunk.bytes).equals(id)) {
           throw new InvariantViolationException("content=%s is missing or has another hash", id);
         }
-        chunk = Chunk.create(content, 0);
         newByteCount += chunk.bytes.length;
       }
       updated = updated.with(id, chunk.addJobs(1));
@@ -124,37 +147,59 @@ public final class ContentStore {
 
   /** Returns whether the store holds exactly the chunks of {@code jobs}, undamaged. */
   boolean isIntact(Iterable<JobState> jobs) {
-    long idSum = 0;
-    for (JobState job : jobs) {
-      for (ContentId id : findExclusiveIds(job.versions(), List.of())) {
-        idSum += id.high() ^ id.low();
-      }
-    }
+    long referenceSum = sumReferences(jobs);
     for (Chunk chunk : chunks) {
-      idSum -= (chunk.idHigh ^ chunk.idLow) * chunk.jobCount;
-      if (chunk.checksum != Chunk.computeChecksum(chunk.bytes)) {
+      referenceSum -= chunk.sumReferences();
+      if (!chunk.hasValidChecksum()) {
         return false;
       }
     }
-    return idSum == 0;
+    return referenceSum == 0;
+  }
+
+  /** Returns a sum over the ids that each of {@code jobs} refers to, which needs no table. */
+  static long sumReferences(Iterable<JobState> jobs) {
+    long referenceSum = 0;
+    for (JobState job : jobs) {
+      for (ContentId id : findExclusiveIds(job.versions(), List.of())) {
+        referenceSum += id.high() ^ id.low();
+      }
+    }
+    return referenceSum;
   }
 
   /** Returns the ids that occur in {@code versions} and not in {@code others}. */
   private static Set<ContentId> findExclusiveIds(
       List<JobVersion> versions, List<JobVersion> others) {
     Set<ContentId> ids = null;
-    for (JobVersion version : versions) {
-      ByteString versionIds = getIds(version);
-      if (!versionIds.isEmpty()
-          && others.stream().noneMatch(other -> getIds(other).equals(versionIds))) {
+    for (int index = 0; index < versions.size(); index++) {
+      JobVersion version = versions.get(index);
+      if (!hasSameIds(others, version)) {
         ids = ids == null ? new ObjectOpenHashSet<>() : ids;
         ids.addAll(ContentId.listIds(version.getSpec().getTask()));
       }
     }
     for (int index = others.size() - 1; index >= 0 && ids != null && !ids.isEmpty(); index--) {
-      ContentId.listIds(others.get(index).getSpec().getTask()).forEach(ids::remove);
+      ContentId.removeListedIds(ids, others.get(index).getSpec().getTask());
     }
     return ids == null ? Set.of() : ids;
+  }
+
+  /** Returns whether {@code version} has no ids, or the same as one of {@code others}. */
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean hasSameIds(List<JobVersion> others, JobVersion version) {
+    // Most versions are in both lists, and a comparison of references loads no spec.
+    for (int index = 0; index < others.size(); index++) {
+      if (others.get(index) == version) {
+        return true;
+      }
+    }
+    ByteString versionIds = getIds(version);
+    boolean found = versionIds.isEmpty();
+    for (int index = others.size() - 1; index >= 0 && !found; index--) {
+      found = getIds(others.get(index)).equals(versionIds);
+    }
+    return found;
   }
 
   private static ByteString getIds(JobVersion version) {

@@ -52,9 +52,13 @@ public final class Digests {
   }
 
   static long hashVersion(long nameHash, JobVersion version) {
-    long offset = version.getDigestOffset();
-    JobVersion hashed = offset == 0 ? version : version.toBuilder().clearDigestOffset().build();
-    return hashRecord(nameHash + VERSION_SEED, hashed) + offset;
+    return hashRecord(nameHash + VERSION_SEED, clearOffset(version)) + version.getDigestOffset();
+  }
+
+  static JobVersion clearOffset(JobVersion version) {
+    return version.getDigestOffset() == 0
+        ? version
+        : version.toBuilder().clearDigestOffset().build();
   }
 
   /** Computes the share of the digest of one job's records. */
@@ -83,7 +87,7 @@ public final class Digests {
   /** Computes the share of the digest of the cluster's info, tokens, namespaces and incidents. */
   public static long hashClusterRecords(ClusterState state) {
     long sum = hashRecord(CLUSTER_SEED, state.clusterInfo) + hashIncidents(state.incidents);
-    for (Token token : state.getTokens()) {
+    for (Token token : state.getStoredTokens()) {
       sum += hashRecord(TOKEN_SEED, token);
     }
     for (Namespace namespace : state.namespaces.records.values()) {

@@ -10,14 +10,6 @@ import dev.tiller.core.model.Transaction;
  * as running out of memory, is a local failure and is never turned into a rejection.
  */
 public final class EntryApplier {
-  /** The newest set of record types and apply checks that this build knows. */
-  public static final int SUPPORTED_FEATURE_LEVEL = 2;
-
-  /**
-   * Level 1 is only read. A leader raises the level at once, since no older server can follow it.
-   */
-  public static final int MIN_WRITTEN_FEATURE_LEVEL = 2;
-
   /** What became of an entry. */
   public sealed interface Outcome {
     ClusterState state();
@@ -46,7 +38,7 @@ public final class EntryApplier {
   }
 
   public static Outcome applyEntry(ClusterState state, Entry entry) {
-    int featureLevel = Math.max(1, state.clusterInfo.getFeatureLevel());
+    int featureLevel = FeatureLevels.getLevel(state);
     if (entry.getFeatureLevel() < 1 || entry.getFeatureLevel() > featureLevel) {
       return new Rejected(
           state,

@@ -18,6 +18,9 @@ public final class HashTrie<K, V> implements Iterable<V> {
   private static final int BITS = 4;
   private static final int WIDTH = 1 << BITS;
 
+  /** A partition holds the keys below one child of the root. */
+  static final int PARTITION_COUNT = WIDTH;
+
   private final Function<V, K> getKey;
   private final ToLongFunction<K> hashKey;
   // A node is null, a value, an array of WIDTH nodes, or below the last bit a Collision.
@@ -56,12 +59,58 @@ public final class HashTrie<K, V> implements Iterable<V> {
     return new HashTrie<>(getKey, hashKey, root, size, false);
   }
 
+  int getPartitionIndex(K key) {
+    return (int) hashKey.applyAsLong(key) & (WIDTH - 1);
+  }
+
+  /** Returns the union of {@code partitions}, each of which has only the keys of its index. */
+  static <K, V> HashTrie<K, V> joinPartitions(List<HashTrie<K, V>> partitions) {
+    @Nullable Object[] children = new Object[WIDTH];
+    int size = 0;
+    for (int index = 0; index < WIDTH; index++) {
+      HashTrie<K, V> partition = partitions.get(index);
+      children[index] = partition.getChildren(partition.root, 0)[index];
+      size += partition.size;
+    }
+    HashTrie<K, V> first = partitions.getFirst();
+    return new HashTrie<>(first.getKey, first.hashKey, collapseNode(children), size, false);
+  }
+
   public int size() {
     return size;
   }
 
   @Nullable V get(K key) {
     return findValue(key, hashKey.applyAsLong(key));
+  }
+
+  /**
+   * Returns the values at the positions of {@code keys}, which may have other keys. It descends for
+   * all keys together, for {@link ReportPrefetcher}.
+   */
+  List<V> findCandidates(List<K> keys) {
+    long[] hashes = new long[keys.size()];
+    @Nullable Object[] nodes = new Object[hashes.length];
+    for (int index = 0; index < hashes.length; index++) {
+      hashes[index] = hashKey.applyAsLong(keys.get(index));
+      nodes[index] = root;
+    }
+    for (int shift = 0, descentCount = 1; descentCount > 0; shift += BITS) {
+      descentCount = 0;
+      for (int index = 0; index < nodes.length; index++) {
+        if (nodes[index] instanceof Object[] children) {
+          nodes[index] = children[(int) (hashes[index] >>> shift) & (WIDTH - 1)];
+          descentCount++;
+        }
+      }
+    }
+    List<V> candidates = new ArrayList<>(nodes.length);
+    for (Object node : nodes) {
+      if (node != null && isValue(node)) {
+        candidates.add(asValue(node));
+      }
+    }
+    return candidates;
   }
 
   private @Nullable V findValue(K key, long hash) {

@@ -23,6 +23,10 @@ public record IdempotencyGeneration(
         0);
   }
 
+  public boolean containsKey(IdempotencyKey key) {
+    return records.get(key) != null;
+  }
+
   /** Ends the loading of a generation that began at {@code sequence}. */
   IdempotencyGeneration freeze(long sequence) {
     return new IdempotencyGeneration(sequence, records.freeze(), digest, byteCount);

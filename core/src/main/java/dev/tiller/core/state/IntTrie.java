@@ -69,6 +69,11 @@ public final class IntTrie<V> {
     return node;
   }
 
+  /** For {@link ReportPrefetcher}. */
+  int getRootLength() {
+    return root.length;
+  }
+
   public int size() {
     return size;
   }
@@ -87,6 +92,14 @@ public final class IntTrie<V> {
 
   /** Returns a trie that maps {@code key} to {@code value}, or lacks it if that is null. */
   public IntTrie<V> with(int key, @Nullable V value) {
+    return with(key, value, this);
+  }
+
+  /**
+   * The same for one of a series of writes that began at {@code original}. It edits the nodes that
+   * the earlier writes have copied, so it invalidates this version unless that is the original.
+   */
+  IntTrie<V> with(int key, @Nullable V value, IntTrie<V> original) {
     if (key < 0) {
       throw new IllegalArgumentException("key=%d is negative".formatted(key));
     }
@@ -99,7 +112,9 @@ public final class IntTrie<V> {
       newShift += BITS;
     }
     int newSize = size + (value == null ? 0 : 1) - (previous == null ? 0 : 1);
-    return new IntTrie<>(copyPath(raiseRoot(newShift), newShift, key, value), newShift, newSize);
+    @Nullable Object[] node = raiseRoot(newShift);
+    @Nullable Object[] shared = original.shift == newShift ? original.root : node;
+    return new IntTrie<>(writePath(node, shared, newShift, key, value), newShift, newSize);
   }
 
   /** Visits the values in key order. */
@@ -128,14 +143,30 @@ public final class IntTrie<V> {
     return node;
   }
 
-  private static @Nullable Object[] copyPath(
-      @Nullable Object[] node, int level, int key, @Nullable Object value) {
+  /** Copies {@code node} if it is {@code shared}, or if its length changes. */
+  @SuppressWarnings("ReferenceEquality")
+  private static @Nullable Object[] writePath(
+      @Nullable Object[] node,
+      @Nullable Object[] shared,
+      int level,
+      int key,
+      @Nullable Object value) {
     int index = (key >>> level) & MASK;
     Object child = value;
     if (level > 0) {
       @Nullable Object[] childNode =
-          copyPath(asNode(getChild(node, index)), level - BITS, key, value);
+          writePath(
+              asNode(getChild(node, index)),
+              asNode(getChild(shared, index)),
+              level - BITS,
+              key,
+              value);
       child = childNode.length == 0 ? null : childNode;
+    }
+    if (child != null && index < node.length) {
+      @Nullable Object[] edited = node == shared ? node.clone() : node;
+      edited[index] = child;
+      return edited;
     }
     int length = Math.max(node.length, index + 1);
     while (length > 0 && (length - 1 == index ? child : getChild(node, length - 1)) == null) {
@@ -165,7 +196,11 @@ public final class IntTrie<V> {
   @SuppressWarnings("ReferenceEquality")
   private static void visitChanges(
       @Nullable Object[] left, @Nullable Object[] right, int level, int base, IntConsumer action) {
+    int commonLength = Math.min(left.length, right.length);
     for (int index = 0; index < Math.max(left.length, right.length); index++) {
+      while (index < commonLength && left[index] == right[index]) {
+        index++;
+      }
       Object leftChild = getChild(left, index);
       Object rightChild = getChild(right, index);
       if (leftChild == rightChild) {

@@ -13,7 +13,6 @@ import dev.tiller.core.model.Worker;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The checks that apply makes on each write. They read primary records only. */
@@ -46,7 +45,8 @@ final class Invariants {
       long lastTaskId,
       @Nullable Slot oldSlot,
       @Nullable Slot newSlot) {
-    for (Task oldTask : Slots.getLiveTasks(oldSlot)) {
+    for (int position = 0; position < Slots.countLiveTasks(oldSlot); position++) {
+      Task oldTask = Slots.getLiveTask(oldSlot, position);
       Task newTask = Slots.findTask(newSlot, oldTask.getId());
       if (newTask == null) {
         checkTaskEnd(state, transaction, oldTask, endReasons.get(oldTask.getId()));
@@ -58,10 +58,10 @@ final class Invariants {
             "taskId=%d changes its worker or lease, or its stop is revoked", oldTask.getId());
       }
     }
-    List<Task> newTasks = Slots.getLiveTasks(newSlot);
-    for (Task task : newTasks) {
+    for (int position = 0; position < Slots.countLiveTasks(newSlot); position++) {
+      Task task = Slots.getLiveTask(newSlot, position);
       if (Slots.findTask(oldSlot, task.getId()) == null) {
-        checkNewTask(state, lastTaskId, task, newTasks);
+        checkNewTask(state, lastTaskId, task, newSlot);
       }
     }
   }
@@ -83,7 +83,7 @@ final class Invariants {
   }
 
   private static void checkNewTask(
-      ClusterState state, long lastTaskId, Task task, List<Task> slotTasks) {
+      ClusterState state, long lastTaskId, Task task, @Nullable Slot slot) {
     if (task.getId() <= lastTaskId) {
       throw new InvariantViolationException(
           "taskId=%d is not above lastTaskId=%d", task.getId(), lastTaskId);
@@ -94,7 +94,8 @@ final class Invariants {
           "taskId=%d is not on the current incarnation of workerId=%d",
           task.getId(), task.getWorkerId());
     }
-    for (Task other : slotTasks) {
+    for (int position = 0; position < Slots.countLiveTasks(slot); position++) {
+      Task other = Slots.getLiveTask(slot, position);
       if (other.getId() != task.getId()
           && (other.getId() > task.getId()
               || !Slots.isStopping(other)

@@ -1,6 +1,7 @@
 package dev.tiller.core.state;
 
 import dev.tiller.core.model.JobSpecs;
+import dev.tiller.core.model.Namespaces;
 import io.lacuna.bifurcan.IMap;
 import io.lacuna.bifurcan.ISet;
 import io.lacuna.bifurcan.Map;
@@ -20,7 +21,11 @@ public final class JobLinks {
     /** It, or a child that it will launch, has yet to read the other's result. */
     WAITER,
     /** It is a child of the other, and has not finished. */
-    UNFINISHED_CHILD
+    UNFINISHED_CHILD,
+    /** It is visible, and in the namespace of that name, which is not the default. */
+    MEMBER,
+    /** It has volumes, purged or not, in the namespace of that name, which is not the default. */
+    VOLUME_OWNER
   }
 
   // The name, unlike the enum, hashes alike in every process, which fixes the iteration order.
@@ -41,26 +46,54 @@ public final class JobLinks {
     return namesByLink.get(link, Set.empty());
   }
 
-  /** Returns the links after {@code old} became {@code updated}, which is null if it is deleted. */
-  JobLinks replaceJob(JobState old, @Nullable JobState updated) {
-    List<Link> oldLinks = getLinks(old);
+  /** Returns the links after {@code old} became {@code updated}. Null is an absent job. */
+  JobLinks replaceJob(String name, @Nullable JobState old, @Nullable JobState updated) {
+    List<Link> oldLinks = old == null ? List.of() : getLinks(old);
     List<Link> newLinks = updated == null ? List.of() : getLinks(updated);
+    JobLinks links = replaceLinks(name, oldLinks, newLinks);
+    String namespace = Namespaces.getNamespace(name);
+    if (namespace.equals(Namespaces.DEFAULT)) {
+      return links;
+    }
+    boolean isVisible = updated != null && updated.isVisible();
+    // A search of a namespace's members misses the cache, and most writes change none.
+    if (!isVisible || old == null || !old.isVisible()) {
+      links = links.setLink(name, Relation.MEMBER, namespace, isVisible);
+    }
+    return links.setLink(
+        name, Relation.VOLUME_OWNER, namespace, updated != null && updated.hasVolumes());
+  }
+
+  /** It reads the index, not the old job, so that damage to that job leaves no link behind. */
+  private JobLinks setLink(String name, Relation relation, String targetName, boolean isLinked) {
+    if (getNames(relation, targetName).contains(name) == isLinked) {
+      return this;
+    }
+    List<Link> link = List.of(new Link(relation.name(), targetName));
+    return isLinked ? replaceLinks(name, List.of(), link) : replaceLinks(name, link, List.of());
+  }
+
+  private JobLinks replaceLinks(String name, List<Link> oldLinks, List<Link> newLinks) {
     if (oldLinks.equals(newLinks)) {
       return this;
     }
     IMap<Link, ISet<String>> result = namesByLink;
     for (Link link : oldLinks) {
-      ISet<String> names = getNames(result, link).remove(old.name());
+      ISet<String> names = getNames(result, link).remove(name);
       result = names.size() == 0 ? result.remove(link) : result.put(link, names);
     }
     for (Link link : newLinks) {
-      result = result.put(link, getNames(result, link).add(old.name()));
+      result = result.put(link, getNames(result, link).add(name));
     }
     return new JobLinks(result);
   }
 
   private static List<Link> getLinks(JobState job) {
     if (!job.isVisible()) {
+      return List.of();
+    }
+    if (job.getSpec().getDependsOnCount() + job.job().getAwaitedChildrenCount() == 0
+        && JobSpecs.findTemplateName(job.name()) == null) {
       return List.of();
     }
     List<Link> links = new ArrayList<>(0);

@@ -20,7 +20,18 @@ public record JobState(
     Job job,
     List<JobVersion> versions,
     IntTrie<Slot> slots,
-    @Nullable JobSummary storedSummary) {
+    @Nullable JobSummary storedSummary,
+    VolumeIndex volumes) {
+
+  /** Builds the index of volumes, which takes time in proportion to {@code slots}. */
+  public JobState(
+      String name,
+      Job job,
+      List<JobVersion> versions,
+      IntTrie<Slot> slots,
+      @Nullable JobSummary storedSummary) {
+    this(name, job, versions, slots, storedSummary, VolumeIndex.indexSlots(slots));
+  }
 
   public static JobState createEmpty(String name) {
     return new JobState(
@@ -32,6 +43,10 @@ public record JobState(
     return !job.getPurged() && findVersion(job.getVersion()) != null;
   }
 
+  public boolean hasVolumes() {
+    return volumes.size() > 0;
+  }
+
   public JobVersion getCurrentVersion() {
     return Objects.requireNonNull(findVersion(job.getVersion()), name);
   }
@@ -39,6 +54,16 @@ public record JobState(
   /** Returns the packed spec; see {@link ClusterState#unpackSpec}. */
   public JobSpec getSpec() {
     return getCurrentVersion().getSpec();
+  }
+
+  /** Returns the token that last changed the job, whose flow pays for it, or an empty string. */
+  public String getTokenName() {
+    for (int index = versions.size() - 1; index >= 0; index--) {
+      if (!versions.get(index).getTokenName().isEmpty()) {
+        return versions.get(index).getTokenName();
+      }
+    }
+    return "";
   }
 
   public @Nullable JobVersion findVersion(long version) {
@@ -65,6 +90,6 @@ public record JobState(
   }
 
   public JobState withSummary(@Nullable JobSummary summary) {
-    return new JobState(name, job, versions, slots, summary);
+    return new JobState(name, job, versions, slots, summary, volumes);
   }
 }

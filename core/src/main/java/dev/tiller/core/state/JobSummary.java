@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param healthyCount the part of {@code runningCount} that is healthy
  * @param failedCount slots without a live task whose last task failed
+ * @param heldCpuMillis what the live tasks hold on workers, like {@code heldMemoryMib}
  */
 public record JobSummary(
     int pendingCount,
@@ -18,15 +19,17 @@ public record JobSummary(
     int healthyCount,
     int stoppingCount,
     int completedCount,
-    int failedCount) {
-  public static final JobSummary EMPTY = new JobSummary(0, 0, 0, 0, 0, 0);
+    int failedCount,
+    long heldCpuMillis,
+    long heldMemoryMib) {
+  public static final JobSummary EMPTY = new JobSummary(0, 0, 0, 0, 0, 0, 0, 0);
 
-  private static final JobSummary PENDING = new JobSummary(1, 0, 0, 0, 0, 0);
-  private static final JobSummary RUNNING = new JobSummary(0, 1, 0, 0, 0, 0);
-  private static final JobSummary HEALTHY = new JobSummary(0, 1, 1, 0, 0, 0);
-  private static final JobSummary STOPPING = new JobSummary(0, 0, 0, 1, 0, 0);
-  private static final JobSummary COMPLETED = new JobSummary(0, 0, 0, 0, 1, 0);
-  private static final JobSummary FAILED = new JobSummary(0, 0, 0, 0, 0, 1);
+  private static final JobSummary PENDING = new JobSummary(1, 0, 0, 0, 0, 0, 0, 0);
+  private static final JobSummary RUNNING = new JobSummary(0, 1, 0, 0, 0, 0, 0, 0);
+  private static final JobSummary HEALTHY = new JobSummary(0, 1, 1, 0, 0, 0, 0, 0);
+  private static final JobSummary STOPPING = new JobSummary(0, 0, 0, 1, 0, 0, 0, 0);
+  private static final JobSummary COMPLETED = new JobSummary(0, 0, 0, 0, 1, 0, 0, 0);
+  private static final JobSummary FAILED = new JobSummary(0, 0, 0, 0, 0, 1, 0, 0);
 
   public static JobSummary countSlots(IntTrie<Slot> slots) {
     JobSummary summary = EMPTY;
@@ -36,16 +39,31 @@ public record JobSummary(
     return summary;
   }
 
+  /** Returns whether the live tasks count the same against a quota. */
+  boolean hasSameUsage(JobSummary other) {
+    return heldCpuMillis == other.heldCpuMillis
+        && heldMemoryMib == other.heldMemoryMib
+        && getLiveSlotCount() == other.getLiveSlotCount();
+  }
+
+  public int getLiveSlotCount() {
+    return pendingCount + runningCount + stoppingCount;
+  }
+
   JobSummary replaceSlot(@Nullable Slot oldSlot, @Nullable Slot newSlot) {
     JobSummary removed = classifySlot(oldSlot);
     JobSummary added = classifySlot(newSlot);
+    WorkerUsage freed = WorkerUsage.ofSlot(oldSlot);
+    WorkerUsage held = WorkerUsage.ofSlot(newSlot);
     return new JobSummary(
         pendingCount - removed.pendingCount + added.pendingCount,
         runningCount - removed.runningCount + added.runningCount,
         healthyCount - removed.healthyCount + added.healthyCount,
         stoppingCount - removed.stoppingCount + added.stoppingCount,
         completedCount - removed.completedCount + added.completedCount,
-        failedCount - removed.failedCount + added.failedCount);
+        failedCount - removed.failedCount + added.failedCount,
+        heldCpuMillis - freed.cpuMillis() + held.cpuMillis(),
+        heldMemoryMib - freed.memoryMib() + held.memoryMib());
   }
 
   private static JobSummary classifySlot(@Nullable Slot slot) {

@@ -15,4 +15,15 @@ public interface ListMapper {
 
   /** Returns the results in the order of {@code inputs}. */
   <T, R> List<R> mapAll(List<T> inputs, Function<T, R> function);
+
+  /** Runs {@code tasks}, which must share no mutable data, and returns when all have ended. */
+  default void runAll(Runnable... tasks) {
+    var _ =
+        mapAll(
+            List.of(tasks),
+            task -> {
+              task.run();
+              return task;
+            });
+  }
 }

@@ -28,6 +28,11 @@ public final class NamespaceTable {
     return records.get(name, name.equals(Namespaces.DEFAULT) ? UNLIMITED_DEFAULT : null);
   }
 
+  /** Returns the creation id of the namespace of {@code qualifiedName}, or 0 if there is none. */
+  public long getCreationId(String qualifiedName) {
+    return records.get(Namespaces.getNamespace(qualifiedName), UNLIMITED_DEFAULT).getCreationId();
+  }
+
   /** Returns every namespace, the default one included, in no particular order. */
   public List<Namespace> listNamespaces() {
     List<Namespace> namespaces = new ArrayList<>(records.values().toList());
@@ -37,8 +42,31 @@ public final class NamespaceTable {
     return namespaces;
   }
 
+  boolean hasSeveralNamespaces() {
+    return records.size() > (records.contains(Namespaces.DEFAULT) ? 1 : 0);
+  }
+
+  /** Returns whether the task ran in an earlier namespace of that name, or in a deleted one. */
+  public boolean isFormerTask(String qualifiedJobName, long taskId) {
+    Namespace namespace = findNamespace(Namespaces.getNamespace(qualifiedJobName));
+    return namespace == null || taskId <= namespace.getPrecedingTaskId();
+  }
+
+  /** Returns whether the job is older than the namespace that now has the name of its own. */
+  public boolean isFormerJob(JobState job) {
+    Namespace namespace = findNamespace(Namespaces.getNamespace(job.name()));
+    // A run id is the sum of the sequence and the last task id, and neither decreases.
+    return namespace != null
+        && job.job().getRunId() < namespace.getCreationId() + namespace.getPrecedingTaskId();
+  }
+
   public long getRecordCount() {
     return records.size();
+  }
+
+  /** An unknown namespace has the default weight, 1. */
+  public int getWeight(String name) {
+    return Math.max(1, records.get(name, UNLIMITED_DEFAULT).getWeight());
   }
 
   public NamespaceUsage getUsage(String name) {

@@ -7,11 +7,12 @@ import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Resources;
 import dev.tiller.core.model.Rollout;
+import dev.tiller.core.model.Slot;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Derived: what the jobs of a namespace may occupy, whether or not their tasks are placed. See
- * journal/namespaces.md.
+ * Derived: what the jobs of a namespace may occupy, whether or not their tasks are placed, or what
+ * their live tasks hold if that is more. See journal/namespaces.md.
  *
  * @param cpuMillisPerWorker of system jobs, which count for every worker
  */
@@ -26,7 +27,60 @@ public record NamespaceUsage(
   private static final NamespaceUsage IDLE_JOB = new NamespaceUsage(1, 0, 0, 0, 0);
 
   static NamespaceUsage ofJob(@Nullable JobState job) {
-    if (job == null || !job.isVisible()) {
+    if (job == null) {
+      return EMPTY;
+    }
+    NamespaceUsage requested = ofRequests(job);
+    JobSummary summary = job.getSummary();
+    long liveCount = summary.getLiveSlotCount();
+    return requested.raiseTo(
+        summary.heldCpuMillis() - liveCount * requested.cpuMillisPerWorker,
+        summary.heldMemoryMib() - liveCount * requested.memoryMibPerWorker);
+  }
+
+  private NamespaceUsage raiseTo(long minCpuMillis, long minMemoryMib) {
+    return minCpuMillis <= cpuMillis && minMemoryMib <= memoryMib
+        ? this
+        : new NamespaceUsage(
+            jobCount,
+            Math.max(cpuMillis, minCpuMillis),
+            Math.max(memoryMib, minMemoryMib),
+            cpuMillisPerWorker,
+            memoryMibPerWorker);
+  }
+
+  /** Returns an upper bound of {@link #includePeakUsage}, in constant time. */
+  public NamespaceUsage addTaskUsage(JobState job) {
+    JobSummary summary = job.getSummary();
+    return replaceUsage(
+        EMPTY, new NamespaceUsage(0, summary.heldCpuMillis(), summary.heldMemoryMib(), 0, 0));
+  }
+
+  /**
+   * Returns this usage once every slot of {@code job} has its task while the other live tasks are
+   * still stopping. Takes time in proportion to the job's slots.
+   */
+  public NamespaceUsage includePeakUsage(JobState job) {
+    NamespaceUsage requested = ofRequests(job);
+    if (requested.cpuMillis == 0 && requested.memoryMib == 0) {
+      return this;
+    }
+    int count = job.getSpec().getCount();
+    Resources size = job.getSpec().getTask().getResources();
+    long peakCpuMillis = (long) count * size.getCpuMillis();
+    long peakMemoryMib = (long) count * size.getMemoryMib();
+    for (Slot slot : job.slots().toList()) {
+      WorkerUsage held = WorkerUsage.ofSlot(slot);
+      boolean regular = slot.getIndex() < count;
+      peakCpuMillis += Math.max(0, held.cpuMillis() - (regular ? size.getCpuMillis() : 0));
+      peakMemoryMib += Math.max(0, held.memoryMib() - (regular ? size.getMemoryMib() : 0));
+    }
+    NamespaceUsage current = ofJob(job);
+    return replaceUsage(current, current.raiseTo(peakCpuMillis, peakMemoryMib));
+  }
+
+  private static NamespaceUsage ofRequests(JobState job) {
+    if (!job.isVisible()) {
       return EMPTY;
     }
     Job record = job.job();

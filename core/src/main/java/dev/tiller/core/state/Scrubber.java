@@ -67,7 +67,7 @@ public final class Scrubber {
           rebuilt = rebuilt.withWorker(worker.rebuildUsage());
         }
       }
-      if (!staleNamespaceNames.isEmpty()) {
+      if (!staleNamespaceNames.isEmpty() || !staleJobNames.isEmpty()) {
         rebuilt = new ClusterState(rebuilt);
         rebuilt.namespaces = rebuilt.namespaces.recountUsages(rebuilt.getJobs());
       }
@@ -218,9 +218,7 @@ public final class Scrubber {
               - Digests.hashRecord(nameHash + Digests.JOB_SEED, old.job());
     }
     digest += hashOtherVersions(nameHash, job, old) - hashOtherVersions(nameHash, old, job);
-    if (job.job() != old.job() || job.versions() != old.versions()) {
-      expectedUsages = expectedUsages.replaceJob(name, oldJob, newJob);
-    }
+    expectedUsages = expectedUsages.replaceJob(name, oldJob, newJob);
     List<Slot> changedSlots = new ArrayList<>();
     JobSummary[] summary = {old.getSummary()};
     job.slots()

@@ -1,6 +1,7 @@
 package dev.tiller.core.state;
 
 import com.google.common.collect.Iterators;
+import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Secret;
 import io.lacuna.bifurcan.IMap;
 import io.lacuna.bifurcan.Map;
@@ -9,28 +10,44 @@ import org.jspecify.annotations.Nullable;
 
 /** The encrypted secrets, by name. Immutable. */
 public final class SecretStore implements Iterable<Secret> {
-  static final SecretStore EMPTY = new SecretStore(Map.empty(), 0, 0);
+  static final SecretStore EMPTY = new SecretStore(Map.empty(), 0, 0, 0);
 
   /** The objects of one record. */
   private static final int RECORD_BYTES = 256;
 
-  private final IMap<String, Secret> secretsByName;
+  /** Then by qualified name. No inner map is empty. */
+  private final IMap<String, IMap<String, Secret>> secretsByNamespace;
 
+  private final int secretCount;
   private final long digest;
   private final long chargeBytes;
 
-  private SecretStore(IMap<String, Secret> secretsByName, long digest, long chargeBytes) {
+  private SecretStore(
+      IMap<String, IMap<String, Secret>> secretsByNamespace,
+      int secretCount,
+      long digest,
+      long chargeBytes) {
     this.digest = digest;
     this.chargeBytes = chargeBytes;
-    this.secretsByName = secretsByName;
+    this.secretsByNamespace = secretsByNamespace;
+    this.secretCount = secretCount;
   }
 
   public @Nullable Secret findSecret(String name) {
-    return secretsByName.get(name, null);
+    return getSecrets(Namespaces.getNamespace(name)).get(name, null);
+  }
+
+  public @Nullable Secret findAnySecret(String namespace) {
+    IMap<String, Secret> secrets = getSecrets(namespace);
+    return secrets.size() == 0 ? null : secrets.iterator().next().value();
+  }
+
+  private IMap<String, Secret> getSecrets(String namespace) {
+    return secretsByNamespace.get(namespace, Map.empty());
   }
 
   public int size() {
-    return (int) secretsByName.size();
+    return secretCount;
   }
 
   /** All secrets share one key, which the first of them fixes. */
@@ -40,7 +57,11 @@ public final class SecretStore implements Iterable<Secret> {
 
   @Override
   public Iterator<Secret> iterator() {
-    return Iterators.transform(secretsByName.iterator(), entry -> entry.value());
+    return Iterators.transform(
+        Iterators.concat(
+            Iterators.transform(
+                secretsByNamespace.iterator(), secrets -> secrets.value().iterator())),
+        entry -> entry.value());
   }
 
   /** Returns the share of the digest, as maintained by apply. */
@@ -71,8 +92,16 @@ public final class SecretStore implements Iterable<Secret> {
 
   SecretStore replaceSecret(String name, @Nullable Secret secret) {
     Secret old = findSecret(name);
+    String namespace = Namespaces.getNamespace(name);
+    IMap<String, Secret> secrets =
+        secret == null
+            ? getSecrets(namespace).remove(name)
+            : getSecrets(namespace).put(name, secret);
     return new SecretStore(
-        secret == null ? secretsByName.remove(name) : secretsByName.put(name, secret),
+        secrets.size() == 0
+            ? secretsByNamespace.remove(namespace)
+            : secretsByNamespace.put(namespace, secrets),
+        secretCount + (secret == null ? 0 : 1) - (old == null ? 0 : 1),
         digest + hashSecret(secret) - hashSecret(old),
         chargeBytes + chargeSecret(secret) - chargeSecret(old));
   }

@@ -41,7 +41,7 @@ final class SlotLists {
                     // The leader's tip has versions that are ahead of its head.
                     Math.max(state.getSequence(), worker.assignmentVersion())));
     ClusterState rebuilt = new ClusterState(state);
-    rebuilt.workers = IntTrie.copyOfSorted(workers, WorkerState::id);
+    rebuilt.setWorkers(IntTrie.copyOfSorted(workers, WorkerState::id));
     return rebuilt;
   }
 }

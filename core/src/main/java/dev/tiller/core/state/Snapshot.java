@@ -1,11 +1,11 @@
 package dev.tiller.core.state;
 
 import com.google.common.collect.Iterables;
-import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.MessageLite;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.tiller.core.model.AuditChunk;
 import dev.tiller.core.model.AuditWrite;
 import dev.tiller.core.model.ContentList;
+import dev.tiller.core.model.IdempotencyRecord;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Secret;
 import dev.tiller.core.model.SnapshotHeader;
@@ -13,7 +13,9 @@ import dev.tiller.core.model.Transaction;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.zip.CRC32C;
 
 /** A state, the log index that it reflects, and its serialized form, which is also the backup's. */
@@ -21,10 +23,20 @@ public record Snapshot(ClusterState state, long appliedIndex) {
   /** "TILLERSN" in little-endian order. */
   static final long MAGIC = 0x4e5352454c4c4954L;
 
-  static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 2;
+
+  /** Has its content before its header, as a sequence of changes. Needs feature level 3. */
+  static final int INCREMENTAL_VERSION = 3;
+
   static final int BUFFER_BYTES = 64 * 1024;
-  private static final int CHUNKS_PER_LIST = 64;
   private static final int RECORDS_PER_TRANSACTION = 1024;
+  private static final int JOBS_PER_GROUP = 512;
+
+  /** Leaves the other processors of a server to its requests. */
+  private static final int MAX_PARALLEL_GROUP_COUNT = 4;
+
+  /** Serialized transactions, and their records' share of the digest. */
+  private record EncodedGroup(List<byte[]> messages, long digest) {}
 
   /**
    * Writes the snapshot.
@@ -33,23 +45,44 @@ public record Snapshot(ClusterState state, long appliedIndex) {
    *     damaged in memory never replaces a good snapshot
    */
   public void writeTo(OutputStream stream) throws IOException {
-    MessageWriter output = new MessageWriter(stream);
-    output.writeMessage(
-        SnapshotHeader.newBuilder()
-            .setFormatVersion(FORMAT_VERSION)
-            .setAppliedIndex(appliedIndex)
-            .setHead(state.head)
-            .setLastTaskId(state.lastTaskId)
-            .setDigest(state.digest)
-            .setPreviousGenerationSequence(state.previousGeneration.firstSequence())
-            .setCurrentGenerationSequence(state.currentGeneration.firstSequence())
-            .build());
-    writeContents(output);
+    writeTo(stream, ListMapper.SEQUENTIAL);
+  }
+
+  public void writeTo(OutputStream stream, ListMapper mapper) throws IOException {
+    var output = new MessageWriter(stream);
+    output.writeMagic();
+    output.writeMessage(createHeader(FORMAT_VERSION));
+    var _ = ContentCheckpoint.NONE.writeChanges(state, output);
+    output.writeMessage(ContentList.getDefaultInstance());
+    writeTransactions(output, mapper);
+  }
+
+  /** Writes what follows {@link ContentCheckpoint#appendChanges}, and throws like writeTo. */
+  public void writeRecords(OutputStream stream, ListMapper mapper) throws IOException {
+    var output = new MessageWriter(stream);
+    output.writeMessage(ContentList.getDefaultInstance());
+    output.writeMessage(createHeader(INCREMENTAL_VERSION));
+    writeTransactions(output, mapper);
+  }
+
+  private SnapshotHeader createHeader(int formatVersion) {
+    return SnapshotHeader.newBuilder()
+        .setFormatVersion(formatVersion)
+        .setAppliedIndex(appliedIndex)
+        .setHead(state.head)
+        .setLastTaskId(state.lastTaskId)
+        .setDigest(state.digest)
+        .setPreviousGenerationSequence(state.previousGeneration.firstSequence())
+        .setCurrentGenerationSequence(state.currentGeneration.firstSequence())
+        .build();
+  }
+
+  private void writeTransactions(MessageWriter output, ListMapper mapper) throws IOException {
     long digest = Digests.hashClusterRecords(state);
     output.writeMessage(
         startTransaction()
             .setClusterInfo(state.clusterInfo)
-            .addAllPutTokens(state.getTokens())
+            .addAllPutTokens(state.getStoredTokens())
             .addAllPutNamespaces(state.namespaces.records.values())
             .addAllIncidents(state.incidents)
             .build());
@@ -68,7 +101,47 @@ public record Snapshot(ClusterState state, long appliedIndex) {
               .setRenewalSequence(state.getRenewalSequence(worker.id()))
               .build());
     }
-    for (JobState job : state.getJobs()) {
+    digest +=
+        writeGroups(
+            output,
+            mapper,
+            Iterables.partition(state.getJobs(), JOBS_PER_GROUP),
+            Snapshot::encodeJobs);
+    for (IdempotencyGeneration generation :
+        List.of(state.previousGeneration, state.currentGeneration)) {
+      output.writeMessage(startTransaction().setRotateIdempotencyRecords(true).build());
+      digest +=
+          writeGroups(
+              output,
+              mapper,
+              Iterables.partition(generation.records(), RECORDS_PER_TRANSACTION),
+              Snapshot::encodeIdempotencyRecords);
+    }
+    checkDigest(digest, state.digest);
+    output.writeMessage(Transaction.getDefaultInstance());
+    output.finishStream();
+  }
+
+  /** Returns the sum of the digests of {@code groups}. */
+  private static <T> long writeGroups(
+      MessageWriter output, ListMapper mapper, Iterable<T> groups, Function<T, EncodedGroup> encode)
+      throws IOException {
+    long digest = 0;
+    for (List<T> batch : Iterables.partition(groups, MAX_PARALLEL_GROUP_COUNT)) {
+      for (EncodedGroup group : mapper.mapAll(batch, encode)) {
+        digest += group.digest();
+        for (byte[] message : group.messages()) {
+          output.writeMessage(message);
+        }
+      }
+    }
+    return digest;
+  }
+
+  private static EncodedGroup encodeJobs(List<JobState> jobs) {
+    List<byte[]> messages = new ArrayList<>(jobs.size());
+    long digest = 0;
+    for (JobState job : jobs) {
       digest += Digests.hashJob(job);
       JobWrite.Builder write =
           JobWrite.newBuilder()
@@ -76,19 +149,15 @@ public record Snapshot(ClusterState state, long appliedIndex) {
               .setJob(job.job())
               .addAllPutVersions(job.versions())
               .addAllPutSlots(job.slots().toList());
-      output.writeMessage(startTransaction().addJobWrites(write).build());
+      messages.add(startTransaction().addJobWrites(write).build().toByteArray());
     }
-    for (IdempotencyGeneration generation :
-        List.of(state.previousGeneration, state.currentGeneration)) {
-      output.writeMessage(startTransaction().setRotateIdempotencyRecords(true).build());
-      for (var records : Iterables.partition(generation.records(), RECORDS_PER_TRANSACTION)) {
-        digest += records.stream().mapToLong(Digests::hashIdempotencyRecord).sum();
-        output.writeMessage(startTransaction().addAllIdempotencyRecords(records).build());
-      }
-    }
-    checkDigest(digest, state.digest);
-    output.writeMessage(Transaction.getDefaultInstance());
-    output.finishStream();
+    return new EncodedGroup(messages, digest);
+  }
+
+  private static EncodedGroup encodeIdempotencyRecords(List<IdempotencyRecord> records) {
+    return new EncodedGroup(
+        List.of(startTransaction().addAllIdempotencyRecords(records).build().toByteArray()),
+        records.stream().mapToLong(Digests::hashIdempotencyRecord).sum());
   }
 
   private void writeAuditLog(MessageWriter output) throws IOException {
@@ -102,52 +171,21 @@ public record Snapshot(ClusterState state, long appliedIndex) {
             .build());
   }
 
-  private void writeContents(MessageWriter output) throws IOException {
-    if (!state.contents.isIntact(state.getJobs())) {
-      throw new IOException("the stored content fails its checksums or reference counts");
-    }
-    for (var chunks : Iterables.partition(state.contents.chunks, CHUNKS_PER_LIST)) {
-      ContentList.Builder list = ContentList.newBuilder();
-      for (ContentStore.Chunk chunk : chunks) {
-        list.addContents(chunk.getId().toContent(chunk.getData())).addJobCounts(chunk.jobCount());
-      }
-      output.writeMessage(list.build());
-    }
-    output.writeMessage(ContentList.getDefaultInstance());
-  }
-
   /** Reads a snapshot, and throws if it is truncated, damaged or of a newer format. */
   public static Snapshot readFrom(InputStream stream) throws IOException {
-    return readFrom(stream, ListMapper.SEQUENTIAL);
+    var reader = new SnapshotReader(ListMapper.SEQUENTIAL);
+    byte[] bytes;
+    do {
+      bytes = stream.readNBytes(BUFFER_BYTES);
+      reader.addBytes(UnsafeByteOperations.unsafeWrap(bytes));
+    } while (bytes.length > 0);
+    return reader.finishSnapshot();
   }
 
-  public static Snapshot readFrom(InputStream stream, ListMapper mapper) throws IOException {
-    return SnapshotReader.readSnapshot(stream, mapper);
-  }
-
-  static int computeChecksum(byte[] bytes) {
+  static int computeChecksum(byte[] bytes, int offset, int length) {
     CRC32C checksum = new CRC32C();
-    checksum.update(bytes);
+    checksum.update(bytes, offset, length);
     return (int) checksum.getValue();
-  }
-
-  private static final class MessageWriter {
-    private final CodedOutputStream output;
-
-    MessageWriter(OutputStream stream) throws IOException {
-      output = CodedOutputStream.newInstance(stream, BUFFER_BYTES);
-      output.writeFixed64NoTag(MAGIC);
-    }
-
-    void writeMessage(MessageLite message) throws IOException {
-      byte[] bytes = message.toByteArray();
-      output.writeByteArrayNoTag(bytes);
-      output.writeFixed32NoTag(computeChecksum(bytes));
-    }
-
-    void finishStream() throws IOException {
-      output.flush();
-    }
   }
 
   private static Transaction.Builder startTransaction() {

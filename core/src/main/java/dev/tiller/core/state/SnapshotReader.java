@@ -1,28 +1,22 @@
 package dev.tiller.core.state;
 
-import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.UnsafeByteOperations;
-import dev.tiller.core.model.ContentId;
-import dev.tiller.core.model.ContentList;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.SnapshotHeader;
 import dev.tiller.core.model.Transaction;
-import dev.tiller.core.state.ContentStore.Chunk;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 
 /**
- * Builds a state from a snapshot. Messages are decoded and hashed in batches, possibly on many
- * threads, and then added in order. See journal/snapshot-load.md.
+ * Builds a state from a snapshot, as its bytes arrive. Messages are decoded and hashed in batches,
+ * possibly on many threads, and then added in order. See journal/snapshot-load.md.
  */
-final class SnapshotReader {
+public final class SnapshotReader {
   private static final int BATCH_BYTES = 2 << 20;
 
   /** A transaction, or in place of its only write a finished job. */
@@ -32,73 +26,125 @@ final class SnapshotReader {
 
   private record DecodedJob(JobState job, VersionWriter versions, long digest) implements Part {}
 
-  private final CodedInputStream input;
+  /** An empty message ends the contents and the records. */
+  private enum Section {
+    HEADER,
+    CONTENTS,
+    /** Format version 3 has only its number in the first header. */
+    SECOND_HEADER,
+    RECORDS,
+    END
+  }
+
+  private final MessageBuffer buffer = new MessageBuffer();
   private final ListMapper mapper;
-  private final SnapshotHeader header;
+  private final ContentLoader contents;
   // Without workers, a job's write edits no slot list. Building each list once is much faster.
   private final List<Transaction> workerTransactions = new ArrayList<>();
+  private List<Part> decodedParts = List.of();
+  private Section section = Section.HEADER;
+  private SnapshotHeader header = SnapshotHeader.getDefaultInstance();
   private ClusterState state = new ClusterState(ClusterState.EMPTY);
-  private boolean ended;
 
-  private SnapshotReader(InputStream stream, ListMapper mapper) throws IOException {
-    this.input = CodedInputStream.newInstance(stream, Snapshot.BUFFER_BYTES);
+  public SnapshotReader(ListMapper mapper) {
     this.mapper = mapper;
-    if (input.readFixed64() != Snapshot.MAGIC) {
-      throw new IOException("the data is not a Tiller snapshot or backup");
-    }
-    this.header = SnapshotHeader.parseFrom(readMessage(input));
-    if (header.getFormatVersion() < 1 || header.getFormatVersion() > Snapshot.FORMAT_VERSION) {
-      throw new IOException(
-          "snapshot formatVersion=%d is not supported; this build reads versions 1 to %d"
-              .formatted(header.getFormatVersion(), Snapshot.FORMAT_VERSION));
+    state.jobs = state.jobs.createEditable();
+    contents = new ContentLoader(mapper);
+  }
+
+  /** Throws if the snapshot is damaged or of a newer format. The reader is then unusable. */
+  public void addBytes(ByteString bytes) throws IOException {
+    buffer.addBytes(bytes);
+    if (buffer.getByteCount() >= BATCH_BYTES) {
+      readMessages();
     }
   }
 
-  static Snapshot readSnapshot(InputStream stream, ListMapper mapper) throws IOException {
-    SnapshotReader reader = new SnapshotReader(stream, mapper);
+  /** Throws like {@link #addBytes}, and also if the snapshot is truncated. */
+  public Snapshot finishSnapshot() throws IOException {
+    readMessages();
+    if (section != Section.END) {
+      throw new IOException("the snapshot is truncated in section=" + section);
+    }
+    return buildSnapshot();
+  }
+
+  private void readMessages() throws IOException {
+    List<ByteString> messages = buffer.takeMessages();
     try {
-      reader.readContents();
-      reader.readRecords();
+      for (int index = 0; index < messages.size(); ) {
+        index += readSection(messages.subList(index, messages.size()));
+      }
     } catch (RuntimeException exception) {
       throw new IOException("the snapshot holds an invalid record", exception);
     }
-    return reader.finishSnapshot();
   }
 
-  private void readContents() throws IOException {
-    HashTrie<ContentId, Chunk> chunks = state.contents.chunks.createEditable();
-    long byteCount = 0;
-    while (!ended && header.getFormatVersion() > 1) {
-      for (List<Chunk> list : decodeBatch(SnapshotReader::decodeChunks)) {
-        for (Chunk chunk : list) {
-          chunks = chunks.with(chunk.getId(), chunk);
-          byteCount += chunk.bytes().length;
-        }
-      }
+  /** Returns how many of {@code messages} belong to the current section. */
+  private int readSection(List<ByteString> messages) throws IOException {
+    if (section == Section.END) {
+      throw new IOException("the snapshot has messages after its end");
     }
-    ended = false;
-    state.contents = new ContentStore(chunks, byteCount);
+    if (section == Section.HEADER || section == Section.SECOND_HEADER) {
+      readHeader(messages.getFirst());
+      return 1;
+    }
+    List<ByteString> batch = messages.stream().takeWhile(bytes -> !bytes.isEmpty()).toList();
+    if (section == Section.CONTENTS) {
+      contents.addMessages(batch);
+    } else {
+      addRecords(batch);
+    }
+    if (batch.size() == messages.size()) {
+      return batch.size();
+    }
+    if (section == Section.RECORDS) {
+      insertParts(decodedParts);
+      workerTransactions.forEach(this::applyTransaction);
+      section = Section.END;
+    } else {
+      state.contents = contents.buildStore();
+      boolean isIncremental = header.getFormatVersion() == Snapshot.INCREMENTAL_VERSION;
+      section = isIncremental ? Section.SECOND_HEADER : Section.RECORDS;
+    }
+    return batch.size() + 1;
   }
 
-  private void readRecords() throws IOException {
-    state.jobs = state.jobs.createEditable();
-    while (!ended) {
-      for (Part part : decodeBatch(SnapshotReader::decodePart)) {
-        switch (part) {
-          case DecodedJob decoded -> addJob(decoded);
-          case OtherRecords(Transaction transaction) when transaction.getPutWorkersCount() > 0 ->
-              workerTransactions.add(transaction);
-          case OtherRecords(Transaction transaction) -> applyTransaction(transaction);
-        }
+  private void readHeader(ByteString bytes) throws IOException {
+    header = SnapshotHeader.parseFrom(bytes);
+    int version = header.getFormatVersion();
+    if (version < 1 || version > Snapshot.INCREMENTAL_VERSION) {
+      throw new IOException(
+          "snapshot formatVersion=%d is not supported; this build reads versions 1 to %d"
+              .formatted(version, Snapshot.INCREMENTAL_VERSION));
+    }
+    section = section == Section.HEADER && version > 1 ? Section.CONTENTS : Section.RECORDS;
+  }
+
+  /** Decodes {@code messages} while the previous batch is inserted. */
+  private void addRecords(List<ByteString> messages) {
+    List<Part> previousParts = decodedParts;
+    mapper.runAll(
+        () -> insertParts(previousParts),
+        () -> decodedParts = mapper.mapAll(messages, SnapshotReader::decodePart));
+  }
+
+  private void insertParts(List<Part> parts) {
+    for (Part part : parts) {
+      switch (part) {
+        case DecodedJob decoded -> addJob(decoded);
+        case OtherRecords(Transaction transaction) when transaction.getPutWorkersCount() > 0 ->
+            workerTransactions.add(transaction);
+        case OtherRecords(Transaction transaction) -> applyTransaction(transaction);
       }
     }
-    workerTransactions.forEach(this::applyTransaction);
   }
 
   private void addJob(DecodedJob decoded) {
     JobState job = decoded.job();
     state.digest += decoded.digest();
-    state.recordChargeBytes += decoded.versions().addedChargeBytes;
+    StateBudget.chargeVersions(
+        state, job.name(), decoded.versions().addedChargeBytes, List.of(), job.versions());
     if (header.getFormatVersion() == 1) {
       state.contents =
           state.contents.replaceVersions(List.of(), job.versions(), decoded.versions().contents);
@@ -114,11 +160,9 @@ final class SnapshotReader {
     }
   }
 
-  private Snapshot finishSnapshot() throws IOException {
+  private Snapshot buildSnapshot() throws IOException {
     Snapshot.checkDigest(state.digest, header.getDigest());
     state.jobs = state.jobs.freeze();
-    state.contents =
-        new ContentStore(state.contents.chunks.freeze(), state.contents.getByteCount());
     state.lastTaskId = header.getLastTaskId();
     state.previousGeneration =
         state.previousGeneration.freeze(header.getPreviousGenerationSequence());
@@ -128,46 +172,7 @@ final class SnapshotReader {
         header.getAppliedIndex());
   }
 
-  /** Reads up to the empty message that ends a section. */
-  private <T> List<T> decodeBatch(Function<byte[], T> decode) throws IOException {
-    List<byte[]> messages = new ArrayList<>();
-    for (int byteCount = 0; byteCount < BATCH_BYTES && !ended; ) {
-      byte[] bytes = readMessage(input);
-      ended = bytes.length == 0;
-      if (!ended) {
-        messages.add(bytes);
-        byteCount += bytes.length;
-      }
-    }
-    return mapper.mapAll(messages, decode);
-  }
-
-  private static byte[] readMessage(CodedInputStream input) throws IOException {
-    input.resetSizeCounter();
-    byte[] bytes = input.readByteArray();
-    if (input.readFixed32() != Snapshot.computeChecksum(bytes)) {
-      throw new IOException("a message of %d bytes fails its checksum".formatted(bytes.length));
-    }
-    return bytes;
-  }
-
-  private static List<Chunk> decodeChunks(byte[] bytes) {
-    try {
-      // The bytes are not shared, and each chunk is copied out of them.
-      CodedInputStream aliasing = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
-      aliasing.enableAliasing(true);
-      ContentList list = ContentList.parseFrom(aliasing);
-      List<Chunk> chunks = new ArrayList<>(list.getContentsCount());
-      for (int index = 0; index < list.getContentsCount(); index++) {
-        chunks.add(Chunk.create(list.getContents(index), list.getJobCounts(index)));
-      }
-      return chunks;
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
-  }
-
-  private static Part decodePart(byte[] bytes) {
+  private static Part decodePart(ByteString bytes) {
     Transaction transaction;
     try {
       transaction = Transaction.parseFrom(bytes);
@@ -179,10 +184,13 @@ final class SnapshotReader {
     }
     JobWrite write = transaction.getJobWrites(0);
     long nameHash = Digests.hashName(write.getName());
-    VersionWriter writer = new VersionWriter(nameHash, List.of());
+    var hashes = new PendingHashes();
+    VersionWriter writer = new VersionWriter(nameHash, List.of(), hashes);
     List<JobVersion> versions = writer.writeVersions(write);
     long digest =
-        writer.addedDigest + Digests.hashRecord(nameHash + Digests.JOB_SEED, write.getJob());
+        writer.addedDigest
+            + hashes.computeSum()
+            + Digests.hashRecord(nameHash + Digests.JOB_SEED, write.getJob());
     for (Slot slot : write.getPutSlotsList()) {
       digest += Digests.hashRecord(nameHash + Digests.SLOT_SEED, slot);
     }

@@ -1,15 +1,20 @@
 package dev.tiller.core.state;
 
 import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
 import dev.tiller.core.model.AuxiliaryCommand;
+import dev.tiller.core.model.BudgetShares;
 import dev.tiller.core.model.Constraint;
-import dev.tiller.core.model.IdempotencyRecord;
+import dev.tiller.core.model.IdempotencyRecordOrBuilder;
 import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.JobVersion;
+import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.Worker;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +42,8 @@ public final class StateBudget {
   /** Includes its sessions in a gateway. */
   private static final int WORKER_BYTES = 2048;
 
-  private static final int IDEMPOTENCY_RECORD_BYTES = 152;
+  private static final long UNCLAIMED_VOLUME_BYTES = 384;
+  public static final int IDEMPOTENCY_RECORD_BYTES = 160;
 
   /** Each of the two generations of idempotency records may take this much beside the budget. */
   private static final int GENERATION_PERCENT = 10;
@@ -61,6 +67,11 @@ public final class StateBudget {
         + state.systemSlotChargeBytes * state.workers.size();
   }
 
+  public static boolean isExhausted(ClusterState state) {
+    long budgetBytes = state.clusterInfo.getStateBudgetBytes();
+    return budgetBytes != 0 && getChargeBytes(state) >= budgetBytes;
+  }
+
   /**
    * Returns why the change from {@code before} to {@code after} must be refused, or null. A change
    * that does not raise the charge passes also beyond the budget.
@@ -77,23 +88,100 @@ public final class StateBudget {
         .formatted(addedBytes, chargeBytes - addedBytes, budgetBytes);
   }
 
-  /** Returns whether the current generation of idempotency records must end, whatever its age. */
-  public static boolean isGenerationFull(ClusterState state) {
-    long budgetBytes = state.clusterInfo.getStateBudgetBytes();
-    return budgetBytes > 0
-        && state.currentGeneration.byteCount() >= budgetBytes / 100 * GENERATION_PERCENT;
+  /**
+   * The same for a change of the job or secret {@code qualifiedName}. While several namespaces
+   * exist, it is also refused beyond the share of its namespace.
+   */
+  public static @Nullable String findRefusal(
+      ClusterState before, ClusterState after, String qualifiedName) {
+    String refusal = findRefusal(before, after);
+    long budgetBytes = after.clusterInfo.getStateBudgetBytes();
+    long chargeBytes = getChargeBytes(after);
+    long addedBytes = chargeBytes - getChargeBytes(before);
+    if (refusal != null
+        || budgetBytes == 0
+        || addedBytes <= 0
+        || !after.namespaces.hasSeveralNamespaces()) {
+      return refusal;
+    }
+    String name = Namespaces.getNamespace(qualifiedName);
+    NamespaceCharge charge = after.namespaceCharges.get(name, NamespaceCharge.NONE);
+    long namespaceBytes =
+        Math.min(chargeBytes, charge.bytes() + charge.bytesPerWorker() * after.workers.size());
+    return BudgetShares.isWithinShare(namespaceBytes, addedBytes, budgetBytes - chargeBytes)
+        ? null
+        : ("namespace=%s has exhausted its share of the state budget: this change needs %d bytes, and"
+                + " it would hold %d of %d bytes; purge or scale down its jobs, or give every server a larger heap")
+            .formatted(name, addedBytes, namespaceBytes, budgetBytes);
   }
 
-  static long chargeIdempotencyRecord(IdempotencyRecord record) {
+  /** Returns the size at which a generation of idempotency records must end, whatever its age. */
+  public static long getMaxGenerationBytes(ClusterState state) {
+    long budgetBytes = state.clusterInfo.getStateBudgetBytes();
+    return budgetBytes > 0 ? budgetBytes / 100 * GENERATION_PERCENT : Long.MAX_VALUE;
+  }
+
+  public static long chargeIdempotencyRecord(IdempotencyRecordOrBuilder record) {
     int textLength =
         record.getResult().getMessage().length() + record.getResult().getJobName().length();
     return IDEMPOTENCY_RECORD_BYTES + (textLength == 0 ? 0 : ELEMENT_BYTES + 2L * textLength);
   }
 
-  /** Adds the charge for the record and slots of {@code job}, times {@code sign}. */
-  static void chargeJob(ClusterState state, @Nullable JobState job, int sign) {
-    if (job == null) {
+  /** Replaces the charge for the record and slots of the job {@code name}. */
+  static void chargeJob(
+      ClusterState state, String name, @Nullable JobState old, @Nullable JobState updated) {
+    NamespaceCharge removed = computeJobCharge(old);
+    NamespaceCharge added = computeJobCharge(updated);
+    long addedBytes = added.bytes() - removed.bytes();
+    long addedBytesPerWorker = added.bytesPerWorker() - removed.bytesPerWorker();
+    state.recordChargeBytes += addedBytes;
+    state.systemSlotChargeBytes += addedBytesPerWorker;
+    chargeNamespace(state, name, addedBytes, addedBytesPerWorker);
+  }
+
+  /** {@code addedSpecBytes} is the change of {@link #chargeSpec} over the job's versions. */
+  static void chargeVersions(
+      ClusterState state,
+      String name,
+      long addedSpecBytes,
+      List<JobVersion> old,
+      List<JobVersion> updated) {
+    state.recordChargeBytes += addedSpecBytes;
+    chargeNamespace(
+        state, name, addedSpecBytes + sumContentBytes(updated) - sumContentBytes(old), 0);
+  }
+
+  /** Counts consecutive versions with the same content once. */
+  private static long sumContentBytes(List<JobVersion> versions) {
+    long byteCount = 0;
+    ByteString previousIds = ByteString.EMPTY;
+    for (int index = 0; index < versions.size(); index++) {
+      TaskTemplate task = versions.get(index).getSpec().getTask();
+      byteCount += task.getContentIds().equals(previousIds) ? 0 : task.getContentBytes();
+      previousIds = task.getContentIds();
+    }
+    return byteCount;
+  }
+
+  /** {@code qualifiedName} is that of a job or a secret. */
+  static void chargeNamespace(
+      ClusterState state, String qualifiedName, long addedBytes, long addedBytesPerWorker) {
+    if (addedBytes == 0 && addedBytesPerWorker == 0) {
       return;
+    }
+    String name = Namespaces.getNamespace(qualifiedName);
+    NamespaceCharge old = state.namespaceCharges.get(name, NamespaceCharge.NONE);
+    var charge =
+        new NamespaceCharge(old.bytes() + addedBytes, old.bytesPerWorker() + addedBytesPerWorker);
+    state.namespaceCharges =
+        charge.equals(NamespaceCharge.NONE)
+            ? state.namespaceCharges.remove(name)
+            : state.namespaceCharges.put(name, charge);
+  }
+
+  private static NamespaceCharge computeJobCharge(@Nullable JobState job) {
+    if (job == null) {
+      return NamespaceCharge.NONE;
     }
     Job record = job.job();
     JobSpec spec = job.isVisible() ? job.getSpec() : JobSpec.getDefaultInstance();
@@ -103,11 +191,9 @@ public final class StateBudget {
     int extraCount =
         spec.getUpdate().getMaxSurge() + (spec.getSurgeAfterMs() > 0 ? spec.getCount() : 0);
     int slotCount = Math.max(job.slots().size(), active ? spec.getCount() + extraCount : 0);
-    if (active && spec.getType() == JobType.SYSTEM) {
-      state.systemSlotChargeBytes += sign * slotBytes;
-      slotCount = 0;
-    }
-    state.recordChargeBytes += sign * (JOB_BYTES + slotCount * slotBytes);
+    return active && spec.getType() == JobType.SYSTEM
+        ? new NamespaceCharge(JOB_BYTES, slotBytes)
+        : new NamespaceCharge(JOB_BYTES + slotCount * slotBytes, 0);
   }
 
   /** A string takes up to two bytes of heap for each serialized one. */
@@ -145,6 +231,7 @@ public final class StateBudget {
         ? 0
         : WORKER_BYTES
             + 2L * worker.getInfo().getSerializedSize()
-            + 6L * ELEMENT_BYTES * worker.getInfo().getAttributesCount();
+            + 6L * ELEMENT_BYTES * worker.getInfo().getAttributesCount()
+            + UNCLAIMED_VOLUME_BYTES * worker.getUnclaimedVolumesCount();
   }
 }

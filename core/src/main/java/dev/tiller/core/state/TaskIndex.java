@@ -54,11 +54,18 @@ sealed interface TaskIndex {
   /** Returns the resources of each task or child, {@link #RESOURCE_COUNT} values each. */
   int[] getUsages();
 
-  Leaf findLeaf(long taskId, int shift);
+  default Leaf findLeaf(long taskId) {
+    return findLeafAt(HashCommon.mix(taskId), 0);
+  }
+
+  Leaf findLeafAt(long cursor, int shift);
 
   /**
    * Replaces the entry of {@code taskId} whose slot is the very object {@code oldSlot}, or adds one
    * if there is none. A null {@code newSlot} removes it.
+   *
+   * @param original the index before the caller's first write. If it is a leaf, arrays that earlier
+   *     writes have copied from it are edited in place, which invalidates this version
    */
   TaskIndex replaceEntry(
       long taskId,
@@ -66,11 +73,31 @@ sealed interface TaskIndex {
       @Nullable Slot oldSlot,
       @Nullable Slot newSlot,
       WorkerUsage usage,
-      int shift);
+      int shift,
+      TaskIndex original);
 
   Branch toBranch(int shift);
 
   boolean hasEntry(BiPredicate<String, Slot> test);
+
+  /**
+   * Returns the cursor of the leaf after that of {@code cursor}, or 0 after the last. A cursor is
+   * the path of child indexes to a leaf, so it stays valid when leaves split. The first is 0.
+   */
+  long advanceCursor(long cursor, int shift);
+
+  /** Compares names by reference, so that it loads no other job's. A miss proves nothing. */
+  @SuppressWarnings("ReferenceEquality")
+  default boolean isSlotListed(String jobName, int slotIndex) {
+    if (this instanceof Leaf leaf) {
+      for (int position = 0; position < leaf.jobNames.length; position++) {
+        if (leaf.jobNames[position] == jobName && leaf.slots[position].getIndex() == slotIndex) {
+          return leaf.slots[position].hasTask();
+        }
+      }
+    }
+    return false;
+  }
 
   default WorkerUsage sumUsage() {
     int[] usages = getUsages();
@@ -103,7 +130,11 @@ sealed interface TaskIndex {
   }
 
   private static int getChildIndex(long taskId, int shift) {
-    return (int) (HashCommon.mix(taskId) >>> shift) & ((1 << BITS) - 1);
+    return extractChildIndex(HashCommon.mix(taskId), shift);
+  }
+
+  private static int extractChildIndex(long cursor, int shift) {
+    return (int) (cursor >>> shift) & ((1 << BITS) - 1);
   }
 
   private static void writeUsage(int[] usages, int position, WorkerUsage usage) {
@@ -132,8 +163,13 @@ sealed interface TaskIndex {
     }
 
     @Override
-    public Leaf findLeaf(long taskId, int shift) {
+    public Leaf findLeafAt(long cursor, int shift) {
       return this;
+    }
+
+    @Override
+    public long advanceCursor(long cursor, int shift) {
+      return 0;
     }
 
     @Override
@@ -146,11 +182,30 @@ sealed interface TaskIndex {
       return false;
     }
 
-    /** Returns the first position of {@code slot}, or -1. */
+    int loadArrayHeaders() {
+      return taskIds.length + jobNames.length + slots.length + usages.length;
+    }
+
+    /** Reads one element of most cache lines. */
+    long loadArrayElements() {
+      int last = taskIds.length - 1;
+      return last < 0
+          ? 0
+          : taskIds[last / 3]
+              + taskIds[last * 2 / 3]
+              + taskIds[last]
+              + usages[last]
+              + usages[2 * last]
+              + usages[3 * last]
+              + (jobNames[last] == null ? 1 : 0)
+              + (slots[last] == null ? 1 : 0);
+    }
+
+    /** Returns the position of {@code slot}, or -1. New tasks change most, and are last. */
     @SuppressWarnings("ReferenceEquality")
     int findEntry(long taskId, @Nullable Slot slot) {
-      for (int index = 0; slot != null && index < slots.length; index++) {
-        if (slots[index] == slot && taskIds[index] == taskId) {
+      for (int index = taskIds.length - 1; index >= 0 && taskIds[index] >= taskId; index--) {
+        if (taskIds[index] == taskId && slots[index] == slot) {
           return index;
         }
       }
@@ -158,23 +213,26 @@ sealed interface TaskIndex {
     }
 
     @Override
+    @SuppressWarnings("ReferenceEquality")
     public TaskIndex replaceEntry(
         long taskId,
         String jobName,
         @Nullable Slot oldSlot,
         @Nullable Slot newSlot,
         WorkerUsage usage,
-        int shift) {
+        int shift,
+        TaskIndex original) {
       int position = findEntry(taskId, oldSlot);
       if (newSlot == null) {
         return position < 0 ? this : copyAround(position, -1);
       }
       if (position >= 0) {
-        Slot[] newSlots = slots.clone();
+        Leaf shared = original instanceof Leaf leaf ? leaf : this;
+        Slot[] newSlots = slots == shared.slots ? slots.clone() : slots;
         newSlots[position] = newSlot;
         int[] newUsages = usages;
         if (!usage.equals(getUsage(position))) {
-          newUsages = usages.clone();
+          newUsages = usages == shared.usages ? usages.clone() : usages;
           writeUsage(newUsages, position, usage);
         }
         return new Leaf(taskIds, jobNames, newSlots, newUsages);
@@ -213,14 +271,15 @@ sealed interface TaskIndex {
       Leaf copy =
           new Leaf(
               Arrays.copyOf(taskIds, length),
-              new String[length],
-              new Slot[length],
+              Arrays.copyOf(jobNames, length),
+              Arrays.copyOf(slots, length),
               Arrays.copyOf(usages, length * RESOURCE_COUNT));
-      System.arraycopy(jobNames, 0, copy.jobNames, 0, position);
-      System.arraycopy(slots, 0, copy.slots, 0, position);
       int source = growth > 0 ? position : position + 1;
       int target = source + growth;
       int count = slots.length - source;
+      if (count == 0) {
+        return copy;
+      }
       System.arraycopy(taskIds, source, copy.taskIds, target, count);
       System.arraycopy(jobNames, source, copy.jobNames, target, count);
       System.arraycopy(slots, source, copy.slots, target, count);
@@ -284,8 +343,20 @@ sealed interface TaskIndex {
     }
 
     @Override
-    public Leaf findLeaf(long taskId, int shift) {
-      return children[getChildIndex(taskId, shift)].findLeaf(taskId, shift + BITS);
+    public Leaf findLeafAt(long cursor, int shift) {
+      return children[extractChildIndex(cursor, shift)].findLeafAt(cursor, shift + BITS);
+    }
+
+    @Override
+    public long advanceCursor(long cursor, int shift) {
+      int index = extractChildIndex(cursor, shift);
+      long cursorInChild = children[index].advanceCursor(cursor, shift + BITS);
+      if (cursorInChild != 0) {
+        return cursorInChild;
+      }
+      // This overflows to 0 after the last child, also at the deepest level, which has fewer bits.
+      long nextChildBits = (long) ((index + 1) % children.length) << shift;
+      return nextChildBits == 0 ? 0 : nextChildBits | (cursor & ((1L << shift) - 1));
     }
 
     @Override
@@ -295,11 +366,13 @@ sealed interface TaskIndex {
         @Nullable Slot oldSlot,
         @Nullable Slot newSlot,
         WorkerUsage usage,
-        int shift) {
+        int shift,
+        TaskIndex original) {
       int index = getChildIndex(taskId, shift);
       Branch copy = new Branch(children.clone(), usages.clone());
       copy.children[index] =
-          children[index].replaceEntry(taskId, jobName, oldSlot, newSlot, usage, shift + BITS);
+          children[index].replaceEntry(
+              taskId, jobName, oldSlot, newSlot, usage, shift + BITS, this);
       writeUsage(copy.usages, index, copy.children[index].sumUsage());
       return copy;
     }

@@ -23,17 +23,20 @@ import org.jspecify.annotations.Nullable;
 public final class TransactionApplier {
   private static final int MAX_INCIDENT_COUNT = 500;
 
+  private final ClusterState base;
   private final ClusterState state;
   private final Transaction transaction;
   private final long sequence;
-  private final long previousLastTaskId;
   private final boolean checked;
+  private final PendingHashes hashes;
 
-  private TransactionApplier(ClusterState base, Transaction transaction, long sequence) {
+  private TransactionApplier(
+      ClusterState base, Transaction transaction, long sequence, PendingHashes hashes) {
+    this.hashes = hashes;
+    this.base = base;
     this.state = new ClusterState(base);
     this.transaction = transaction;
     this.sequence = sequence;
-    this.previousLastTaskId = base.lastTaskId;
     this.checked = !transaction.getRepair();
   }
 
@@ -44,7 +47,16 @@ public final class TransactionApplier {
    */
   public static ClusterState applyTransaction(
       ClusterState base, Transaction transaction, long sequence) {
-    TransactionApplier applier = new TransactionApplier(base, transaction, sequence);
+    var hashes = new PendingHashes();
+    ClusterState state = applyTransaction(base, transaction, sequence, hashes);
+    state.digest += hashes.computeSum();
+    return state;
+  }
+
+  /** The same, but the digest of the result lacks what this call adds to {@code hashes}. */
+  public static ClusterState applyTransaction(
+      ClusterState base, Transaction transaction, long sequence, PendingHashes hashes) {
+    TransactionApplier applier = new TransactionApplier(base, transaction, sequence, hashes);
     applier.applyEffects();
     return applier.state;
   }
@@ -113,7 +125,8 @@ public final class TransactionApplier {
   private void beginEpoch(long epochSequence) {
     state.lastTaskId = Math.max(state.lastTaskId, epochSequence);
     for (WorkerState worker : state.workers.toList()) {
-      state.workers = state.workers.with(worker.id(), worker.withWorker(worker.worker(), sequence));
+      state.setWorkers(
+          state.workers.with(worker.id(), worker.withWorker(worker.worker(), sequence)));
     }
   }
 
@@ -132,12 +145,12 @@ public final class TransactionApplier {
     state.recordChargeBytes +=
         StateBudget.chargeWorker(worker)
             - StateBudget.chargeWorker(old == null ? null : old.worker());
-    state.workers =
+    state.setWorkers(
         state.workers.with(
             worker.getId(),
             old == null
                 ? WorkerState.createIdle(worker, sequence)
-                : old.withWorker(worker, sequence));
+                : old.withWorker(worker, sequence)));
     if (old != null) {
       state.workerIdsByName = state.workerIdsByName.remove(old.info().getName());
     }
@@ -157,7 +170,8 @@ public final class TransactionApplier {
     state.digest +=
         Digests.hashRenewal(workerId, renewalSequence)
             - Digests.hashRenewal(workerId, state.getRenewalSequence(workerId));
-    state.renewalSequences = state.renewalSequences.with(workerId, renewalSequence);
+    state.renewalSequences =
+        state.renewalSequences.with(workerId, renewalSequence, base.renewalSequences);
   }
 
   private void deleteWorker(int workerId) {
@@ -171,7 +185,7 @@ public final class TransactionApplier {
     setRenewalSequence(workerId, 0L);
     state.digest -= Digests.hashRecord(Digests.WORKER_SEED, old.worker());
     state.recordChargeBytes -= StateBudget.chargeWorker(old.worker());
-    state.workers = state.workers.with(workerId, null);
+    state.setWorkers(state.workers.with(workerId, null));
     state.workerIdsByName = state.workerIdsByName.remove(old.info().getName());
   }
 
@@ -183,13 +197,12 @@ public final class TransactionApplier {
     Job job = old.job();
     if (write.hasJob()) {
       job = write.getJob();
-      state.digest +=
-          Digests.hashRecord(nameHash + Digests.JOB_SEED, job)
-              - Digests.hashRecord(nameHash + Digests.JOB_SEED, old.job());
+      hashes.addReplacement(nameHash + Digests.JOB_SEED, old.job(), job);
     }
     List<JobVersion> versions = writeVersions(old.versions(), write, nameHash);
     SlotWriter slots = new SlotWriter(old, nameHash, Invariants.indexEndReasons(write));
-    for (Slot slot : write.getPutSlotsList()) {
+    for (int index = 0; index < write.getPutSlotsCount(); index++) {
+      Slot slot = write.getPutSlots(index);
       slots.replaceSlot(slot.getIndex(), slot);
     }
     for (int index = 0; index < write.getDeletedSlotIndexesCount(); index++) {
@@ -198,7 +211,8 @@ public final class TransactionApplier {
     if (write.getDeleteJob()) {
       slots.slots.toList().forEach(slot -> slots.replaceSlot(slot.getIndex(), null));
     }
-    JobState updated = new JobState(old.name(), job, versions, slots.slots, slots.summary);
+    JobState updated =
+        new JobState(old.name(), job, versions, slots.slots, slots.summary, slots.volumes);
     if (write.getDeleteJob()) {
       state.digest -= Digests.hashJob(updated);
       if (existing != null) {
@@ -222,6 +236,7 @@ public final class TransactionApplier {
         existing == null
             || write.hasJob()
             || versions != old.versions()
+            || updated.hasVolumes() != old.hasVolumes()
             || updated.slots().size() != old.slots().size());
   }
 
@@ -230,10 +245,10 @@ public final class TransactionApplier {
         && !write.getDeleteJob()) {
       return old;
     }
-    VersionWriter writer = new VersionWriter(nameHash, old);
+    VersionWriter writer = new VersionWriter(nameHash, old, hashes);
     List<JobVersion> versions = writer.writeVersions(write);
     state.digest += writer.addedDigest;
-    state.recordChargeBytes += writer.addedChargeBytes;
+    StateBudget.chargeVersions(state, write.getName(), writer.addedChargeBytes, old, versions);
     state.contents = state.contents.replaceVersions(old, versions, writer.contents);
     return versions;
   }
@@ -258,7 +273,7 @@ public final class TransactionApplier {
   private void replaceToken(String hash, @Nullable Token token) {
     state.digest +=
         Digests.hashRecord(Digests.TOKEN_SEED, token)
-            - Digests.hashRecord(Digests.TOKEN_SEED, state.findToken(hash));
+            - Digests.hashRecord(Digests.TOKEN_SEED, state.findStoredToken(hash));
     state.tokens = token == null ? state.tokens.remove(hash) : state.tokens.put(hash, token);
   }
 
@@ -271,7 +286,9 @@ public final class TransactionApplier {
 
   private void replaceSecret(String name, @Nullable Secret secret) {
     state.digest -= state.secrets.getDigest();
+    long oldChargeBytes = state.secrets.getChargeBytes();
     state.secrets = state.secrets.replaceSecret(name, secret);
+    StateBudget.chargeNamespace(state, name, state.secrets.getChargeBytes() - oldChargeBytes, 0);
     state.digest += state.secrets.getDigest();
   }
 
@@ -290,45 +307,51 @@ public final class TransactionApplier {
     private final String jobName;
     private final long seed;
     private final Long2ObjectMap<StopReason> endReasons;
+    private final IntTrie<Slot> originalSlots;
     private IntTrie<Slot> slots;
     private @Nullable JobSummary summary;
+    private VolumeIndex volumes;
 
     SlotWriter(JobState job, long nameHash, Long2ObjectMap<StopReason> endReasons) {
       this.jobName = job.name();
       this.seed = nameHash + Digests.SLOT_SEED;
       this.endReasons = endReasons;
+      this.originalSlots = job.slots();
       this.slots = job.slots();
       this.summary = job.storedSummary();
+      this.volumes = job.volumes();
     }
 
     void replaceSlot(int index, @Nullable Slot newSlot) {
       Slot oldSlot = slots.get(index);
       if (checked) {
         Invariants.checkSlotWrite(
-            state, transaction, endReasons, previousLastTaskId, oldSlot, newSlot);
+            state, transaction, endReasons, base.lastTaskId, oldSlot, newSlot);
       }
-      slots = slots.with(index, newSlot);
-      state.digest += Digests.hashRecord(seed, newSlot) - Digests.hashRecord(seed, oldSlot);
+      slots = slots.with(index, newSlot, originalSlots);
+      volumes = volumes.replaceSlot(oldSlot, newSlot);
+      hashes.addReplacement(seed, oldSlot, newSlot);
       summary = summary == null ? null : summary.replaceSlot(oldSlot, newSlot);
-      List<Task> newTasks = Slots.getLiveTasks(newSlot);
-      for (int position = 0; position < newTasks.size(); position++) {
-        Task task = newTasks.get(position);
+      int newCount = Slots.countLiveTasks(newSlot);
+      for (int position = 0; position < newCount; position++) {
+        Task task = Slots.getLiveTask(newSlot, position);
         state.lastTaskId = Math.max(state.lastTaskId, task.getId());
-        if (!containsWorker(newTasks, position, task.getWorkerId())) {
+        if (!containsWorker(newSlot, position, task.getWorkerId())) {
           updateWorker(task.getWorkerId(), oldSlot, newSlot);
         }
       }
-      for (Task task : Slots.getLiveTasks(oldSlot)) {
-        if (!containsWorker(newTasks, newTasks.size(), task.getWorkerId())) {
-          updateWorker(task.getWorkerId(), oldSlot, null);
+      for (int position = 0; position < Slots.countLiveTasks(oldSlot); position++) {
+        int workerId = Slots.getLiveTask(oldSlot, position).getWorkerId();
+        if (!containsWorker(newSlot, newCount, workerId)) {
+          updateWorker(workerId, oldSlot, null);
         }
       }
     }
 
-    /** Returns whether one of the first {@code count} tasks is on {@code workerId}. */
-    private static boolean containsWorker(List<Task> tasks, int count, int workerId) {
+    /** Returns whether one of the first {@code count} live tasks is on {@code workerId}. */
+    private static boolean containsWorker(@Nullable Slot slot, int count, int workerId) {
       for (int position = 0; position < count; position++) {
-        if (tasks.get(position).getWorkerId() == workerId) {
+        if (Slots.getLiveTask(slot, position).getWorkerId() == workerId) {
           return true;
         }
       }
@@ -338,8 +361,7 @@ public final class TransactionApplier {
     private void updateWorker(int workerId, @Nullable Slot oldSlot, @Nullable Slot newSlot) {
       WorkerState worker = state.findWorker(workerId);
       if (worker != null) {
-        state.workers =
-            state.workers.with(workerId, worker.replaceSlot(jobName, oldSlot, newSlot, sequence));
+        state.replaceTasks(worker.replaceSlot(jobName, oldSlot, newSlot, sequence), base);
       }
     }
   }

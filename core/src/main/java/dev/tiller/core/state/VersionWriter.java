@@ -19,9 +19,12 @@ final class VersionWriter {
   long addedChargeBytes;
 
   private final long nameHash;
+  private final PendingHashes hashes;
   private final List<JobVersion> versions;
 
-  VersionWriter(long nameHash, List<JobVersion> old) {
+  /** The change of the digest is {@link #addedDigest}, and what is added to {@code hashes}. */
+  VersionWriter(long nameHash, List<JobVersion> old, PendingHashes hashes) {
+    this.hashes = hashes;
     this.nameHash = nameHash;
     this.versions = new ArrayList<>(old);
   }
@@ -43,16 +46,17 @@ final class VersionWriter {
 
   /** A version of feature level 1 is packed here, and keeps its share of the digest. */
   private void addVersion(JobVersion version) {
-    long hash = Digests.hashVersion(nameHash, version);
     PackedSpec packed = PackedSpec.pack(version.getSpec());
     JobVersion stored = version;
     if (!packed.contents().isEmpty()) {
+      long hash = Digests.hashVersion(nameHash, version);
       contents.addAll(packed.contents());
       stored = version.toBuilder().setSpec(packed.spec()).clearDigestOffset().build();
       stored =
           stored.toBuilder().setDigestOffset(hash - Digests.hashVersion(nameHash, stored)).build();
     }
-    addedDigest += hash;
+    hashes.addReplacement(nameHash + Digests.VERSION_SEED, null, Digests.clearOffset(stored));
+    addedDigest += stored.getDigestOffset();
     addedChargeBytes += StateBudget.chargeSpec(stored.getSpec());
     if (!versions.isEmpty()) {
       JobSpec shared = shareParts(stored.getSpec(), versions.getLast().getSpec());
@@ -65,7 +69,8 @@ final class VersionWriter {
     for (int index = 0; index < versions.size(); index++) {
       if (versions.get(index).getVersion() == number) {
         JobVersion removed = versions.remove(index);
-        addedDigest -= Digests.hashVersion(nameHash, removed);
+        hashes.addReplacement(nameHash + Digests.VERSION_SEED, Digests.clearOffset(removed), null);
+        addedDigest -= removed.getDigestOffset();
         addedChargeBytes -= StateBudget.chargeSpec(removed.getSpec());
         return;
       }

@@ -1,5 +1,6 @@
 package dev.tiller.core.state;
 
+import dev.tiller.core.model.Capabilities;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Task;
@@ -19,7 +20,21 @@ public final class WorkerState {
     void visitChange(long taskId, String jobName, @Nullable Slot oldSlot, @Nullable Slot newSlot);
   }
 
+  /**
+   * Some of a worker's slots, each once.
+   *
+   * @param nextCursor {@link #FIRST_CURSOR} after the last page
+   */
+  public record SlotPage(List<AssignedSlot> slots, long nextCursor) {
+    public static final long FIRST_CURSOR = 0;
+
+    public boolean isLast() {
+      return nextCursor == FIRST_CURSOR;
+    }
+  }
+
   private static final long NO_TASK = Long.MIN_VALUE;
+  private static final int MIN_PAGE_SIZE = 32;
 
   private final Worker worker;
   // Copies of what every placement and report reads of the record, which saves two cache misses.
@@ -28,11 +43,19 @@ public final class WorkerState {
   private final Worker.Status status;
   private final boolean draining;
   private final boolean revoked;
+  private final boolean diskPressure;
+  private final boolean hasFault;
+  private final boolean hasHold;
+  private final boolean declaredOff;
+  // Interned, so that they stay in the cache. Each attribute's name is followed by its value.
+  private final String datacenter;
+  private final String[] attributes;
   private final WorkerInfo info;
   private final int cpuCapacity;
   private final int memoryCapacity;
   private final int portCapacity;
   private final TaskIndex tasks;
+  private final char[] ports;
   private final int slotCount;
   private final long assignmentVersion;
   private final int usedCpuMillis;
@@ -43,6 +66,7 @@ public final class WorkerState {
       Worker worker,
       @Nullable WorkerState sameRecord,
       TaskIndex tasks,
+      char[] ports,
       int slotCount,
       long assignmentVersion,
       WorkerUsage usage) {
@@ -53,7 +77,17 @@ public final class WorkerState {
       this.status = worker.getStatus();
       this.draining = worker.getDrainDeadlineAtMs() != 0;
       this.revoked = worker.getKeyRevoked();
+      this.hasFault = worker.hasFault();
+      this.hasHold = worker.hasHold();
+      this.declaredOff = worker.getDeclaredOff();
       this.info = worker.getInfo();
+      this.datacenter = info.getDatacenter().intern();
+      this.attributes = new String[2 * info.getAttributesCount()];
+      for (int index = 0; index < info.getAttributesCount(); index++) {
+        attributes[2 * index] = info.getAttributes(index).getName().intern();
+        attributes[2 * index + 1] = info.getAttributes(index).getValue().intern();
+      }
+      this.diskPressure = findAttribute(Capabilities.DISK_PRESSURE_ATTRIBUTE) != null;
       this.cpuCapacity = info.getCpuMillis();
       this.memoryCapacity = info.getMemoryMib();
       this.portCapacity = info.getPortCount();
@@ -63,12 +97,19 @@ public final class WorkerState {
       this.status = sameRecord.status;
       this.draining = sameRecord.draining;
       this.revoked = sameRecord.revoked;
+      this.hasFault = sameRecord.hasFault;
+      this.hasHold = sameRecord.hasHold;
+      this.declaredOff = sameRecord.declaredOff;
       this.info = sameRecord.info;
+      this.datacenter = sameRecord.datacenter;
+      this.attributes = sameRecord.attributes;
+      this.diskPressure = sameRecord.diskPressure;
       this.cpuCapacity = sameRecord.cpuCapacity;
       this.memoryCapacity = sameRecord.memoryCapacity;
       this.portCapacity = sameRecord.portCapacity;
     }
     this.tasks = tasks;
+    this.ports = ports;
     this.slotCount = slotCount;
     this.assignmentVersion = assignmentVersion;
     this.usedCpuMillis = usage.cpuMillis();
@@ -77,7 +118,8 @@ public final class WorkerState {
   }
 
   public static WorkerState createIdle(Worker worker, long sequence) {
-    return new WorkerState(worker, null, TaskIndex.EMPTY, 0, sequence, WorkerUsage.NONE);
+    return new WorkerState(
+        worker, null, TaskIndex.EMPTY, UsedPorts.NONE, 0, sequence, WorkerUsage.NONE);
   }
 
   static WorkerState create(Worker worker, List<AssignedSlot> assignedSlots, long sequence) {
@@ -95,7 +137,10 @@ public final class WorkerState {
     }
     entries.sort(Comparator.comparingLong(TaskIndex.Entry::taskId));
     TaskIndex tasks = TaskIndex.create(entries, 0);
-    return new WorkerState(worker, idle, tasks, assignedSlots.size(), sequence, tasks.sumUsage());
+    WorkerUsage usage = tasks.sumUsage();
+    char[] ports =
+        usage.portCount() == 0 ? UsedPorts.NONE : UsedPorts.collectPorts(assignedSlots, idle.id);
+    return new WorkerState(worker, idle, tasks, ports, assignedSlots.size(), sequence, usage);
   }
 
   public Worker worker() {
@@ -144,9 +189,37 @@ public final class WorkerState {
     return slots;
   }
 
+  /**
+   * Returns fewer than 100 slots. Successive pages may be read from different versions of the
+   * worker: they include the slot of every task that was live in all of those. A slot with several
+   * tasks may be in several pages.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  public SlotPage readSlotPage(long cursor) {
+    List<AssignedSlot> slots = new ArrayList<>();
+    long nextCursor = cursor;
+    do {
+      TaskIndex.Leaf leaf = tasks.findLeafAt(nextCursor, 0);
+      for (int index = 0; index < leaf.slots.length; index++) {
+        Slot slot = leaf.slots[index];
+        if (slot.getPredecessorsCount() == 0
+            || slots.stream().noneMatch(listed -> listed.slot() == slot)) {
+          slots.add(new AssignedSlot(leaf.jobNames[index], slot));
+        }
+      }
+      nextCursor = tasks.advanceCursor(nextCursor, 0);
+    } while (nextCursor != SlotPage.FIRST_CURSOR && slots.size() < MIN_PAGE_SIZE);
+    return new SlotPage(slots, nextCursor);
+  }
+
   /** Tests the job's name and the slot of each live task, until one passes. */
   public boolean hasTask(BiPredicate<String, Slot> test) {
     return tasks.hasEntry(test);
+  }
+
+  /** Returns true only if that slot has a task. It may miss one, but needs no search of the job. */
+  public boolean isSlotListed(String jobName, int slotIndex) {
+    return tasks.isSlotListed(jobName, slotIndex);
   }
 
   public int getSlotCount() {
@@ -161,8 +234,51 @@ public final class WorkerState {
     TaskIndex.visitChanges(before == null ? TaskIndex.EMPTY : before.tasks, tasks, 0, visitor);
   }
 
+  public boolean usesPort(int port) {
+    return UsedPorts.containsPort(ports, port);
+  }
+
+  public String datacenter() {
+    return datacenter;
+  }
+
+  /** Returns the value of the attribute {@code name} of {@link #info}, or null. */
+  public @Nullable String findAttribute(String name) {
+    for (int index = 0; index < attributes.length; index += 2) {
+      if (attributes[index].equals(name)) {
+        return attributes[index + 1];
+      }
+    }
+    return null;
+  }
+
+  public boolean hasFault() {
+    return hasFault;
+  }
+
+  public boolean hasHold() {
+    return hasHold;
+  }
+
+  public boolean isDeclaredOff() {
+    return declaredOff;
+  }
+
+  /** For {@link ReportPrefetcher}, like {@link #loadArrayElements}. The result has no meaning. */
+  int loadArrayHeaders() {
+    return ports.length + (tasks instanceof TaskIndex.Leaf leaf ? leaf.loadArrayHeaders() : 0);
+  }
+
+  long loadArrayElements() {
+    return tasks instanceof TaskIndex.Leaf leaf ? leaf.loadArrayElements() : 0;
+  }
+
   public boolean isRevoked() {
     return revoked;
+  }
+
+  public boolean hasDiskPressure() {
+    return diskPressure;
   }
 
   public boolean isDraining() {
@@ -200,7 +316,8 @@ public final class WorkerState {
         });
     return usage().equals(expected[0])
         && usage().equals(sumUsage())
-        && slotCount == expectedCount[0];
+        && slotCount == expectedCount[0]
+        && (checked != null || Arrays.equals(ports, UsedPorts.collectPorts(slots(), id)));
   }
 
   WorkerState rebuildUsage() {
@@ -213,21 +330,21 @@ public final class WorkerState {
   }
 
   public WorkerState withUsage(WorkerUsage newUsage) {
-    return new WorkerState(worker, this, tasks, slotCount, assignmentVersion, newUsage);
+    return new WorkerState(worker, this, tasks, ports, slotCount, assignmentVersion, newUsage);
   }
 
   WorkerState withWorker(Worker newWorker, long sequence) {
-    return new WorkerState(newWorker, null, tasks, slotCount, sequence, usage());
+    return new WorkerState(newWorker, null, tasks, ports, slotCount, sequence, usage());
   }
 
   /** Returns whether {@link #slots} has the very object {@code slot}. */
   public boolean hasSlot(@Nullable Slot slot) {
     long taskId = getNewestTaskId(slot);
-    return taskId != NO_TASK && tasks.findLeaf(taskId, 0).findEntry(taskId, slot) >= 0;
+    return taskId != NO_TASK && tasks.findLeaf(taskId).findEntry(taskId, slot) >= 0;
   }
 
   public @Nullable AssignedSlot findSlotOfTask(long taskId) {
-    TaskIndex.Leaf leaf = tasks.findLeaf(taskId, 0);
+    TaskIndex.Leaf leaf = tasks.findLeaf(taskId);
     int position = Arrays.binarySearch(leaf.taskIds, taskId);
     return position < 0 ? null : new AssignedSlot(leaf.jobNames[position], leaf.slots[position]);
   }
@@ -243,30 +360,39 @@ public final class WorkerState {
     }
     WorkerUsage addedUsage = WorkerUsage.ofSlot(added);
     TaskIndex updated = tasks;
-    for (Task task : Slots.getLiveTasks(removed)) {
+    for (int position = 0; position < Slots.countLiveTasks(removed); position++) {
+      Task task = Slots.getLiveTask(removed, position);
       Task retained = Slots.findTask(added, task.getId());
       if (retained == null || retained.getWorkerId() != id) {
-        updated = updated.replaceEntry(task.getId(), jobName, removed, null, WorkerUsage.NONE, 0);
+        updated =
+            updated.replaceEntry(task.getId(), jobName, removed, null, WorkerUsage.NONE, 0, tasks);
       }
     }
-    for (Task task : Slots.getLiveTasks(added)) {
+    // Newest first: an insertion copies every array, and the other writes then edit those copies.
+    for (int position = Slots.countLiveTasks(added) - 1; position >= 0; position--) {
+      Task task = Slots.getLiveTask(added, position);
       if (task.getWorkerId() == id) {
         WorkerUsage usage = task.getId() == newestTaskId ? addedUsage : WorkerUsage.NONE;
-        updated = updated.replaceEntry(task.getId(), jobName, removed, added, usage, 0);
+        updated = updated.replaceEntry(task.getId(), jobName, removed, added, usage, 0, tasks);
       }
     }
     int newCount = slotCount + (added == null ? 0 : 1) - (removed == null ? 0 : 1);
-    WorkerUsage newUsage = usage().minus(WorkerUsage.ofSlot(removed)).plus(addedUsage);
-    return new WorkerState(
-        worker, this, newCount == 0 ? TaskIndex.EMPTY : updated, newCount, sequence, newUsage);
+    WorkerUsage removedUsage = WorkerUsage.ofSlot(removed);
+    WorkerUsage newUsage = usage().minus(removedUsage).plus(addedUsage);
+    if (newCount == 0) {
+      return new WorkerState(worker, this, TaskIndex.EMPTY, UsedPorts.NONE, 0, sequence, newUsage);
+    }
+    char[] newPorts =
+        removedUsage.portCount() + addedUsage.portCount() == 0
+            ? ports
+            : UsedPorts.replaceSlot(ports, id, removed, added);
+    return new WorkerState(worker, this, updated, newPorts, newCount, sequence, newUsage);
   }
 
   /** The entry of a slot's newest task on this worker stands for the slot, and has its usage. */
   private long getNewestTaskId(@Nullable Slot slot) {
-    if (slot != null && slot.hasTask() && slot.getTask().getWorkerId() == id) {
-      return slot.getTask().getId();
-    }
-    for (Task task : Slots.getLiveTasks(slot).reversed()) {
+    for (int position = Slots.countLiveTasks(slot) - 1; position >= 0; position--) {
+      Task task = Slots.getLiveTask(slot, position);
       if (task.getWorkerId() == id) {
         return task.getId();
       }

@@ -30,6 +30,14 @@ public record WorkerUsage(int cpuMillis, int memoryMib, int portCount) {
         cpuMillis + other.cpuMillis, memoryMib + other.memoryMib, portCount + other.portCount);
   }
 
+  /** Returns the greater amount of each resource. */
+  public WorkerUsage max(WorkerUsage other) {
+    return new WorkerUsage(
+        Math.max(cpuMillis, other.cpuMillis),
+        Math.max(memoryMib, other.memoryMib),
+        Math.max(portCount, other.portCount));
+  }
+
   public WorkerUsage minus(WorkerUsage other) {
     return new WorkerUsage(
         cpuMillis - other.cpuMillis, memoryMib - other.memoryMib, portCount - other.portCount);

@@ -49,6 +49,29 @@ class AuditLogTest {
   }
 
   @Test
+  void noNamespacePushesOutTheRecordsOfAnother() throws IOException {
+    fixture.controller.recordStateBudget(16 * 30_000);
+    List<String> quietSubjects = new ArrayList<>();
+    for (int round = 0; round < 20; round++) {
+      quietSubjects.add("job-" + changeCount);
+      recordChanges("quiet", 1);
+      recordChanges("busy", 2000);
+    }
+    var bytes = new ByteArrayOutputStream();
+    new Snapshot(fixture.getState(), 0).writeTo(bytes);
+    AuditLog log =
+        Snapshot.readFrom(new ByteArrayInputStream(bytes.toByteArray())).state().getAuditLog();
+
+    assertThat(log.chunkBytes()).isLessThan(30_000);
+    assertThat(log.getOwnedBytes("busy"))
+        .isEqualTo(fixture.getState().getAuditLog().getOwnedBytes("busy"));
+    assertThat(listSubjects(log))
+        .containsAll(quietSubjects)
+        .contains("job-39000")
+        .doesNotContain("job-1", "job-20000");
+  }
+
+  @Test
   void recordsLastNinetyDays() {
     recordChanges(2000);
     fixture.advanceBy(TimeUnit.DAYS.toMillis(90));
@@ -61,6 +84,10 @@ class AuditLogTest {
   }
 
   private void recordChanges(int count) {
+    recordChanges("", count);
+  }
+
+  private void recordChanges(String namespace, int count) {
     for (int index = 0; index < count; index++, changeCount++) {
       Command command =
           Command.newBuilder()
@@ -68,6 +95,7 @@ class AuditLogTest {
               .setRecordAudit(RecordAudit.getDefaultInstance())
               .setAudit(
                   AuditRecord.newBuilder()
+                      .setNamespace(namespace)
                       .setTokenName("ci")
                       .setAction("put_job")
                       .setSubject("job-" + changeCount))

@@ -10,6 +10,7 @@ import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
+import dev.tiller.core.reconcile.WaitReasons;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -9,13 +9,18 @@ import dev.tiller.core.model.DispatchJob;
 import dev.tiller.core.model.IdempotencyKey;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.Parameters;
+import dev.tiller.core.model.PutJob;
 import dev.tiller.core.model.Schedule;
+import dev.tiller.core.model.StopJob;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.Variable;
 import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.model.WorkerSession;
+import dev.tiller.core.reconcile.FinishedJobs;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -67,6 +72,30 @@ class BatchTest {
     assertThat(fixture.getTasks("job")).isEmpty();
     fixture.advanceBy(1);
     assertThat(fixture.getJob("job")).isNull();
+  }
+
+  @Test
+  void namespaceWithTheMostFinishedJobsLosesItsOwn() {
+    fixture.decideCommand(
+        Command.newBuilder().setPutNamespace(Namespace.newBuilder().setName("busy")));
+    fixture.putJob(createBatchSpec("job"));
+    endTask("job", StopReason.COMPLETED);
+    fixture.advanceBy(1);
+
+    for (int index = 0; index < 30_000; index++) {
+      String name = "busy/" + index;
+      for (Command.Builder command :
+          List.of(
+              Command.newBuilder().setPutJob(PutJob.newBuilder().setSpec(createSpec(name, 0, 1))),
+              Command.newBuilder().setStopJob(StopJob.newBuilder().setName(name)))) {
+        fixture.controller.decideCommand(command.build(), 1, fixture.tip.getSequence());
+      }
+      fixture.runRound();
+    }
+    fixture.advanceBy(1000);
+
+    assertThat(fixture.getState().getJobCount()).isEqualTo(30_000);
+    assertThat(fixture.getJob("job")).isNotNull();
   }
 
   @Test

@@ -2,6 +2,8 @@ package dev.tiller.core.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.core.decision.ControllerCounters;
+import dev.tiller.core.decision.Tip;
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
@@ -25,8 +27,10 @@ import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.core.model.WorkerReports;
 import dev.tiller.core.model.WorkerSession;
+import dev.tiller.core.placement.InlinePlanners;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.EntryApplier;
+import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.Scrubber;
 import dev.tiller.core.state.WorkerState;
@@ -48,6 +52,8 @@ public final class ControllerFixture {
   final List<Evaluation> evaluations = new ArrayList<>();
   List<Integer> plannerIds = List.of(LOCAL_PLANNER_ID);
   List<Attestation> attestations = List.of();
+  boolean isMatcherStalled;
+  final ControllerCounters counters = new ControllerCounters(_ -> {});
   Controller controller;
   Tip tip;
   private ClusterState applied;
@@ -108,14 +114,17 @@ public final class ControllerFixture {
 
           @Override
           public <T> void runLocally(Supplier<T> task, Consumer<T> onDone) {
+            if (isMatcherStalled) {
+              return;
+            }
             List<T> results = new ArrayList<>();
             OperationCounter.runUncounted(() -> results.add(task.get()));
             onDone.accept(results.getFirst());
           }
         };
-    controller = new Controller(tip, pool, new Random(term), new ControllerCounters(_ -> {}));
+    controller = new Controller(tip, pool, new Random(term), counters);
     pool.setPlanReceiver(controller::addPlan);
-    controller.recordClusterInfo(MEMBERS, 1);
+    controller.recordClusterInfo(MEMBERS, FeatureLevels.SUPPORTED);
   }
 
   public ClusterState getState() {

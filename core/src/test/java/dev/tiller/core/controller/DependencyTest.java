@@ -8,10 +8,12 @@ import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.DispatchJob;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.RevertJob;
 import dev.tiller.core.model.Schedule;
 import dev.tiller.core.model.Schedule.Overlap;
 import dev.tiller.core.model.StopReason;
+import dev.tiller.core.reconcile.FinishedJobs;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +21,8 @@ import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DependencyTest {
   private final ControllerFixture fixture = new ControllerFixture();
@@ -96,6 +100,75 @@ class DependencyTest {
     completeJob(firstChild);
     fixture.advanceBy(60_000);
     assertThat(fixture.getState().getJobCount()).isEqualTo(4);
+  }
+
+  private void assertRunFailsForSkippedLaunch(String templateName, String expectedCause) {
+    String child = getLastChild(templateName);
+    assertThat(fixture.getTasks(child)).isEmpty();
+    assertThat(fixture.getJob(child).job().getFailed()).isTrue();
+    assertThat(fixture.getJob(child).job().getBlockedReason()).contains("skipped", expectedCause);
+  }
+
+  private void setTeamQuota(int cpuMillis) {
+    fixture.decideCommand(
+        Command.newBuilder()
+            .setPutNamespace(Namespace.newBuilder().setName("team").setQuotaCpuMillis(cpuMillis)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void runFailsIfAQuotaSkipsTheUpstreamLaunch(boolean hasEarlierRun) {
+    setTeamQuota(1000);
+    JobSpec.Builder upstream = createScheduledSpec("team/import", Overlap.ALLOW);
+    fixture.putJob(upstream.setCount(5));
+    fixture.putJob(createScheduledSpec("team/plan", Overlap.ALLOW).addDependsOn("team/import"));
+    if (hasEarlierRun) {
+      fixture.advanceBy(60_000);
+      fixture
+          .getTasks(getLastChild("team/import"))
+          .forEach(task -> fixture.reportTask(task, StopReason.COMPLETED));
+      completeJob(getLastChild("team/plan"));
+    }
+    setTeamQuota(400);
+    fixture.advanceBy(60_000);
+
+    assertRunFailsForSkippedLaunch("team/plan", "quota");
+  }
+
+  @Test
+  void runFailsIfAnOverlapSkipsTheUpstreamLaunch() {
+    fixture.putJob(createScheduledSpec("import", Overlap.SKIP));
+    fixture.putJob(createScheduledSpec("plan", Overlap.ALLOW).addDependsOn("import"));
+    fixture.advanceBy(60_000);
+    String firstPlan = getLastChild("plan");
+    fixture.advanceBy(60_000);
+    completeJob(getLastChild("import"));
+
+    assertThat(fixture.getTasks(firstPlan)).hasSize(1);
+    assertRunFailsForSkippedLaunch("plan", "unfinished");
+    fixture.advanceBy(60_000);
+    completeJob(getLastChild("import"));
+    assertThat(fixture.getTasks(getLastChild("plan"))).hasSize(1);
+  }
+
+  @Test
+  void changedScheduleThatSkipsALaunchFailsDependentsUntilADispatch() {
+    JobSpec.Builder upstream = createScheduledSpec("import", Overlap.SKIP);
+    fixture.putJob(upstream);
+    fixture.advanceBy(60_000);
+    completeJob(getLastChild("import"));
+    upstream.getScheduleBuilder().setCron("0 0 1 2 *");
+    fixture.putJob(upstream);
+    fixture.advanceBy(2 * 3_600_000);
+    upstream.getScheduleBuilder().setCron("45 * * * *");
+    fixture.putJob(upstream);
+    fixture.putJob(createScheduledSpec("plan", Overlap.ALLOW).addDependsOn("import"));
+    fixture.advanceBy(60_000);
+    assertRunFailsForSkippedLaunch("plan", "schedule");
+
+    completeJob(dispatchChild("import"));
+    fixture.advanceBy(60_000);
+    assertThat(fixture.getTasks(getLastChild("plan"))).hasSize(1);
   }
 
   @Test

@@ -11,6 +11,10 @@ import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
+import dev.tiller.core.model.Worker;
+import dev.tiller.core.model.WorkerBatch;
+import dev.tiller.core.model.WorkerSession;
+import dev.tiller.core.reconcile.WaitReasons;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -211,6 +215,26 @@ class ExtraSlotTest {
   }
 
   @Test
+  void renewalEndsTheSilenceAlthoughTheWorkerDisconnectsBeforeTheNextRound() {
+    int workerId = runWithSurgeAfter();
+    for (int otherId = 0; otherId < WORKER_COUNT; otherId++) {
+      if (otherId != workerId) {
+        fleet.drainWorker(otherId, HOUR_MILLIS);
+      }
+    }
+    attestSilence(List.of(workerId), 2, 20_000);
+    assertThat(fixture.getJob("job").job().getBlockedReason()).isNotEmpty();
+
+    WorkerSession.Builder session =
+        WorkerSession.newBuilder().setWorkerId(workerId).setIncarnation(1);
+    fixture.attestations = List.of();
+    fixture.decideBatch(WorkerBatch.newBuilder().addRenewals(session).addDisconnections(session));
+
+    assertThat(fleet.getWorker(workerId).status()).isEqualTo(Worker.Status.DISCONNECTED);
+    assertThat(fixture.getJob("job").job().getBlockedReason()).isEmpty();
+  }
+
+  @Test
   void silentWorkersSlotGetsAnExtraSlotUntilItIsHealthyAgain() {
     int workerId = runWithSurgeAfter();
     Task task = fleet.getTask("job", 0);
@@ -225,6 +249,19 @@ class ExtraSlotTest {
     fleet.renewWorker(workerId);
     finishWithin(1, 2);
     assertThat(fleet.getTask("job", 0).getId()).isEqualTo(task.getId());
+  }
+
+  @Test
+  void shortenedSurgeAfterAppliesToAWorkerThatIsAlreadySilent() {
+    int workerId = runWithSurgeAfter();
+    attestSilence(List.of(workerId), 2, 15_000);
+    fixture.advanceBy(5_000);
+    assertThat(getSlotIndexes()).containsExactly(0);
+
+    fleet.runJob(spec.setSurgeAfterMs(15_000));
+    fixture.advanceBy(2_000);
+
+    assertThat(getSlotIndexes()).containsExactly(0, 1);
   }
 
   @Test

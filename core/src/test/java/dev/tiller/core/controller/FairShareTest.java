@@ -3,11 +3,13 @@ package dev.tiller.core.controller;
 import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.core.decision.Work;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
+import dev.tiller.core.reconcile.FinishedJobs;
 import dev.tiller.core.state.JobState;
 import java.util.List;
 import java.util.function.BooleanSupplier;

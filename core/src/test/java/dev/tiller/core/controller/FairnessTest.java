@@ -10,8 +10,8 @@ import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
-import dev.tiller.core.scheduler.Effort;
-import dev.tiller.core.scheduler.Planner;
+import dev.tiller.core.planner.Effort;
+import dev.tiller.core.planner.Planner;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.WorkerState;
 import java.util.List;
@@ -64,6 +64,29 @@ class FairnessTest {
         .singleElement()
         .matches(
             slot -> slot.jobName().equals(expectedJob) && !Slots.isStopping(slot.slot().getTask()));
+  }
+
+  /** Slot 1 is the system job's slot for worker 1, but has a task of the service on worker 0. */
+  @Test
+  void systemJobKeepsItsRankWhenItsSlotIsVacatedOnAnotherWorker() {
+    fleet.addWorkers(1, 1000, "dc1");
+    fleet.runJob(createSpec("agent", 2, 100));
+    fleet.addWorkers(1, 1000, "dc1");
+    fleet.scaleJob("agent", 1);
+    fixture.putJob(createSpec("agent", 0, 100).setType(JobType.SYSTEM));
+    Task stopping = fleet.getTask("agent", 1);
+    assertThat(stopping.getWorkerId()).isZero();
+    fixture.plannerIds = List.of(2);
+    fixture.putJob(createSpec("later", 1, 1000));
+    fixture.plannerIds = List.of(LOCAL_PLANNER_ID);
+    fixture.controller.addPlan(
+        new Planner(new Random(1), Effort.UNLIMITED)
+            .createPlan(fixture.getState(), fixture.evaluations.getLast(), 0));
+
+    fleet.reportEnds(List.of(stopping), StopReason.SCALED_DOWN);
+
+    assertThat(fixture.getTasks("agent")).extracting(Task::getWorkerId).contains(1);
+    assertThat(fixture.getTasks("later")).isEmpty();
   }
 
   @Test
@@ -179,6 +202,36 @@ class FairnessTest {
     stopJob("large");
 
     assertThat(fixture.getTasks("second")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4000, dc2, false", "4000, dc2, true", "4001, dc1, false"})
+  void reservationEndsWhenItsJobCanNoLongerUseTheWorker(
+      int cpuMillis, String datacenter, boolean changesLeader) {
+    reserveWorker();
+    JobSpec.Builder spec = createBatch("large", cpuMillis);
+    spec.getPlacementBuilder().addDatacenters(datacenter);
+
+    fleet.submitJob(spec);
+    if (changesLeader) {
+      fixture.applyOpenEntry();
+      fixture.changeLeader();
+    }
+    fixture.runUntilSettled();
+
+    assertThat(listHeldWorkers()).isEmpty();
+    assertThat(fixture.getTasks("second")).hasSize(1);
+  }
+
+  @Test
+  void reservationOutlastsAChangeThatStillSuitsTheWorker() {
+    reserveWorker();
+    JobSpec.Builder spec = createBatch("large", 3500);
+    spec.getPlacementBuilder().addDatacenters("dc1");
+
+    fleet.runJob(spec);
+
+    assertThat(fixture.getTasks("second")).isEmpty();
   }
 
   @Test

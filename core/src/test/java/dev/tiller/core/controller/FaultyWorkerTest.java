@@ -12,7 +12,7 @@ import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
-import dev.tiller.core.scheduler.Fit;
+import dev.tiller.core.planner.Fit;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
 import java.util.HashSet;

@@ -25,6 +25,7 @@ import java.util.function.Function;
 /** Plays the workers of a {@link ControllerFixture}, and sends many commands at a time. */
 final class Fleet {
   final ControllerFixture fixture = new ControllerFixture();
+  int portCountPerWorker;
   private int reportNumber;
 
   /** Adds workers named "w" and their id, each with its own {@code meta.rack}. */
@@ -37,6 +38,7 @@ final class Fleet {
               .setDatacenter(datacenter)
               .setCpuMillis(cpuMillis)
               .setMemoryMib(1 << 20)
+              .setPortCount(portCountPerWorker)
               .addAttributes(Variable.newBuilder().setName("meta.rack").setValue("r" + id)));
     }
     fixture.runUntilSettled();
@@ -48,7 +50,7 @@ final class Fleet {
     fixture.runUntilSettled();
   }
 
-  private void submitRegistration(WorkerInfo.Builder info) {
+  void submitRegistration(WorkerInfo.Builder info) {
     submitCommand(
         Command.newBuilder()
             .setWorkerBatch(

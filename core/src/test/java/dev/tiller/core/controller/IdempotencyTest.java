@@ -8,7 +8,9 @@ import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.IdempotencyKey;
 import dev.tiller.core.model.IdempotencyRecord;
+import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.PutJob;
+import dev.tiller.core.model.StopJob;
 import dev.tiller.core.model.Transaction;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -50,6 +52,40 @@ class IdempotencyTest {
     }
 
     assertThat(retainedSeconds).isGreaterThan(20);
+  }
+
+  @Test
+  void floodOfAnotherNamespaceLeavesAKeyItsFiveMinutesAcrossALeaderChange() {
+    fixture.controller.recordStateBudget(4 << 20);
+    fixture.decideCommand(
+        Command.newBuilder().setPutNamespace(Namespace.newBuilder().setName("flood")));
+    long floodKey = 0;
+    IdempotencyKey key = createPut(1).getIdempotencyKey();
+
+    for (int second = -10; second < 350; second++) {
+      for (int index = 0; index < 300; index++) {
+        Command.Builder stop =
+            Command.newBuilder()
+                .setIdempotencyKey(IdempotencyKey.newBuilder().setLow(++floodKey))
+                .setStopJob(StopJob.newBuilder().setName("flood/absent"));
+        fixture.controller.decideCommand(stop.build(), 1, fixture.tip.getSequence());
+      }
+      if (second == 0) {
+        fixture.controller.decideCommand(createPut(1).build(), 1, fixture.tip.getSequence());
+      } else if (second == 100) {
+        fixture.applyOpenEntry();
+        fixture.startTerm();
+      }
+      fixture.advanceClock(500);
+      fixture.advanceClock(500);
+      fixture.applyOpenEntry();
+      if (second >= 0 && second < 299) {
+        assertThat(fixture.getState().findIdempotencyRecord(key)).as("at %d s", second).isNotNull();
+      }
+      assertThat(fixture.getState().getCurrentGeneration().byteCount()).isLessThan(500_000);
+    }
+
+    assertThat(fixture.getState().findIdempotencyRecord(key)).isNull();
   }
 
   private static Command.Builder createPut(int cpuMillis) {

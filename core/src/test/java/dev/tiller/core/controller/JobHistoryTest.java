@@ -12,6 +12,8 @@ import dev.tiller.core.model.RevertJob;
 import dev.tiller.core.model.ScaleJob;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JobHistoryTest {
   private final ControllerFixture fixture = new ControllerFixture();
@@ -52,6 +54,64 @@ class JobHistoryTest {
     fixture.stopJob("job", false);
     submitWithoutCount(createRelease(2));
     assertThat(fixture.getJob("job").getSpec().getCount()).isEqualTo(1);
+  }
+
+  /** Returns the job's count after the revert. */
+  private int revertJob(long version) {
+    fixture.decideCommand(
+        Command.newBuilder()
+            .setRevertJob(RevertJob.newBuilder().setName("job").setVersion(version)));
+    fixture.reportAssignedChanges();
+    return fixture.getJob("job").getSpec().getCount();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void revertToADefinitionWithoutACountKeepsTheCount(int version) {
+    submitWithoutCount(createRelease(1));
+    scaleJob(2);
+    submitWithoutCount(createRelease(2));
+    scaleJob(4);
+
+    assertThat(revertJob(version)).isEqualTo(4);
+    assertThat(revertJob(version)).isEqualTo(4);
+  }
+
+  @Test
+  void revertOfAScalingCanItselfBeReverted() {
+    submitWithoutCount(createRelease(1));
+    scaleJob(2);
+    scaleJob(4);
+
+    assertThat(revertJob(2)).isEqualTo(2);
+    assertThat(revertJob(3)).isEqualTo(4);
+  }
+
+  @Test
+  void revertRestoresAnExplicitCount() {
+    fixture.putJob(createRelease(1).setCount(2));
+    submitWithoutCount(createRelease(2));
+    scaleJob(3);
+    scaleJob(4);
+
+    assertThat(revertJob(3)).isEqualTo(3);
+    assertThat(revertJob(1)).isEqualTo(2);
+  }
+
+  @Test
+  void automaticRevertKeepsACountThatTheFailedDefinitionDidNotSet() {
+    submitWithoutCount(createRelease(1));
+    fixture.putJob(createRelease(2));
+    fixture.decideCommand(
+        Command.newBuilder().setScaleJob(ScaleJob.newBuilder().setName("job").setCount(4)));
+    JobSpec.Builder failing = createRelease(3);
+    failing.getUpdateBuilder().setAutoRevert(true).setProgressDeadlineMs(1_000);
+    fixture.decideCommand(
+        Command.newBuilder().setPutJob(PutJob.newBuilder().setSpec(failing).setKeepCount(true)));
+    fixture.advanceBy(2_000);
+
+    assertThat(fixture.getJob("job").getCurrentVersion().getRevertedToVersion()).isEqualTo(1);
+    assertThat(fixture.getJob("job").getSpec().getCount()).isEqualTo(4);
   }
 
   @Test

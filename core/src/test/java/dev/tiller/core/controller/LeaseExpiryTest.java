@@ -3,6 +3,7 @@ package dev.tiller.core.controller;
 import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.core.leases.Restore;
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.Incident;
@@ -58,6 +59,64 @@ class LeaseExpiryTest {
     assertThat(fixture.getJob("job").slots().get(0).getLastEnd().getReason())
         .isEqualTo(StopReason.LOST);
     assertThat(fixture.getState().findWorker("a").status()).isEqualTo(Worker.Status.DOWN);
+  }
+
+  /** Returns the leader's work for {@code scanCount} scans. */
+  private long runScans(int scanCount) {
+    long startWork = fixture.tip.getWork();
+    for (int scan = 0; scan < scanCount; scan++) {
+      fixture.advanceBy(250);
+    }
+    return fixture.tip.getWork() - startWork;
+  }
+
+  @Test
+  void mostScansSkipTheTasksOfASilentWorker() {
+    fixture.registerWorker("large", 32_000, 32_000, 2);
+    fixture.advanceBy(2_000);
+    fixture.putJob(createSpec("many", 10_000, 1));
+    long idleWork = runScans(40);
+    long sequence = fixture.getState().getSequence();
+    long startWork = fixture.tip.getWork();
+    attestElapsedTime(3, sequence, Leases.MIN_LEASE_MILLIS);
+    long firstScanWork = fixture.tip.getWork() - startWork;
+
+    assertThat(firstScanWork).isGreaterThan(10_000);
+    assertThat(runScans(40) - idleWork).isLessThan(6 * firstScanWork);
+  }
+
+  @Test
+  void skippedWorkerLosesItsTaskInTheFirstScanAfterTheLease() {
+    long renewalSequence = fixture.getState().getRenewalSequence(task);
+    fixture.advanceBy(2_000);
+    attestElapsedTime(3, renewalSequence, Leases.MIN_LEASE_MILLIS);
+    runScans(2);
+    assertThat(fixture.getTasks("job")).containsExactly(task);
+
+    fixture.attestations =
+        fixture.attestations.stream()
+            .map(attestation -> attestation.toBuilder().setElapsedMs(EXPIRY_MILLIS).build())
+            .toList();
+    runScans(1);
+
+    assertThat(fixture.getTasks("job")).isEmpty();
+  }
+
+  @Test
+  void skippedWorkerLosesATaskWithAShorterLeaseThatWasPlacedSinceItsLastVisit() {
+    long sequence = fixture.getState().getSequence();
+    attestElapsedTime(3, sequence, Leases.MIN_LEASE_MILLIS);
+    JobSpec.Builder spec = createSpec("short", 1, 100);
+    spec.getTaskBuilder().setLeaseMs(Leases.MIN_LEASE_MILLIS);
+    fixture.putJob(spec);
+    runScans(2);
+    assertThat(fixture.getTasks("short")).hasSize(1);
+
+    attestElapsedTime(
+        3, fixture.getState().getSequence(), Leases.getExpiryMillis(Leases.MIN_LEASE_MILLIS));
+
+    assertThat(fixture.getTasks("short")).isEmpty();
+    assertThat(fixture.getTasks("job")).containsExactly(task);
   }
 
   @Test

@@ -14,6 +14,7 @@ import dev.tiller.core.model.RevertJob;
 import dev.tiller.core.model.ScaleJob;
 import dev.tiller.core.model.Schedule;
 import dev.tiller.core.model.StopReason;
+import dev.tiller.core.state.NamespaceTable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +49,8 @@ class NamespaceTest {
     assertThat(fixture.putJob(createSpec("team/b", 1, 0)).getMessage()).contains("memory quota");
     assertThat(fixture.stopJob("team/a", false).getCode()).isEqualTo(Code.APPLIED);
     assertThat(putJob(createSpec("team/a", 1, 100))).isEqualTo(Code.APPLIED);
+    assertThat(getCpuMillis()).isEqualTo(2000);
+    fixture.reportAssignedChanges();
     assertThat(getCpuMillis()).isEqualTo(100);
   }
 
@@ -64,6 +67,35 @@ class NamespaceTest {
 
     putJob(createSpec("team/b", 1, 100));
     assertThat(revertJob()).isEqualTo(Code.CONFLICT);
+  }
+
+  @Test
+  void creationIdOutlastsChangesOfLimitsButNotTheNamespace() {
+    long creationId = fixture.getState().getNamespaces().getCreationId("team/a");
+
+    putNamespace(Namespace.newBuilder().setMaxPriority(10));
+    assertThat(fixture.getState().getNamespaces().getCreationId("team/a")).isEqualTo(creationId);
+
+    fixture.decideCommand(
+        Command.newBuilder().setDeleteNamespace(DeleteNamespace.newBuilder().setName("team")));
+    putNamespace(Namespace.newBuilder());
+    assertThat(fixture.getState().getNamespaces().getCreationId("team/a"))
+        .isGreaterThan(creationId);
+  }
+
+  @Test
+  void purgedJobIsFormerAlthoughTaskIdsExceedTheSequence() {
+    fixture.putJob(createSpec("filler", 1000, 1));
+    putJob(createSpec("team/former", 1, 100));
+    fixture.stopJob("team/former", true);
+    fixture.decideCommand(
+        Command.newBuilder().setDeleteNamespace(DeleteNamespace.newBuilder().setName("team")));
+    putNamespace(Namespace.newBuilder());
+    putJob(createSpec("team/current", 1, 100));
+
+    NamespaceTable namespaces = fixture.getState().getNamespaces();
+    assertThat(namespaces.isFormerJob(fixture.getJob("team/former"))).isTrue();
+    assertThat(namespaces.isFormerJob(fixture.getJob("team/current"))).isFalse();
   }
 
   @Test

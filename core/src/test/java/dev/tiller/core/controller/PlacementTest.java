@@ -7,9 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Plan;
+import dev.tiller.core.model.Registration;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
+import dev.tiller.core.model.WorkerBatch;
+import dev.tiller.core.model.WorkerInfo;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -21,6 +24,28 @@ class PlacementTest {
   void registerWorkers() {
     fixture.registerWorker("a", 1000, 1);
     fixture.registerWorker("b", 1000, 2);
+  }
+
+  @Test
+  void workerGetsNoTaskWhileItsDiskIsUnderPressure() {
+    var cluster = new ControllerFixture();
+    WorkerInfo.Builder info =
+        WorkerInfo.newBuilder().setName("full").setCpuMillis(1000).setMemoryMib(100);
+    info.addAttributesBuilder().setName("disk_pressure").setValue("true");
+    Registration.Builder registration = Registration.newBuilder().setInfo(info).setIncarnation(1);
+    cluster.decideBatch(WorkerBatch.newBuilder().addRegistrations(registration));
+    cluster.putJob(createSpec("service", 1, 100));
+    cluster.putJob(createSpec("system", 0, 100).setType(JobType.SYSTEM));
+
+    assertThat(cluster.findTasks(_ -> true)).isEmpty();
+    assertThat(cluster.getJob("service").job().getBlockedReason()).contains("low on disk");
+
+    cluster.decideBatch(
+        WorkerBatch.newBuilder()
+            .addRegistrations(registration.clone().setInfo(info.clone().clearAttributes())));
+    assertThat(cluster.findTasks(_ -> true)).hasSize(2);
+    cluster.decideBatch(WorkerBatch.newBuilder().addRegistrations(registration));
+    assertThat(cluster.findTasks(task -> !Slots.isStopping(task))).hasSize(2);
   }
 
   @Test

@@ -4,8 +4,11 @@ import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static dev.tiller.core.controller.OperationCounter.assertCostIgnoresScale;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.core.model.Command;
+import dev.tiller.core.model.DeleteNamespace;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
@@ -80,6 +83,17 @@ class ReconciliationCostTest {
       fleet.fixture.stopJob("new", true);
       fleet.reportUntilSettled();
       assertThat(fleet.fixture.getJob("new")).isNull();
+    });
+  }
+
+  @Test
+  void namespaceIsCreatedAndDeleted() {
+    assertEventCost(fleet -> {
+      fleet.fixture.decideCommand(
+          Command.newBuilder().setPutNamespace(Namespace.newBuilder().setName("team")));
+      fleet.fixture.decideCommand(
+          Command.newBuilder().setDeleteNamespace(DeleteNamespace.newBuilder().setName("team")));
+      assertThat(fleet.fixture.getState().getNamespaces().findNamespace("team")).isNull();
     });
   }
 

@@ -51,7 +51,7 @@ class RestartTest {
   @Test
   void restartDoesNotSkipTheCanariesOfAnUpdate() {
     JobSpec.Builder spec = createSpec("job", 3, 100);
-    spec.getUpdateBuilder().setCanary(1);
+    spec.getUpdateBuilder().setCanary(1).setAutoPromote(true);
     fixture.putJob(spec);
     fixture.reportAssignedChanges();
     spec.getTaskBuilder().setCommand(0, "v2");
@@ -60,6 +60,24 @@ class RestartTest {
     restartJob();
 
     assertThat(fixture.getJob("job").job().getRollout().getPromoted()).isFalse();
+  }
+
+  @Test
+  void restartIsRefusedWhileACanaryAwaitsPromotion() {
+    JobSpec.Builder spec = createSpec("job", 3, 100);
+    spec.getUpdateBuilder().setCanary(1);
+    fixture.putJob(spec);
+    fixture.reportAssignedChanges();
+    spec.getTaskBuilder().setCommand(0, "v2");
+    fixture.putJob(spec);
+    fixture.reportAssignedChanges();
+
+    var restart = Command.newBuilder().setRestartJob(RestartJob.newBuilder().setName("job"));
+    CommandResult result = fixture.decideCommand(restart);
+
+    assertThat(result.getCode()).isEqualTo(CommandResult.Code.CONFLICT);
+    assertThat(result.getMessage()).contains("promote");
+    assertThat(fixture.getJob("job").job().getVersion()).isEqualTo(2);
   }
 
   @Test

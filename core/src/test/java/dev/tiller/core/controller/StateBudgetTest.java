@@ -3,8 +3,11 @@ package dev.tiller.core.controller;
 import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import dev.tiller.core.decision.JobVersions;
+import dev.tiller.core.decision.Tip;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
@@ -13,15 +16,23 @@ import dev.tiller.core.model.IdempotencyKey;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.RevokeWorker;
 import dev.tiller.core.model.ScaleJob;
+import dev.tiller.core.model.Secret;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.Snapshot;
 import dev.tiller.core.state.StateBudget;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.Random;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StateBudgetTest {
   private static final long BUDGET_BYTES = 1 << 20;
@@ -51,6 +62,39 @@ class StateBudgetTest {
   private void exhaustBudget() {
     fixture.controller.recordStateBudget(1);
     fixture.runUntilSettled();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noNamespaceTakesTheLastOfTheBudget(boolean withSecrets) throws IOException {
+    fixture.decideCommand(
+        Command.newBuilder().setPutNamespace(Namespace.newBuilder().setName("team")));
+    fixture.putJob(createSpec("other", 1, 1));
+    int index = 0;
+    while (!withSecrets
+        && fixture.putJob(createUniqueSpec("team/" + index++)).getCode() == Code.APPLIED) {}
+    while (withSecrets
+        && putSecret(fixture, "team/" + index++, 60_000).getCode() == Code.APPLIED) {}
+    while (fixture.putJob(createSpec("team/" + index++, 0, 1)).getCode() == Code.APPLIED) {}
+    var bytes = new ByteArrayOutputStream();
+    new Snapshot(fixture.getState(), 0).writeTo(bytes);
+    var reloaded =
+        new ControllerFixture(
+            Snapshot.readFrom(new ByteArrayInputStream(bytes.toByteArray())).state());
+
+    assertThat(putSecret(reloaded, "team/more", 2000).getMessage())
+        .contains("namespace=team", "its share");
+    assertThat(reloaded.putJob(createSpec("other", 40, 1)).getCode()).isEqualTo(Code.APPLIED);
+    assertThat(putSecret(reloaded, "password", 10_000).getCode()).isEqualTo(Code.APPLIED);
+  }
+
+  private static CommandResult putSecret(ControllerFixture fixture, String name, int byteCount) {
+    return fixture.decideCommand(
+        Command.newBuilder()
+            .setPutSecret(
+                Secret.newBuilder()
+                    .setName(name)
+                    .setCiphertext(ByteString.copyFrom(new byte[byteCount]))));
   }
 
   @Test

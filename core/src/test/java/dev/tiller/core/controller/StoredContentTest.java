@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.core.decision.JobVersions;
+import dev.tiller.core.decision.Tip;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.DispatchJob;
@@ -20,8 +22,10 @@ import dev.tiller.core.model.ScaleJob;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.Variable;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.ContentCheckpoint;
 import dev.tiller.core.state.EntryApplier;
 import dev.tiller.core.state.InvariantViolationException;
+import dev.tiller.core.state.ListMapper;
 import dev.tiller.core.state.Snapshot;
 import dev.tiller.core.state.StateBudget;
 import java.io.ByteArrayInputStream;
@@ -32,6 +36,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class StoredContentTest {
@@ -120,6 +125,31 @@ class StoredContentTest {
   }
 
   @Test
+  void appendedChangesLoadAsTheLatestContent() throws IOException {
+    List<JobSpec.Builder> specs = Stream.generate(() -> createLargeSpec("")).limit(12).toList();
+    var section = new ByteArrayOutputStream();
+    ContentCheckpoint checkpoint = ContentCheckpoint.NONE;
+    for (int round = 0; round < 200; round++) {
+      String name = "job-" + random.nextInt(3);
+      fixture.putJob(specs.get(random.nextInt(specs.size())).setName(name));
+      if (random.nextInt(5) == 0) {
+        fixture.stopJob(name, true);
+      }
+      checkpoint = checkpoint.appendChanges(fixture.getState(), section);
+      var bytes = new ByteArrayOutputStream();
+      section.writeTo(bytes);
+      new Snapshot(fixture.getState(), round).writeRecords(bytes, ListMapper.SEQUENTIAL);
+
+      Snapshot loaded = Snapshot.readFrom(new ByteArrayInputStream(bytes.toByteArray()));
+
+      assertThat(loaded.appliedIndex()).isEqualTo(round);
+      assertThat(writeSnapshot(loaded.state())).isEqualTo(writeSnapshot(fixture.getState()));
+      assertThat(StateBudget.getChargeBytes(loaded.state()))
+          .isEqualTo(StateBudget.getChargeBytes(fixture.getState()));
+    }
+  }
+
+  @Test
   void contentIsDeletedWithItsLastReference() {
     long emptyCharge = StateBudget.getChargeBytes(fixture.getState());
     JobSpec.Builder spec = createLargeSpec("job");
@@ -202,7 +232,7 @@ class StoredContentTest {
 
     fixture = new ControllerFixture(state);
     List<Task> tasks = fixture.getTasks("job");
-    assertThat(fixture.getState().getClusterInfo().getFeatureLevel()).isEqualTo(2);
+    assertThat(fixture.getState().getClusterInfo().getFeatureLevel()).isEqualTo(3);
     assertThat(getSpec("job").getTask().getFiles(0).getContent()).hasSize(3_000);
     assertThat(fixture.putJob(getSpec("job").toBuilder()).getCode()).isEqualTo(Code.UNCHANGED);
     for (int count = 3; count < 12; count++) {

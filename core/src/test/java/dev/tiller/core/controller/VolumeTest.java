@@ -12,6 +12,8 @@ import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.SlotVolume;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.VolumeMount;
+import dev.tiller.core.reconcile.FinishedJobs;
+import dev.tiller.core.reconcile.WaitReasons;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

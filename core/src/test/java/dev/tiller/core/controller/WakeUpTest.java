@@ -8,9 +8,9 @@ import dev.tiller.core.model.Evaluation;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Plan;
-import dev.tiller.core.scheduler.Effort;
-import dev.tiller.core.scheduler.Fit;
-import dev.tiller.core.scheduler.Planner;
+import dev.tiller.core.planner.Effort;
+import dev.tiller.core.planner.Fit;
+import dev.tiller.core.planner.Planner;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
@@ -46,17 +46,56 @@ class WakeUpTest {
         makeRandomChange(random);
         exchangePlans(random, random.nextInt(4));
       }
-      for (int millis = 0; millis < 40; millis += 4) {
-        do {
-          exchangePlans(random, 0);
-          fleet.reportUntilSettled();
-        } while (!fixture.evaluations.isEmpty());
-        fixture.advanceBy(4);
-      }
+      exchangePlansUntilSettled(random);
       fixture.getState().getJobs().forEach(this::assertNothingFits);
       blockedCount += fixture.controller.getBlockedJobCount();
     }
     assertThat(blockedCount).isGreaterThan(100);
+  }
+
+  /** Small jobs arrive while bulk work has claims, and are changed before they are placed. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void everyTaskThatFitsIsPlacedOnceTheClaimsHaveEnded(long seed) {
+    var random = new Random(seed);
+    fleet.addWorkers(200, 1000, "dc0");
+    fleet.addWorkers(40, 1000, "dc1");
+    fixture.plannerIds = List.of(2);
+    for (int round = 0; round < 8; round++) {
+      for (int step = 0; step < 8; step++) {
+        JobSpec.Builder spec = createRandomSpec("job-" + random.nextInt(20), random);
+        if (random.nextInt(3) == 0) {
+          boolean isSystemJob = spec.getType() == JobType.SYSTEM;
+          spec.setCount(isSystemJob ? 0 : random.nextInt(520, 900));
+          spec.getPlacementBuilder().clearDatacenters();
+          spec.getTaskBuilder()
+              .getResourcesBuilder()
+              .setCpuMillis(random.nextInt(100, 400))
+              .setMemoryMib(1);
+        }
+        if (fixture.getJob(spec.getName()) == null) {
+          fleet.submitJob(spec);
+          fixture.runRound();
+        } else {
+          fixture.stopJob(spec.getName(), true);
+        }
+        if (random.nextBoolean()) {
+          exchangePlans(random, random.nextInt(4));
+        }
+      }
+      exchangePlansUntilSettled(random);
+      fixture.getState().getJobs().forEach(this::assertNothingFits);
+    }
+  }
+
+  private void exchangePlansUntilSettled(Random random) {
+    for (int millis = 0; millis < 40; millis += 4) {
+      do {
+        exchangePlans(random, 0);
+        fleet.reportUntilSettled();
+      } while (!fixture.evaluations.isEmpty());
+      fixture.advanceBy(4);
+    }
   }
 
   private void makeRandomChange(Random random) {

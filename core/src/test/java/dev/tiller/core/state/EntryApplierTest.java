@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tiller.core.controller.ControllerFixture;
-import dev.tiller.core.controller.Tip;
+import dev.tiller.core.decision.Tip;
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.EndedTask;

@@ -3,12 +3,30 @@ package dev.tiller.core.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class HashTrieTest {
+  @Test
+  void joinedPartitionsEqualATrieOfAllKeys() {
+    HashTrie<Long, Long> empty = HashTrie.createEmpty(key -> key, HashCommon::mix);
+    HashTrie<Long, Long> expected = empty;
+    var partitions = new ArrayList<>(Collections.nCopies(HashTrie.PARTITION_COUNT, empty));
+    for (long key = 0; key < 300; key++) {
+      HashTrie<Long, Long> joined = HashTrie.joinPartitions(partitions);
+      assertThat(joined).hasSize(joined.size()).containsExactlyElementsOf(expected);
+      expected.forEach(value -> assertThat(joined.get(value)).isEqualTo(value));
+
+      expected = expected.with(key, key);
+      int index = empty.getPartitionIndex(key);
+      partitions.set(index, partitions.get(index).with(key, key));
+    }
+  }
+
   @Test
   void agreesWithAMapAndReportsItsChanges() {
     Random random = new Random(1);

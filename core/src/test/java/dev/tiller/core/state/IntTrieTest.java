@@ -28,7 +28,7 @@ class IntTrieTest {
               value == null
                   ? Objects.requireNonNullElse(expected.floorKey(randomKey), randomKey)
                   : randomKey;
-          trie = trie.with(key, value);
+          trie = round % 2 == 0 ? trie.with(key, value) : trie.with(key, value, oldTrie);
           expected.compute(key, (_, _) -> value);
           assertThat(trie.get(key)).isEqualTo(value);
         }

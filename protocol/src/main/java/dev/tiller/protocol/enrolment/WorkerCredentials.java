@@ -2,6 +2,7 @@ package dev.tiller.protocol.enrolment;
 
 import com.google.common.collect.Comparators;
 import dev.tiller.protocol.tls.Credentials;
+import dev.tiller.protocol.tls.FileSync;
 import dev.tiller.protocol.tls.Identity;
 import dev.tiller.protocol.tls.JoinToken;
 import dev.tiller.protocol.tls.Keys;
@@ -61,6 +62,7 @@ public final class WorkerCredentials implements AutoCloseable {
       Path directory, String workerName, CertificateClient client, @Nullable JoinToken token)
       throws IOException, InterruptedException {
     var identity = new Identity.Worker(workerName);
+    FileSync.syncWithAncestors(directory);
     boolean isNew = !Credentials.existIn(directory);
     if (isNew) {
       if (token == null) {

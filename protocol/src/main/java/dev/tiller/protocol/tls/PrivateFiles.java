@@ -3,7 +3,6 @@ package dev.tiller.protocol.tls;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -14,11 +13,15 @@ import java.util.Objects;
 public final class PrivateFiles {
   private PrivateFiles() {}
 
-  /** Creates {@code directory} and its missing parents with mode 0700. */
+  /** Durably creates {@code directory} and its missing parents with mode 0700. */
   public static void createDirectories(Path directory) throws IOException {
+    if (Files.isDirectory(directory)) {
+      return;
+    }
     Files.createDirectories(
         directory,
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    FileSync.syncWithAncestors(directory);
   }
 
   public static void writeString(Path file, String content) throws IOException {
@@ -37,17 +40,11 @@ public final class PrivateFiles {
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     try {
       Files.write(temporaryFile, content);
-      forceToDisk(temporaryFile);
+      FileSync.syncPath(temporaryFile);
       Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(temporaryFile);
     }
-    forceToDisk(directory);
-  }
-
-  private static void forceToDisk(Path path) throws IOException {
-    try (var channel = FileChannel.open(path)) {
-      channel.force(true);
-    }
+    FileSync.syncPath(directory);
   }
 }

@@ -5,9 +5,14 @@ import com.google.protobuf.MessageLite;
 import dev.tiller.protocol.tls.Identity;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
@@ -19,7 +24,8 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
 /**
- * An authenticated, ordered stream of frames. All public methods are thread-safe and never block.
+ * An authenticated, ordered stream of frames. Public methods never block, and are thread-safe
+ * unless they name a thread.
  *
  * <p>Senders append to a queue, and only the first append since the last drain wakes the event
  * loop. Everything that accumulates until it runs shares one TLS record and one system call.
@@ -33,6 +39,17 @@ public final class Connection {
   /** Bounds the time for which one connection's output occupies a shared event loop. */
   private static final int MAX_BATCH_BYTES = 256 << 10;
 
+  /** That of Ethernet. With larger segments, the estimated share of losses is too low. */
+  private static final int SEGMENT_BYTES = 1448;
+
+  /** Of {@code enum tcp_ca_state} in linux/tcp.h. Only {@code TCP_CA_Loss} is greater. */
+  private static final int TCP_CA_RECOVERY = 3;
+
+  /** Longer than Linux usually delays an acknowledgement, which is 40 ms. */
+  private static final int STALL_MILLIS = 60;
+
+  private record TrackedMessage(MessageLite message, Runnable onWritten) {}
+
   private final Channel channel;
   private final Identity peer;
   private final @Nullable X509Certificate peerCertificate;
@@ -44,6 +61,9 @@ public final class Connection {
 
   // Confined to the event loop.
   private int unwrittenBytes;
+  private long writeCount;
+  private long writtenBytes;
+  private boolean isClosePrioritized;
 
   // Confined to the event loop. Null before the connection is accepted and after it is closed.
   private @Nullable ConnectionHandler handler;
@@ -83,6 +103,51 @@ public final class Connection {
    */
   public boolean sendMessage(byte[] frame) {
     return enqueueMessage(frame);
+  }
+
+  /**
+   * Like {@link #sendMessage(MessageLite)}. Runs {@code onWritten} on the event loop once the
+   * socket has taken the message, unless the connection closes first.
+   */
+  public boolean sendMessage(MessageLite message, Runnable onWritten) {
+    return enqueueMessage(new TrackedMessage(message, onWritten));
+  }
+
+  /** Reads the kernel's {@code TCP_INFO}. Call it on the connection's event loop. */
+  public LinkStatistics readStatistics() {
+    if (!channel.isActive() || !(channel instanceof EpollSocketChannel socket)) {
+      return LinkStatistics.NONE;
+    }
+    try {
+      EpollTcpInfo info = socket.tcpInfo();
+      boolean isStalled =
+          info.unacked() > 0
+              && (info.caState() >= TCP_CA_RECOVERY
+                  || Math.min(info.lastAckRecv(), info.lastDataSent()) > STALL_MILLIS);
+      return new LinkStatistics(
+          writeCount + writtenBytes / SEGMENT_BYTES, info.totalRetrans(), isStalled);
+    } catch (ChannelException e) {
+      logger.debug("cannot read TCP_INFO of {}: {}", this, e.toString());
+      return LinkStatistics.NONE;
+    }
+  }
+
+  /**
+   * Makes the kernel close this connection before the others if this process is killed. Call it on
+   * the connection's event loop, and again later: the first calls in a process have no effect.
+   */
+  public void prioritizeClose() {
+    if (isClosePrioritized
+        || !channel.isActive()
+        || !(channel instanceof EpollSocketChannel socket)) {
+      return;
+    }
+    HighDescriptors descriptors = HighDescriptors.findInstance();
+    if (descriptors != null) {
+      isClosePrioritized = true;
+      int duplicate = descriptors.duplicateDescriptor(socket.fd().intValue());
+      var _ = channel.closeFuture().addListener(_ -> descriptors.closeDuplicate(duplicate));
+    }
   }
 
   /** Writes the queued output that the socket accepts without waiting, and then closes. */
@@ -177,13 +242,20 @@ public final class Connection {
     }
     ByteBuf batch = channel.alloc().directBuffer();
     try {
+      List<Runnable> writeCallbacks = new ArrayList<>(0);
       Object message;
       while (batch.readableBytes() < MAX_BATCH_BYTES && (message = messages.poll()) != null) {
         messageCount.decrementAndGet();
+        if (message instanceof TrackedMessage tracked) {
+          writeCallbacks.add(tracked.onWritten());
+          message = tracked.message();
+        }
         appendFrame(batch, message);
       }
       int batchBytes = batch.readableBytes();
       unwrittenBytes += batchBytes;
+      writeCount++;
+      writtenBytes += batchBytes;
       if (unwrittenBytes > limits.maxQueuedBytes()) {
         throw new IOException("unwritten output exceeds maxQueuedBytes=" + limits.maxQueuedBytes());
       }
@@ -192,7 +264,9 @@ public final class Connection {
               .writeAndFlush(batch.retain())
               .addListener(write -> {
                 unwrittenBytes -= batchBytes;
-                if (!write.isSuccess()) {
+                if (write.isSuccess()) {
+                  writeCallbacks.forEach(Runnable::run);
+                } else {
                   abortConnection(write.cause());
                 }
               });

@@ -18,6 +18,9 @@ import java.util.function.Supplier;
 final class LinkFilterHandler extends ChannelDuplexHandler {
   private static final int POLL_INTERVAL_MILLIS = 20;
 
+  /** Thousands of workers' connections can be blocked on one thread. */
+  private static final int WORKER_POLL_INTERVAL_MILLIS = 200;
+
   private final LinkFilter filter;
   private final Identity local;
   private final Supplier<Identity> remote;
@@ -118,10 +121,14 @@ final class LinkFilterHandler extends ChannelDuplexHandler {
   private void schedulePoll(ChannelHandlerContext context) {
     if (!pollScheduled) {
       pollScheduled = true;
+      int intervalMillis =
+          local instanceof Identity.Worker || remote.get() instanceof Identity.Worker
+              ? WORKER_POLL_INTERVAL_MILLIS
+              : POLL_INTERVAL_MILLIS;
       var _ =
           context
               .executor()
-              .schedule(() -> pollFilter(context), POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+              .schedule(() -> pollFilter(context), intervalMillis, TimeUnit.MILLISECONDS);
     }
   }
 

@@ -15,6 +15,7 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -48,6 +49,8 @@ public final class Transport implements AutoCloseable {
   private final HostResolvers resolvers = new HostResolvers(InetAddress::getByName);
   private final List<Listener> listeners = new CopyOnWriteArrayList<>();
 
+  private volatile @Nullable InetSocketAddress loopbackSource;
+
   public Transport(String name, int threadCount) {
     this(name, threadCount, LinkFilter.NONE);
   }
@@ -60,6 +63,14 @@ public final class Transport implements AutoCloseable {
     this.dataLoops = createLoops(name + "-io", threadCount);
     this.handshakeLoops = createLoops(name + "-handshake", threadCount);
     this.linkFilter = linkFilter;
+  }
+
+  /**
+   * Makes connections to hosts in 127.0.0.0/8 come from {@code address}, which must be in that
+   * range too. Each source address has its own ephemeral ports.
+   */
+  public void setLoopbackSource(InetAddress address) {
+    loopbackSource = new InetSocketAddress(address, 0);
   }
 
   /** Returns one of the data event loops, for timers and other work that does not block. */
@@ -114,6 +125,8 @@ public final class Transport implements AutoCloseable {
             .group(handshakeLoops)
             .channel(EpollSocketChannel.class)
             .resolver(resolvers)
+            .localAddress(
+                NetUtil.isValidIpV4Address(host) && host.startsWith("127.") ? loopbackSource : null)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .handler(
                 new ChannelInitializer<EpollSocketChannel>() {

@@ -1,14 +1,14 @@
 package dev.tiller.server.admin;
 
 import dev.tiller.client.TokenSecrets;
-import dev.tiller.core.controller.Restore;
+import dev.tiller.core.leases.Restore;
 import dev.tiller.core.model.ClusterInfo;
 import dev.tiller.core.model.Leases;
 import dev.tiller.core.model.Member;
 import dev.tiller.core.model.Token;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.EntryApplier;
+import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.Snapshot;
 import dev.tiller.core.state.TransactionApplier;
 import dev.tiller.protocol.tls.CertificateAuthority;
@@ -29,11 +29,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -186,7 +184,8 @@ public final class ClusterInitializer {
               members,
               maxLeaseMillis));
       secretsKey.writeTo(configs.getLast().getSecretsKeyFile());
-      incarnationsById.put(member.getId(), configs.getLast().readIdentity().getIncarnation());
+      incarnationsById.put(
+          member.getId(), IncarnationFile.readIdentity(configs.getLast()).getIncarnation());
     }
     Membership founders = Peers.toMembership(members, id -> incarnationsById.getOrDefault(id, 0L));
     for (ServerConfig config : configs) {
@@ -206,7 +205,7 @@ public final class ClusterInitializer {
     ClusterInfo info =
         ClusterInfo.newBuilder()
             .addAllMembers(members)
-            .setFeatureLevel(EntryApplier.SUPPORTED_FEATURE_LEVEL)
+            .setFeatureLevel(FeatureLevels.SUPPORTED)
             .build();
     return TransactionApplier.applyTransaction(
         ClusterState.EMPTY,
@@ -258,9 +257,7 @@ public final class ClusterInitializer {
     authority
         .issueCredentials(new Identity.Server(server.getId()), ServerCredentials.listHosts(server))
         .writeTo(config.tlsDirectory());
-    PrivateFiles.writeString(
-        config.getIncarnationFile(),
-        HexFormat.of().toHexDigits(new SecureRandom().nextLong() | 1) + "\n");
+    IncarnationFile.createFile(config);
     return config;
   }
 

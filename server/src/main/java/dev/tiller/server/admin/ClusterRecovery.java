@@ -1,6 +1,7 @@
 package dev.tiller.server.admin;
 
 import dev.tiller.core.model.Member;
+import dev.tiller.protocol.tls.FileSync;
 import dev.tiller.server.config.ServerConfig;
 import dev.tiller.server.consensus.RaftAdmin;
 import dev.tiller.server.consensus.storage.DataDirectory;
@@ -45,9 +46,15 @@ public final class ClusterRecovery {
     runOnStoppedServer(config, markDirectory, RaftAdmin::trustDisk);
   }
 
+  /** See {@link RaftAdmin#keepEpoch}. */
+  public static void keepEpoch(ServerConfig config, Path markDirectory) throws IOException {
+    runOnStoppedServer(config, markDirectory, RaftAdmin::keepEpoch);
+  }
+
   static void runOnStoppedServer(ServerConfig config, Path markDirectory, StorageTask task)
       throws IOException {
     try (var _ = DirectoryLock.acquireLock(config.getRaftDirectory())) {
+      FileSync.syncWithAncestors(config.dataDirectory());
       task.run(
           new DataDirectory.Options(
               new LocalDisk(config.getRaftDirectory(), markDirectory), config.serverId()));

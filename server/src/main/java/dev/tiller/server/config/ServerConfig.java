@@ -4,15 +4,10 @@ import com.google.common.net.InetAddresses;
 import dev.tiller.core.model.Member;
 import dev.tiller.core.model.Members;
 import dev.tiller.protocol.transport.ServerAddresses;
-import dev.tiller.raft.model.Peer;
-import dev.tiller.server.consensus.Peers;
-import dev.tiller.server.consensus.storage.LegacyFormat;
 import dev.tiller.server.secrets.SecretsKey;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -32,7 +27,6 @@ public record ServerConfig(
     int maxLeaseMillis) {
   public static final String FILE_NAME = "server.yaml";
 
-  private static final Pattern INCARNATION = Pattern.compile("(?!0+$)[0-9a-f]{16}");
   private static final Pattern HOST_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,252}");
 
   public ServerConfig {
@@ -61,20 +55,6 @@ public record ServerConfig(
 
   public Path getRaftDirectory() {
     return dataDirectory.resolve("raft");
-  }
-
-  /** Returns this server's identity. A directory of version 0.1.0 has no incarnation file. */
-  public Peer readIdentity() throws IOException {
-    Path file = getIncarnationFile();
-    if (!Files.exists(file)) {
-      return Peers.toPeer(
-          getSelf(), LegacyFormat.deriveIncarnation(Peers.formatAddress(getSelf())));
-    }
-    String text = Files.readString(file).strip();
-    if (!INCARNATION.matcher(text).matches()) {
-      throw new IOException("%s does not hold 16 hexadecimal digits".formatted(file));
-    }
-    return Peers.toPeer(getSelf(), HexFormat.fromHexDigitsToLong(text));
   }
 
   /** The incarnation is outside the data directory, so that it outlasts the loss of the log. */

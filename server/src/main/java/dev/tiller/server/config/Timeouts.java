@@ -23,8 +23,20 @@ public final class Timeouts {
   /** A longer gap between ticks is this server's own pause, during which no peer was silent. */
   public static final long PAUSE_NANOS = STATUS_INTERVAL_NANOS + 2 * TICK_NANOS;
 
-  /** A suspicion only moves workers to their standby connections, so it can be quick. */
+  /** Between the health reports of the leader. Other servers send one for each status. */
+  public static final long LEADER_REPORT_INTERVAL_NANOS = STATUS_INTERVAL_NANOS / 2;
+
+  /** A server that a majority finds silent for this long loses its workers and its leadership. */
   public static final long SUSPICION_NANOS = 4 * STATUS_INTERVAL_NANOS;
+
+  /** A follower reports the leader's silence for this long after its end. */
+  public static final long SILENCE_HOLD_NANOS = 2 * SUSPICION_NANOS;
+
+  /** After a long silence or a pause, the timeout for a peer's silence grows up to this. */
+  public static final long MAX_SILENCE_NANOS = RESPONSIVE_NANOS;
+
+  /** That growth halves in this time. */
+  public static final long SILENCE_HALF_LIFE_NANOS = 3 * RESPONSIVE_NANOS;
 
   /** A server whose apply trails its peers by more leaves service. */
   public static final long MAX_LAG_NANOS = SUSPICION_NANOS - TICK_NANOS;
@@ -35,11 +47,35 @@ public final class Timeouts {
   /** A peer whose round trip and log write together take less is never slow. */
   public static final long SLOW_DELAY_NANOS = 3 * TICK_NANOS;
 
-  /** A peer must be slow for this long before a server says so. */
-  public static final long SLOW_DETECTION_NANOS = 6 * STATUS_INTERVAL_NANOS;
+  /** A peer must be slow in this many of its reports before a server says so. */
+  public static final int SLOW_SAMPLE_COUNT = 6;
+
+  /** A leader whose replica thread has not run its timers for this long is slow. */
+  public static final long REPLICA_STALL_NANOS = 2 * SUSPICION_NANOS;
+
+  /** After an outage, a server's round trip to the leader includes the entries that it missed. */
+  public static final long CATCH_UP_NANOS = 3 * RESPONSIVE_NANOS;
+
+  /** A server reports a link as lossy for this long after a retransmission. */
+  public static final long LOSSY_LINK_NANOS = RESPONSIVE_NANOS / 2;
+
+  /** The network counts as lossy for this long after its last evidence. */
+  public static final long NETWORK_LOSS_NANOS = 5 * RESPONSIVE_NANOS;
+
+  /** The shortest timeout for silence on a lossy network. TCP retransmits after 200 ms. */
+  public static final long LOSSY_SUSPICION_NANOS = 2 * SUSPICION_NANOS;
+
+  /** A server that has just started is slow until its code is compiled, so that does not count. */
+  public static final long WARM_UP_NANOS = 10 * RESPONSIVE_NANOS;
 
   /** A slow server serves again once it has been well for this long, or longer after a relapse. */
   public static final long SLOW_RECOVERY_NANOS = 2 * RESPONSIVE_NANOS;
+
+  /** The successor of a slow leader stays for at least this long, even if it is slow too. */
+  public static final long SLOW_SUCCESSOR_NANOS = SLOW_RECOVERY_NANOS;
+
+  /** A successor that is not found slow for this long shows that the cause was not the load. */
+  public static final long HEALTHY_SUCCESSOR_NANOS = 2 * SLOW_SUCCESSOR_NANOS;
 
   /** Between empty frames on each connection. */
   public static final long PING_INTERVAL_NANOS = SUSPICION_NANOS / 2;
@@ -65,14 +101,8 @@ public final class Timeouts {
   /** A leader that applies no request for this long is replaced. */
   public static final long STALL_NANOS = 2 * RESPONSIVE_NANOS;
 
-  /** The same for a leader that also sends no status, which is stuck and not only slow. */
-  public static final long SILENT_STALL_NANOS = RESPONSIVE_NANOS * 7 / 10;
-
   /** A log write that takes this long has stalled. */
   public static final long DISK_STALL_NANOS = RESPONSIVE_NANOS;
-
-  /** Between attempts to replace one leader. Its entries must be able to arrive in between. */
-  public static final long REPLACEMENT_RETRY_NANOS = 2 * STALL_NANOS;
 
   /** A longer time without a replaced leader resets the backoff. */
   public static final long BACKOFF_RESET_NANOS = 5 * STALL_NANOS;
@@ -88,6 +118,18 @@ public final class Timeouts {
 
   /** The leader refuses an older command, before its client is told that the outcome is unknown. */
   public static final long MAX_COMMAND_DELAY_NANOS = COMMAND_NANOS - RESPONSIVE_NANOS;
+
+  /** The leader refuses a command that has waited this long for its flow's turn. */
+  public static final long MAX_QUEUE_WAIT_NANOS = MAX_COMMAND_DELAY_NANOS / 2;
+
+  /** A command waits this long for a predecessor that has not reached the leader. */
+  public static final long PREDECESSOR_NANOS = RESPONSIVE_NANOS / 2;
+
+  /** The leader skips a command whose server has not sent it again for this long. */
+  public static final long ABANDONED_COMMAND_NANOS = RETRY_NANOS * 5 / 2;
+
+  /** A write that gets no permit within this time is refused. It counts toward its delay. */
+  public static final long WRITE_PERMIT_NANOS = RESPONSIVE_NANOS * 9 / 10;
 
   /** For a change of the membership, which includes a new voter's catching up. */
   public static final long MEMBERSHIP_COMMAND_NANOS = 4 * SNAPSHOT_PROGRESS_NANOS;
@@ -108,11 +150,24 @@ public final class Timeouts {
         CONNECTION_SILENCE_NANOS < minElectionNanos,
         "a dead connection must be replaced before it causes an election");
     checkState(
-        minElectionNanos < SILENT_STALL_NANOS && SILENT_STALL_NANOS < STALL_NANOS,
+        SUSPICION_NANOS < minElectionNanos,
+        "a majority must find a silent leader before the election timeout");
+    checkState(
+        minElectionNanos < STALL_NANOS,
         "an election must come before the replacement of a stalled leader");
     checkState(
-        maxElectionNanos < REPLACEMENT_RETRY_NANOS,
-        "an election must end before the next attempt to replace the leader");
+        RETRY_NANOS + STATUS_INTERVAL_NANOS < maxElectionNanos,
+        "a follower must reject a stalled leader again before its last rejection ends");
+    checkState(
+        MAX_COMMAND_DELAY_NANOS * 11 / 10 < COMMAND_NANOS,
+        "a command must be late, on a slower clock too, before its outcome is reported as unknown");
+    checkState(
+        WRITE_PERMIT_NANOS + STALL_NANOS + RETRY_NANOS < MAX_COMMAND_DELAY_NANOS,
+        "a command must not be late after the replacement of a stalled leader and one lost copy");
+    checkState(
+        PREDECESSOR_NANOS < MAX_QUEUE_WAIT_NANOS
+            && WRITE_PERMIT_NANOS + MAX_QUEUE_WAIT_NANOS + RETRY_NANOS < MAX_COMMAND_DELAY_NANOS,
+        "a queued command must be refused before it is late, also after one lost copy");
     checkState(
         STALL_NANOS + maxElectionNanos < COMMAND_NANOS,
         "a command must outlast the replacement of a stalled leader");

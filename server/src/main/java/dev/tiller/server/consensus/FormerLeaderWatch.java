@@ -1,5 +1,6 @@
 package dev.tiller.server.consensus;
 
+import dev.tiller.raft.RaftCore;
 import dev.tiller.raft.model.Epoch;
 import dev.tiller.raft.model.ForkNotice;
 import dev.tiller.raft.model.RaftMessage;
@@ -41,7 +42,12 @@ final class FormerLeaderWatch {
     return isWatching;
   }
 
-  void observeMessage(RaftMessage message) {
+  /** Answers probes, or a former majority that starts now would elect the leader that it hears. */
+  void observeMessage(RaftMessage message, RaftCore core) {
+    RaftMessage answer = hasHeardLeader ? null : core.createProbeAnswer(message);
+    if (answer != null) {
+      environment.sendFrame(message.getFrom(), PeerFrame.newBuilder().setRaft(answer).build());
+    }
     if (!hasHeardLeader
         && (message.hasAppendRequest() || message.hasSnapshotOffer())
         && message.getEpoch().getNumber() < epoch.getNumber()) {

@@ -6,7 +6,7 @@ import dev.tiller.raft.model.Membership;
 import dev.tiller.server.concurrent.CoalescedTask;
 import dev.tiller.server.consensus.LogEnvironment.LogThread;
 import dev.tiller.server.consensus.ReplicatedLog.Listener;
-import dev.tiller.server.consensus.storage.FileContent;
+import dev.tiller.server.consensus.storage.SnapshotContent;
 import dev.tiller.server.tracing.Hop;
 import java.util.List;
 import java.util.Queue;
@@ -20,6 +20,9 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class ListenerFeed {
   private static final long MAX_QUEUED_BYTES = 256 << 10;
+
+  /** Behind fewer bytes, the apply thread would reach an entry before another thread wakes. */
+  private static final long MIN_BACKLOG_BYTES = 64 << 10;
 
   /** Behind a backlog, the apply thread's other tasks run after this many calls. */
   private static final int CALLS_PER_TASK = 16;
@@ -102,7 +105,10 @@ final class ListenerFeed {
       deliverMembership(entry.getMembership());
     }
     int byteCount = entry.getSerializedSize();
-    queuedBytes.addAndGet(byteCount);
+    long backlogBytes = queuedBytes.getAndAdd(byteCount);
+    if (entry.hasData() && leaderTerm == 0 && backlogBytes >= MIN_BACKLOG_BYTES) {
+      listener.onBacklogged(deliveredIndex, entry.getData());
+    }
     queueCall(() -> {
       if (entry.hasData()) {
         listener.onCommitted(entry.getIndex(), entry.getData().toByteArray());
@@ -116,7 +122,7 @@ final class ListenerFeed {
     });
   }
 
-  /** {@code installation} is the result of {@link Listener#readSnapshot}. */
+  /** {@code installation} is the result of {@link ReplicatedLog.SnapshotParser#finishSnapshot}. */
   void deliverSnapshot(long index, Runnable installation) {
     if (needsSnapshot(index)) {
       deliveredIndex = index;
@@ -141,10 +147,10 @@ final class ListenerFeed {
   }
 
   /** Captures the state at {@link #getDeliveredIndex}. */
-  CompletableFuture<FileContent> captureSnapshot() {
+  CompletableFuture<SnapshotContent> captureSnapshot() {
     long index = deliveredIndex;
     var turn = new CompletableFuture<Listener>();
-    CompletableFuture<FileContent> capture =
+    CompletableFuture<SnapshotContent> capture =
         turn.thenCompose(target -> target.captureSnapshot(index));
     queueCall(() -> turn.complete(listener));
     return capture;

@@ -12,10 +12,14 @@ public interface LogEnvironment {
     CONSENSUS,
     /** Appends to the log, and stores the term and vote. */
     WRITER,
-    /** Reads old entries, and creates and deletes segments. */
+    /** Reads old entries, and deletes segments. */
     SEGMENTS,
-    /** Writes, sends, receives and parses snapshots. A task may take seconds. */
+    /** Creates the next segment, whose writes and syncs would otherwise stall a replay. */
+    ALLOCATOR,
+    /** Writes, sends, receives and loads snapshots. A task may take seconds. */
     SNAPSHOTS,
+    /** Parses a snapshot while it is being fetched. */
+    PARSER,
     /** Calls the listener. */
     APPLY
   }

@@ -63,6 +63,28 @@ public final class RaftAdmin {
   }
 
   /**
+   * Takes the operator's word that a forced recovery on another server was a mistake, so that this
+   * server elects a leader of its own epoch. That lasts until it next has a leader.
+   */
+  public static void keepEpoch(DataDirectory.Options options) throws IOException {
+    try (DataDirectory storage = DataDirectory.open(options)) {
+      if (!storage.getFork().isEmpty()) {
+        throw new IOException("the epoch cannot be kept, because " + storage.getFork());
+      }
+      StoredState stored = storage.readStoredState();
+      if (storage.getLog().getLastPosition().getIndex() <= StoredState.FOUNDING_INDEX) {
+        throw new IOException("the epoch cannot be kept, because this server holds no log");
+      }
+      if (isForcedRecoveryPending(stored)) {
+        throw new IOException(
+            "the epoch cannot be kept, because `tiller cluster recover --survivors` has replaced it"
+                + " on this server");
+      }
+      storage.saveHardState(stored.hardState().toBuilder().setKeepsEpoch(true).build());
+    }
+  }
+
+  /**
    * Prepares the empty directory of a founding server so that its listener first loads {@code
    * state}. Every founding server needs the same arguments, and a bootstrap token.
    */

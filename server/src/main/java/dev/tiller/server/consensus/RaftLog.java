@@ -35,10 +35,12 @@ public final class RaftLog implements ReplicatedLog {
   private final PeerDirectory directory = new PeerDirectory();
   private final CoalescedTask actionTask;
   private final ListenerFeed feed;
-  private volatile LogStatus status = new LogStatus(0, 0, 0, 0, 0, "starting", 0, 0, List.of());
+  private volatile LogStatus status =
+      new LogStatus(0, 0, true, 0, 0, 0, 0, "starting", 0, 0, List.of());
 
   // Confined to the consensus thread.
   private @Nullable RaftSession session;
+  private List<Integer> campaignOrder = List.of();
   private boolean isReopeningDue;
   private long failedNanos;
   private boolean isClosed;
@@ -132,6 +134,11 @@ public final class RaftLog implements ReplicatedLog {
     return directory.isKnown(peer);
   }
 
+  /** Returns the server that {@code serverId} stands for, or null. */
+  public @Nullable Peer findPeer(int serverId) {
+    return directory.findPeer(serverId);
+  }
+
   /** Sends a message of the replica. Never blocks, and may drop it. */
   public void sendMessage(int serverId, PeerMessage message) {
     Peer peer = directory.findPeer(serverId);
@@ -166,6 +173,22 @@ public final class RaftLog implements ReplicatedLog {
   @Override
   public void replaceLeader(long term) {
     runInSession(current -> current.getCore().replaceLeader(term));
+  }
+
+  @Override
+  public void rejectLeader(long term) {
+    if (session != null) {
+      session.getCore().rejectLeader(term);
+      actionTask.scheduleRun();
+    }
+  }
+
+  @Override
+  public void setCampaignOrder(List<Integer> serverIds) {
+    campaignOrder = serverIds;
+    if (session != null) {
+      session.getCore().setCampaignOrder(serverIds);
+    }
   }
 
   @Override
@@ -231,7 +254,7 @@ public final class RaftLog implements ReplicatedLog {
                 options.diskHook(),
                 options.segmentBytes(),
                 options.random(),
-                environment.getExecutor(LogThread.SEGMENTS)));
+                environment.getExecutor(LogThread.ALLOCATOR)));
     if (!opened.getFork().isEmpty()) {
       opened.close();
       throw new IncompatibleDataException(RecoveryText.describeFork(opened.getFork()));
@@ -282,6 +305,7 @@ public final class RaftLog implements ReplicatedLog {
                   actionTask::scheduleRun,
                   this::handleFailure),
               options);
+      setCampaignOrder(campaignOrder);
       handleTick();
     }
   }
@@ -311,6 +335,8 @@ public final class RaftLog implements ReplicatedLog {
     status =
         new LogStatus(
             last.term(),
+            0,
+            true,
             last.commitIndex(),
             last.lastIndex(),
             last.snapshotIndex(),

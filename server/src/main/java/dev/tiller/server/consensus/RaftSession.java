@@ -31,9 +31,6 @@ import org.slf4j.LoggerFactory;
 final class RaftSession {
   private static final Logger logger = LoggerFactory.getLogger(RaftSession.class);
 
-  /** A voter with this backlog campaigns last, because it must apply it before it can serve. */
-  private static final int SLOW_CANDIDATE_BACKLOG = 500;
-
   private final SessionContext context;
   private final Peer self;
   private final RaftCore core;
@@ -48,8 +45,7 @@ final class RaftSession {
   private Membership deliveredMembership = Membership.getDefaultInstance();
   private long lastReplayedIndex;
   private long lastTransferNanos;
-  private long appliedIndex;
-  private long appliedNanos;
+  private final LeaderFitness fitness;
   private final long startNanos;
 
   RaftSession(SessionContext context, RaftLogOptions options) {
@@ -57,7 +53,7 @@ final class RaftSession {
     self = options.self();
     startNanos = context.readNanos();
     lastTransferNanos = startNanos;
-    appliedNanos = startNanos;
+    fitness = new LeaderFitness(startNanos);
     StoredState stored = context.storage.readStoredState();
     core =
         new RaftCore(
@@ -67,7 +63,7 @@ final class RaftSession {
             options.random(),
             startNanos);
     writer = new LogWriter(context, core::onWriteCompleted);
-    sender = new SnapshotSender(context);
+    sender = new SnapshotSender(context, options.limits());
     scheduler = new SnapshotScheduler(context, core, sender, options);
     installer = new SnapshotInstaller(context, core, options.random(), scheduler::onSnapshotStored);
     status = core.getStatus();
@@ -107,13 +103,13 @@ final class RaftSession {
     Peer source = context.directory.findPeer(serverId);
     return source == null || (status.recovery() != null && status.leaderId() == 0)
         ? CompletableFuture.completedFuture(false)
-        : installer.beginFetch(source, minIndex);
+        : installer.beginOptionalFetch(source, minIndex);
   }
 
   void handleFrame(Peer peer, PeerFrame frame) {
     if (frame.hasRaft() && frame.getRaft().getFrom().equals(peer)) {
       if (watch.isWatching()) {
-        watch.observeMessage(frame.getRaft());
+        watch.observeMessage(frame.getRaft(), core);
       } else {
         core.onMessage(frame.getRaft());
       }
@@ -136,17 +132,16 @@ final class RaftSession {
     core.advanceTime(nowNanos);
     refreshStatus();
     long backlog = Math.max(0, status.commitIndex() - context.feed.getAppliedIndex());
-    if (context.feed.getAppliedIndex() != appliedIndex || installer.isLoading()) {
-      appliedIndex = context.feed.getAppliedIndex();
-      appliedNanos = nowNanos;
-    }
+    fitness.recordApply(
+        context.feed.getAppliedIndex(), installer.isLoading() ? 0 : backlog, nowNanos);
     boolean canApply = !installer.isLoading() && !context.feed.isSuspended();
-    core.setDeprioritized(!canApply || backlog > SLOW_CANDIDATE_BACKLOG);
+    boolean isDeprioritized = !canApply || fitness.shouldCampaignLast(nowNanos);
+    core.setDeprioritized(isDeprioritized);
     boolean isLeader = status.leaderId() == self.getId();
     installer.handleTimers(
         isLeader ? null : context.directory.findPeer(status.leaderId()), nowNanos);
     if (isLeader) {
-      transferLeadershipIfUnfit(backlog, nowNanos);
+      transferLeadershipIfUnfit(nowNanos);
     }
     // After a failure of the disk, the new core replays entries that the listener already has.
     if (canApply && lastReplayedIndex >= context.feed.getDeliveredIndex()) {
@@ -154,6 +149,8 @@ final class RaftSession {
     }
     return new LogStatus(
         status.term(),
+        status.leaderId(),
+        isDeprioritized,
         status.commitIndex(),
         status.lastIndex(),
         context.storage.getSnapshots().getLatest().getIndex(),
@@ -200,7 +197,10 @@ final class RaftSession {
       }
       case Action.LeadershipAcquired(var term, var epoch) ->
           context.feed.grantLeadership(term, epoch);
-      case Action.LeadershipLost _ -> context.feed.revokeLeadership();
+      case Action.LeadershipLost _ -> {
+        fitness.recordLostLeadership(context.readNanos());
+        context.feed.revokeLeadership();
+      }
       case OperationFinished finished -> {
         refreshStatus();
         CompletableFuture<OperationFinished> result = operations.remove(finished.operationId());
@@ -269,14 +269,14 @@ final class RaftSession {
   }
 
   /** The followers alone are a quorum, so the core would keep a leader that cannot work. */
-  private void transferLeadershipIfUnfit(long backlog, long nowNanos) {
+  private void transferLeadershipIfUnfit(long nowNanos) {
     boolean isDiskBehind =
         writer.getStallNanos(nowNanos) > Timeouts.DISK_STALL_NANOS
             && status.commitIndex() > status.durableIndex();
     boolean isApplyStuck =
         context.feed.isSuspended()
             || !installer.getLoadFailure().isEmpty()
-            || (backlog > SLOW_CANDIDATE_BACKLOG && nowNanos - appliedNanos > Timeouts.STALL_NANOS);
+            || fitness.isApplyStuck();
     if ((isDiskBehind || isApplyStuck) && nowNanos - lastTransferNanos > Timeouts.RETRY_NANOS) {
       lastTransferNanos = nowNanos;
       submitOperation(
@@ -287,6 +287,10 @@ final class RaftSession {
   private String describeRecovery(long nowNanos) {
     if (watch.isWatching()) {
       return watch.describeWait();
+    }
+    Peer laterEpochMember = status.laterEpochMember();
+    if (laterEpochMember != null) {
+      return RecoveryText.describeLaterEpoch(laterEpochMember.getId());
     }
     RaftStatus.RecoveryStatus recovery = status.recovery();
     if (recovery != null) {

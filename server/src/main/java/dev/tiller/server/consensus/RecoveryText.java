@@ -42,6 +42,14 @@ final class RecoveryText {
     };
   }
 
+  static String describeLaterEpoch(int memberId) {
+    return ("server %d has continued without this server after `tiller cluster recover"
+            + " --survivors`, so this server elects no leader; stop it, and add it to that cluster"
+            + " with a new directory. Only if that recovery was a mistake, stop server %d and restart"
+            + " this one, or run `tiller cluster recover --keep-epoch` here")
+        .formatted(memberId, memberId);
+  }
+
   static String describeFork(String reason) {
     return reason + "; move its data directory aside, and start it again to rejoin the cluster";
   }

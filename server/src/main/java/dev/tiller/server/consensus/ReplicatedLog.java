@@ -1,15 +1,18 @@
 package dev.tiller.server.consensus;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.core.model.Member;
 import dev.tiller.raft.Action.OperationFinished;
 import dev.tiller.raft.Operation;
-import dev.tiller.server.consensus.storage.FileContent;
+import dev.tiller.server.consensus.storage.SnapshotContent;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** A consensus log of opaque entries. All methods are thread-safe and never block. */
+/**
+ * A consensus log of opaque entries. Methods never block, and are thread-safe unless they name a
+ * thread.
+ */
 public interface ReplicatedLog {
   int MAX_ENTRY_BYTES = 4 << 20;
   long ANY_TERM = 0;
@@ -37,6 +40,15 @@ public interface ReplicatedLog {
    */
   void replaceLeader(long term);
 
+  /**
+   * Like {@link #replaceLeader}, for a silent or slow leader. It lasts only while the caller
+   * repeats it at each tick. Call it on the consensus thread: it applies to the next frame.
+   */
+  void rejectLeader(long term);
+
+  /** Sets the order in which voters campaign. Call it on the consensus thread. */
+  void setCampaignOrder(List<Integer> serverIds);
+
   /** Asks for a snapshot soon, regardless of how much the log has grown. */
   void requestSnapshot();
 
@@ -59,6 +71,8 @@ public interface ReplicatedLog {
   /**
    * The state of the local log.
    *
+   * @param leaderId the leader of {@code term}, or 0 if none is heard
+   * @param isDeprioritized whether this server campaigns after the others
    * @param backlogEntryCount the committed entries that the listener has yet to receive
    * @param recoveryDetail empty if this server votes and acknowledges; otherwise what it waits for
    * @param diskStallMillis how long the oldest unfinished log write has taken, or 0
@@ -67,6 +81,8 @@ public interface ReplicatedLog {
    */
   record LogStatus(
       long term,
+      int leaderId,
+      boolean isDeprioritized,
       long commitIndex,
       long lastIndex,
       long snapshotIndex,
@@ -80,6 +96,12 @@ public interface ReplicatedLog {
   interface Listener {
     /** Indexes increase, with gaps for the log's internal entries. */
     void onCommitted(long index, byte[] entry);
+
+    /**
+     * Announces a later call of {@link #onCommitted} that waits behind many others. Called on the
+     * consensus thread, so it must not block.
+     */
+    default void onBacklogged(long index, ByteString entry) {}
 
     /**
      * Called after every entry of an earlier term has been passed to {@link #onCommitted}.
@@ -98,13 +120,17 @@ public interface ReplicatedLog {
      * the log up to {@code index}. The result is written on another thread. If the future or the
      * writing fails, the snapshot is abandoned and the log is kept.
      */
-    CompletableFuture<FileContent> captureSnapshot(long index);
+    CompletableFuture<SnapshotContent> captureSnapshot(long index);
 
-    /**
-     * Parses a snapshot, on another thread. Throws if {@code input} is damaged.
-     *
-     * @return replaces the state, in order with the other calls
-     */
-    Runnable readSnapshot(InputStream input) throws IOException;
+    /** Begins to parse a snapshot, on another thread. The parser may be dropped unfinished. */
+    SnapshotParser createSnapshotParser();
+  }
+
+  /** Parses the body of one snapshot. Its methods throw if that is damaged. */
+  interface SnapshotParser {
+    void addBytes(ByteString bytes) throws IOException;
+
+    /** The result replaces the listener's state, in order with its other calls. */
+    Runnable finishSnapshot() throws IOException;
   }
 }

@@ -1,9 +1,13 @@
 package dev.tiller.server.consensus;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.protobuf.ByteString;
 import dev.tiller.raft.model.Peer;
 import dev.tiller.raft.model.SnapshotInfo;
 import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.consensus.LogEnvironment.LogThread;
+import dev.tiller.server.consensus.ReplicatedLog.SnapshotParser;
 import dev.tiller.server.consensus.model.PeerFrame;
 import dev.tiller.server.consensus.model.SnapshotChunk;
 import dev.tiller.server.consensus.model.SnapshotRequest;
@@ -15,32 +19,41 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One attempt to copy a peer's snapshot file to the local disk. */
+/**
+ * One attempt to copy a peer's snapshot to the local disk. Receiving, writing and parsing overlap,
+ * each on its own thread.
+ */
 final class SnapshotFetch {
   private static final Logger logger = LoggerFactory.getLogger(SnapshotFetch.class);
 
-  private static final int MAX_UNWRITTEN_CHUNK_COUNT = 4;
+  private static final int MAX_PENDING_CHUNK_COUNT = 2 * SnapshotSender.CHUNKS_PER_REQUEST;
 
   private final SessionContext context;
   private final Peer source;
   private final long transferId;
+  private final long startNanos;
   private final BiConsumer<SnapshotFetch, SnapshotInfo> onStored;
   private final CompletableFuture<Boolean> end = new CompletableFuture<>();
 
   // The least acceptable index, and from the first chunk on that of the snapshot.
   private long index;
   private long offset;
-  private int unwrittenChunkCount;
+  private int pendingChunkCount;
   private boolean isAwaitingChunk;
   private boolean hasLastChunk;
   private boolean isStored;
+  private boolean isParsing;
   private long requestedNanos;
   private long heardNanos;
   private long progressNanos;
+  private long firstChunkNanos;
 
   // Confined to the snapshot thread.
   private @Nullable Download download;
   private boolean hasFailed;
+
+  // Confined to the parser thread. Null unless it has accepted every byte so far.
+  private @Nullable SnapshotParser parser;
 
   SnapshotFetch(
       SessionContext context,
@@ -53,6 +66,7 @@ final class SnapshotFetch {
     this.index = minIndex;
     this.transferId = transferId;
     this.onStored = onStored;
+    startNanos = context.readNanos();
     requestNextChunk();
   }
 
@@ -61,9 +75,30 @@ final class SnapshotFetch {
     return end;
   }
 
-  /** Returns whether chunks wait to be written. */
+  /** Returns whether the first chunk has arrived, and the last has not. */
+  boolean isTransferring() {
+    return offset > 0 && !hasLastChunk;
+  }
+
+  /** Returns whether the listener needed the snapshot when its first chunk arrived. */
+  boolean isParsing() {
+    return isParsing;
+  }
+
+  /** Call it on the parser thread, once the snapshot is stored. Returns null after a failure. */
+  @Nullable Runnable finishParsing() {
+    try {
+      return parser == null ? null : parser.finishSnapshot();
+    } catch (IOException _) {
+      return null;
+    } finally {
+      parser = null;
+    }
+  }
+
+  /** Returns whether chunks wait to be written or parsed. */
   boolean isReceiving() {
-    return unwrittenChunkCount > 0 && !isStored && !end.isDone();
+    return pendingChunkCount > 0 && !isStored && !end.isDone();
   }
 
   long getIndex() {
@@ -91,10 +126,16 @@ final class SnapshotFetch {
       abandonFetch(chunk.getRefusal());
     } else if (!chunk.getData().isEmpty()) {
       index = chunk.getIndex();
+      if (offset == 0) {
+        firstChunkNanos = heardNanos;
+        startParsingIfNeeded();
+      }
       offset += chunk.getData().size();
-      isAwaitingChunk = false;
+      isAwaitingChunk = chunk.getHasNext();
+      requestedNanos = heardNanos;
+      progressNanos = heardNanos;
       hasLastChunk = chunk.getIsLast();
-      unwrittenChunkCount++;
+      pendingChunkCount++;
       context.runOnDisk(LogThread.SNAPSHOTS, () -> writeChunk(chunk));
       requestNextChunk();
     }
@@ -105,7 +146,23 @@ final class SnapshotFetch {
       logger.info("stopped fetching the snapshot of serverId={}: {}", source.getId(), reason);
       isAwaitingChunk = false;
       context.environment.getExecutor(LogThread.SNAPSHOTS).execute(this::deleteDownload);
+      if (!isStored) {
+        dropParser();
+      }
       end.complete(true);
+    }
+  }
+
+  /** Frees the partly built state. */
+  void dropParser() {
+    context.environment.getExecutor(LogThread.PARSER).execute(() -> parser = null);
+  }
+
+  private void startParsingIfNeeded() {
+    isParsing = context.feed.needsSnapshot(index);
+    if (isParsing) {
+      context.runOnDisk(
+          LogThread.PARSER, () -> parser = context.feed.getListener().createSnapshotParser());
     }
   }
 
@@ -113,7 +170,7 @@ final class SnapshotFetch {
     if (!isAwaitingChunk
         && !hasLastChunk
         && !end.isDone()
-        && unwrittenChunkCount < MAX_UNWRITTEN_CHUNK_COUNT) {
+        && pendingChunkCount < MAX_PENDING_CHUNK_COUNT) {
       isAwaitingChunk = true;
       heardNanos = context.readNanos();
       progressNanos = heardNanos;
@@ -131,7 +188,8 @@ final class SnapshotFetch {
                 SnapshotRequest.newBuilder()
                     .setTransferId(transferId)
                     .setIndex(index)
-                    .setOffset(offset))
+                    .setOffset(offset)
+                    .setExtraChunkCount(SnapshotSender.CHUNKS_PER_REQUEST - 1))
             .build());
   }
 
@@ -142,24 +200,41 @@ final class SnapshotFetch {
     try {
       Download file = download == null ? context.storage.getSnapshots().beginDownload() : download;
       download = file;
-      file.appendChunk(chunk.getData());
+      ByteString body = file.appendChunk(chunk.getData());
+      context.runOnDisk(LogThread.PARSER, () -> parseChunk(body));
       if (chunk.getIsLast()) {
         SnapshotInfo snapshot = file.publishSnapshot();
         context.runOnConsensus(() -> {
-          logger.info("fetched the snapshot at index={} of serverId={}", index, source.getId());
+          logger.info(
+              "fetched the snapshot at index={} of serverId={}: bytes={} waitMillis={} transferMillis={}",
+              index,
+              source.getId(),
+              offset,
+              NANOSECONDS.toMillis(firstChunkNanos - startNanos),
+              NANOSECONDS.toMillis(context.readNanos() - firstChunkNanos));
           isStored = true;
           onStored.accept(this, snapshot);
-        });
-      } else {
-        context.runOnConsensus(() -> {
-          unwrittenChunkCount--;
-          requestNextChunk();
         });
       }
     } catch (IOException e) {
       hasFailed = true;
       context.runOnConsensus(() -> abandonFetch(e.toString()));
     }
+  }
+
+  private void parseChunk(ByteString body) {
+    try {
+      if (parser != null) {
+        parser.addBytes(body);
+      }
+    } catch (IOException _) {
+      // If the file passes its checksum, loading it from the disk reports this failure.
+      parser = null;
+    }
+    context.runOnConsensus(() -> {
+      pendingChunkCount--;
+      requestNextChunk();
+    });
   }
 
   private void deleteDownload() {

@@ -1,15 +1,18 @@
 package dev.tiller.server.consensus;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.protobuf.ByteString;
 import dev.tiller.raft.RaftCore;
 import dev.tiller.raft.model.Peer;
 import dev.tiller.raft.model.SnapshotInfo;
 import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.consensus.LogEnvironment.LogThread;
+import dev.tiller.server.consensus.ReplicatedLog.SnapshotParser;
 import dev.tiller.server.consensus.model.SnapshotChunk;
 import dev.tiller.server.consensus.storage.SnapshotStore;
-import dev.tiller.server.consensus.storage.SnapshotStore.Snapshot;
+import dev.tiller.server.consensus.storage.StoredSnapshot;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -31,6 +34,7 @@ final class SnapshotInstaller {
   private final Random random;
   private final Consumer<SnapshotInfo> onStored;
   private @Nullable SnapshotFetch fetch;
+  private boolean isFetchOptional;
   private long earliestRetryNanos;
   private int pendingLoadCount;
   private String loadFailure = "";
@@ -63,15 +67,29 @@ final class SnapshotInstaller {
 
   /** Begins a fetch unless one is running or has just begun. The caller repeats the call. */
   void ensureFetch(Peer source, long minIndex) {
+    isFetchOptional = false;
     if (!isFetching() && context.readNanos() - earliestRetryNanos >= 0) {
       var _ = beginFetch(source, minIndex);
     }
   }
 
+  /** Begins a fetch for the listener alone, which ends early if the replay overtakes it. */
+  CompletableFuture<Boolean> beginOptionalFetch(Peer source, long minIndex) {
+    boolean wasFetching = isFetching();
+    CompletableFuture<Boolean> end = beginFetch(source, minIndex);
+    isFetchOptional |= !wasFetching;
+    return end;
+  }
+
   /** Replaces a running fetch of an older snapshot. Completes when the attempt has ended. */
-  CompletableFuture<Boolean> beginFetch(Peer source, long minIndex) {
+  private CompletableFuture<Boolean> beginFetch(Peer source, long minIndex) {
     // A damaged state is replaced only by one that has every entry that the listener has seen.
-    long index = Math.max(minIndex, context.feed.getDeliveredIndex());
+    // An intact one needs only a base for the log. A peer's stored snapshot is one, and a new
+    // snapshot may lack a majority to confirm it until this server applies entries again.
+    long index =
+        context.feed.isSuspended()
+            ? Math.max(minIndex, context.feed.getDeliveredIndex())
+            : minIndex;
     if (fetch != null && isFetching() && fetch.getIndex() >= index) {
       return fetch.getEnd();
     }
@@ -100,6 +118,11 @@ final class SnapshotInstaller {
   void handleTimers(@Nullable Peer leader, long nowNanos) {
     if (fetch != null) {
       fetch.handleTimers(nowNanos);
+      if (isFetchOptional
+          && fetch.isTransferring()
+          && !context.feed.needsSnapshot(fetch.getIndex())) {
+        abandonFetch("the replay has overtaken it");
+      }
     }
     if (loadCancellation.get() && pendingLoadCount == 0 && !isFetching()) {
       startLoad(new CompletableFuture<>());
@@ -117,17 +140,56 @@ final class SnapshotInstaller {
   private void installSnapshot(SnapshotFetch finished, SnapshotInfo snapshot) {
     var _ = core.onSnapshotStored(snapshot);
     onStored.accept(snapshot);
-    if (context.feed.needsSnapshot(snapshot.getPosition().getIndex())) {
-      startLoad(finished.getEnd());
-    } else {
+    long index = snapshot.getPosition().getIndex();
+    if (!context.feed.needsSnapshot(index)) {
+      finished.dropParser();
       finished.getEnd().complete(true);
+    } else if (finished.isParsing()) {
+      finishParsing(finished, index);
+    } else {
+      startLoad(finished.getEnd());
     }
   }
 
-  private void startLoad(CompletableFuture<Boolean> end) {
+  private void finishParsing(SnapshotFetch finished, long index) {
+    AtomicBoolean cancellation = registerLoad();
+    long startNanos = context.readNanos();
+    context.runOnDisk(
+        LogThread.PARSER,
+        () -> {
+          Runnable installation = finished.finishParsing();
+          context.runOnConsensus(() -> {
+            pendingLoadCount--;
+            if (installation == null) {
+              startLoad(finished.getEnd());
+            } else {
+              deliverSnapshot(index, installation, cancellation, startNanos);
+              finished.getEnd().complete(true);
+            }
+          });
+        });
+  }
+
+  /** Returns the cancellation flag of the new load. */
+  private AtomicBoolean registerLoad() {
     pendingLoadCount++;
-    var cancellation = new AtomicBoolean();
-    loadCancellation = cancellation;
+    loadCancellation = new AtomicBoolean();
+    return loadCancellation;
+  }
+
+  private void deliverSnapshot(
+      long index, Runnable installation, AtomicBoolean cancellation, long startNanos) {
+    logger.info(
+        "loaded the snapshot at index={}: durationMillis={}",
+        index,
+        NANOSECONDS.toMillis(context.readNanos() - startNanos));
+    loadFailure = "";
+    cancellation.set(false);
+    context.feed.deliverSnapshot(index, installation);
+  }
+
+  private void startLoad(CompletableFuture<Boolean> end) {
+    AtomicBoolean cancellation = registerLoad();
     context.runOnDisk(
         LogThread.SNAPSHOTS,
         () -> {
@@ -143,18 +205,23 @@ final class SnapshotInstaller {
   /** Returns what the consensus thread does next. */
   private Runnable readSnapshot(AtomicBoolean cancellation) throws IOException {
     SnapshotStore store = context.storage.getSnapshots();
-    Snapshot snapshot = store.getLatest();
-    try (InputStream body = store.openBody(snapshot, cancellation::get)) {
-      Runnable installation = context.feed.getListener().readSnapshot(body);
-      return () -> {
-        loadFailure = "";
-        cancellation.set(false);
-        context.feed.deliverSnapshot(snapshot.getIndex(), installation);
-      };
+    StoredSnapshot snapshot = store.getLatest();
+    long startNanos = context.readNanos();
+    SnapshotParser parser = context.feed.getListener().createSnapshotParser();
+    try {
+      long offset = 0;
+      ByteString bytes;
+      do {
+        if (cancellation.get()) {
+          return () -> {};
+        }
+        bytes = store.readBody(snapshot, offset);
+        parser.addBytes(bytes);
+        offset += bytes.size();
+      } while (!bytes.isEmpty());
+      Runnable installation = parser.finishSnapshot();
+      return () -> deliverSnapshot(snapshot.getIndex(), installation, cancellation, startNanos);
     } catch (IOException e) {
-      if (cancellation.get()) {
-        return () -> {};
-      }
       logger.error("cannot load the snapshot at index={}", snapshot.getIndex(), e);
       store.preserveLatest();
       return () -> loadFailure = String.valueOf(e.getMessage());

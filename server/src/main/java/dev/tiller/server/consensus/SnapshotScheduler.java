@@ -7,8 +7,8 @@ import dev.tiller.raft.RaftCore;
 import dev.tiller.raft.model.SnapshotInfo;
 import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.consensus.LogEnvironment.LogThread;
-import dev.tiller.server.consensus.storage.FileContent;
-import dev.tiller.server.consensus.storage.SnapshotStore.Snapshot;
+import dev.tiller.server.consensus.storage.SnapshotContent;
+import dev.tiller.server.consensus.storage.StoredSnapshot;
 import java.io.IOException;
 import java.util.List;
 import org.slf4j.Logger;
@@ -62,7 +62,7 @@ final class SnapshotScheduler {
 
   /** The core and the listener must have applied the same entries. */
   void startSnapshotIfDue(long backlogEntryCount, long nowNanos) {
-    Snapshot latest = context.storage.getSnapshots().getLatest();
+    StoredSnapshot latest = context.storage.getSnapshots().getLatest();
     long index = context.feed.getDeliveredIndex();
     if (isRunning || nowNanos - earliestStartNanos < 0 || index <= latest.getIndex()) {
       return;
@@ -73,7 +73,7 @@ final class SnapshotScheduler {
         nowNanos - startNanos < policy.getRetention().toNanos()
             && backlogEntryCount > MAX_CAUGHT_UP_BACKLOG;
     boolean isDue =
-        (logBytes >= Math.max(policy.minLogBytes(), latest.bodyBytes() / 2)
+        (logBytes >= Math.max(policy.minLogBytes(), latest.ownBytes() / 2)
                 || index - latest.getIndex() >= MAX_REPLAY_ENTRY_COUNT)
             && nowNanos - lastSnapshotNanos >= policy.minInterval().toNanos()
             && !isReplaying
@@ -126,7 +126,7 @@ final class SnapshotScheduler {
             });
   }
 
-  private void writeSnapshot(SnapshotInfo info, FileContent content, boolean wasRequested) {
+  private void writeSnapshot(SnapshotInfo info, SnapshotContent content, boolean wasRequested) {
     try {
       context.storage.getSnapshots().writeSnapshot(info, content);
     } catch (IOException e) {

@@ -1,13 +1,14 @@
 package dev.tiller.server.consensus;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.raft.RaftOptions;
 import dev.tiller.raft.model.Peer;
 import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.consensus.LogEnvironment.LogThread;
 import dev.tiller.server.consensus.model.PeerFrame;
 import dev.tiller.server.consensus.model.SnapshotChunk;
 import dev.tiller.server.consensus.model.SnapshotRequest;
-import dev.tiller.server.consensus.storage.SnapshotStore.Snapshot;
+import dev.tiller.server.consensus.storage.StoredSnapshot;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -20,17 +21,19 @@ import java.util.Set;
  * the next snapshot, which it makes due.
  */
 final class SnapshotSender {
-  /** A chunk delays the heartbeats behind it by 4 ms at 1 Gbit/s. */
-  private static final int CHUNK_BYTES = 512 << 10;
+  /** By default these 2 MiB delay the heartbeats to the receiver by 17 ms at 1 Gbit/s. */
+  static final int CHUNKS_PER_REQUEST = 4;
 
   private record Waiting(SnapshotRequest request, long receivedNanos) {}
 
   private final SessionContext context;
+  private final int chunkBytes;
   private final Map<Peer, Waiting> waitingByPeer = new LinkedHashMap<>();
   private final Set<Peer> readingPeers = new HashSet<>();
   private long sendingEndNanos;
 
-  SnapshotSender(SessionContext context) {
+  SnapshotSender(SessionContext context, RaftOptions.Limits limits) {
+    chunkBytes = 2 * limits.maxMessageBytes();
     this.context = context;
     sendingEndNanos = context.readNanos();
   }
@@ -77,22 +80,36 @@ final class SnapshotSender {
   }
 
   private void readChunk(Peer peer, SnapshotRequest request) throws IOException {
-    Snapshot snapshot = context.storage.getSnapshots().getLatest();
+    StoredSnapshot snapshot = context.storage.getSnapshots().getLatest();
     long offset = request.getOffset();
     SnapshotChunk.Builder chunk = SnapshotChunk.newBuilder().setIndex(snapshot.getIndex());
     if (offset < 0
-        || offset >= snapshot.getFileBytes()
+        || offset >= snapshot.getTransferBytes()
         || (offset > 0 && request.getIndex() != snapshot.getIndex())) {
       chunk.setRefusal("no snapshot has index=%d offset=%d".formatted(request.getIndex(), offset));
     } else {
-      ByteString data = context.storage.getSnapshots().readChunk(snapshot, offset, CHUNK_BYTES);
-      chunk.setData(data).setIsLast(offset + data.size() == snapshot.getFileBytes());
+      ByteString data = context.storage.getSnapshots().readChunk(snapshot, offset, chunkBytes);
+      chunk.setData(data).setIsLast(offset + data.size() == snapshot.getTransferBytes());
     }
+    int extraCount = Math.min(request.getExtraChunkCount(), CHUNKS_PER_REQUEST - 1);
+    boolean hasNext = extraCount > 0 && chunk.getRefusal().isEmpty() && !chunk.getIsLast();
+    long nextOffset = offset + chunk.getData().size();
     context.runOnConsensus(() -> {
-      readingPeers.remove(peer);
+      if (!hasNext) {
+        readingPeers.remove(peer);
+      }
       sendingEndNanos = context.readNanos() + Timeouts.STALL_NANOS;
-      sendChunk(peer, request, chunk);
+      sendChunk(peer, request, chunk.setHasNext(hasNext));
     });
+    if (hasNext) {
+      readChunk(
+          peer,
+          request.toBuilder()
+              .setIndex(snapshot.getIndex())
+              .setOffset(nextOffset)
+              .setExtraChunkCount(extraCount - 1)
+              .build());
+    }
   }
 
   private void sendChunk(Peer peer, SnapshotRequest request, SnapshotChunk.Builder chunk) {

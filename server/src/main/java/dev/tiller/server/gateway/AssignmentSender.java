@@ -1,18 +1,22 @@
 package dev.tiller.server.gateway;
 
-import dev.tiller.core.model.ContentCache;
+import dev.tiller.core.model.ChunkIndex;
 import dev.tiller.core.model.ContentId;
 import dev.tiller.core.model.HistoryPosition;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Task;
+import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.Histories;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.protocol.wire.Assignment;
 import dev.tiller.protocol.wire.GatewayMessage;
+import dev.tiller.protocol.wire.LaunchRequest;
 import dev.tiller.protocol.wire.Renew;
+import dev.tiller.protocol.wire.Standby;
 import dev.tiller.protocol.wire.TaskLaunch;
+import dev.tiller.protocol.wire.TaskLaunches;
 import dev.tiller.server.tracing.Hop;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -36,9 +40,20 @@ final class AssignmentSender {
   /** Assignments wait while the worker has not confirmed this much, which bounds the send queue. */
   private static final int MAX_UNCONFIRMED_BYTES = 8 << 20;
 
+  /**
+   * Launches are withheld beyond this many unconfirmed bytes, and an answer to a request ends after
+   * as many. So little precedes a grant. See journal/redundant-paths.md.
+   */
+  private static final int LAUNCH_BURST_BYTES = 32 << 10;
+
+  private static final int CONFIRMATION_BYTES = LAUNCH_BURST_BYTES / 2;
+
+  /** A larger launch that the worker may have from elsewhere is sent only on request. */
+  private static final int MAX_COPIED_LAUNCH_BYTES = 1024;
+
   private final WorkerConnection connection;
   private final boolean acceptsDeltas;
-  private final ContentCache<Boolean> sentChunks = new ContentCache<>();
+  private final ChunkIndex sentChunks = new ChunkIndex();
 
   /** The size of each launch that the last assignment lists. */
   private final Long2IntMap launchBytesByTask = new Long2IntOpenHashMap(0);
@@ -51,6 +66,12 @@ final class AssignmentSender {
   /** What the last assignment was built from; null if the next must be a full one. */
   private @Nullable WorkerState sentWorker;
 
+  /** The worker expects every assignment on this connection, so deltas can follow each other. */
+  private boolean subscribed;
+
+  private boolean standby;
+  private boolean mayWithholdLaunches;
+
   /** An agent applies no assignment before its first grant, and so could not apply a delta. */
   private boolean granted;
 
@@ -58,6 +79,7 @@ final class AssignmentSender {
   private boolean urgent;
 
   // The bytes sent up to the assignment that awaits confirmation, and those sent after it.
+  private long lastWrittenVersion;
   private long awaitedVersion;
   private long awaitedBytes;
   private long laterBytes;
@@ -67,24 +89,61 @@ final class AssignmentSender {
     this.acceptsDeltas = acceptsDeltas;
   }
 
-  /**
-   * Takes the worker's word for the version that it has, which may be from another gateway.
-   *
-   * @param promoted the connection was not the primary one before
-   */
-  void recordRenewal(Renew renew, boolean promoted) {
-    workerPosition = renew.getPosition();
-    long appliedVersion = renew.getAssignmentVersion();
-    if (appliedVersion >= awaitedVersion) {
-      awaitedBytes = appliedVersion >= sentVersion ? 0 : laterBytes;
-      awaitedVersion = sentVersion;
-      laterBytes = 0;
+  void recordRenewal(Renew renew) {
+    standby = false;
+    mayWithholdLaunches = renew.getRequestsLaunches();
+    confirmVersion(
+        renew.hasReceivedVersion() ? renew.getReceivedVersion() : renew.getAssignmentVersion());
+    subscribe(renew.getPosition(), renew.getAssignmentVersion(), renew.getNeedsFullAssignment());
+  }
+
+  void recordStandby(Standby message) {
+    standby = true;
+    if (message.hasPosition()) {
+      granted = true;
+      mayWithholdLaunches = true;
+      confirmVersion(message.getReceivedVersion());
+      subscribe(
+          message.getPosition(), message.getAssignmentVersion(), message.getNeedsFullAssignment());
+    } else {
+      subscribed = false;
     }
-    if (promoted || appliedVersion == 0 || renew.getNeedsFullAssignment()) {
+  }
+
+  boolean isSubscribed() {
+    return subscribed;
+  }
+
+  /** Takes the worker's word for the version that it has, which may be from another gateway. */
+  private void subscribe(HistoryPosition position, long appliedVersion, boolean needsFull) {
+    workerPosition = position;
+    if (!subscribed || appliedVersion == 0 || needsFull) {
       sentVersion = appliedVersion;
       sentWorker = null;
-      urgent |= renew.getNeedsFullAssignment();
+      urgent |= needsFull;
     }
+    subscribed = true;
+  }
+
+  private void confirmVersion(long version) {
+    if (version >= Math.min(awaitedVersion, lastWrittenVersion)) {
+      awaitedBytes = version >= lastWrittenVersion ? 0 : laterBytes;
+      awaitedVersion = lastWrittenVersion;
+      laterBytes = 0;
+    }
+  }
+
+  void recordPosition(HistoryPosition position) {
+    workerPosition = position;
+  }
+
+  /** Returns the value of Assignment.contained_position, or null if that is absent. */
+  @Nullable HistoryPosition findContainedPosition(ClusterState state, HistoryPosition position) {
+    return workerPosition.getTermMarkId() == position.getTermMarkId()
+        ? null
+        : workerPosition.toBuilder()
+            .setSequence(Histories.findTermEnd(state, workerPosition) - 1)
+            .build();
   }
 
   /** Returns false if the worker has seen something that {@code state} does not follow from. */
@@ -97,14 +156,17 @@ final class AssignmentSender {
   }
 
   /**
-   * Sends the assignment only if it starts or stops a task. Other changes wait for a grant.
+   * Sends the assignment only if it starts or stops a task, or if a repair has restored one that an
+   * earlier assignment may have omitted. Other changes wait for a grant.
    *
    * @param checked the state of the worker that was last passed here, or null
    */
   void sendIfUrgent(ClusterState state, WorkerState worker, @Nullable WorkerState checked) {
     if (!urgent) {
       worker.forEachChangedTask(
-          checked, (taskId, _, oldSlot, newSlot) -> urgent |= isOrder(taskId, oldSlot, newSlot));
+          checked,
+          (taskId, _, oldSlot, newSlot) ->
+              urgent |= isOrder(taskId, oldSlot, newSlot) || (checked != null && oldSlot == null));
     }
     if (urgent || launchesOmitted) {
       sendIfNewer(state, worker);
@@ -136,12 +198,22 @@ final class AssignmentSender {
     }
     boolean isDelta = acceptsDeltas && granted && sentWorker != null && !launchesOmitted;
     Assignment.Builder assignment = createAssignment(state, worker, isDelta ? sentWorker : null);
-    GatewayMessage message = GatewayMessage.newBuilder().setAssignment(assignment).build();
-    laterBytes += message.getSerializedSize();
+    HistoryPosition contained = findContainedPosition(state, assignment.getPosition());
+    if (contained != null) {
+      assignment
+          .setContainedPosition(contained)
+          .addAllIntermediatePositions(Histories.listIntermediatePositions(state, contained));
+    }
+    Assignment built = assignment.build();
+    laterBytes += built.getSerializedSize();
+    if (awaitedBytes + laterBytes >= CONFIRMATION_BYTES) {
+      built = assignment.setNeedsConfirmation(true).build();
+    }
     sentVersion = worker.assignmentVersion();
+    lastWrittenVersion = sentVersion;
     sentWorker = worker;
     urgent = false;
-    connection.sendToWorker(message);
+    connection.sendToWorker(GatewayMessage.newBuilder().setAssignment(built).build());
   }
 
   /** Returns a delta from {@code base}, unless that is null or the launches exceed the window. */
@@ -179,11 +251,54 @@ final class AssignmentSender {
     if (launchesOmitted && base != null) {
       return createAssignment(state, worker, null);
     }
+    long unconfirmedBytes = awaitedBytes + laterBytes;
+    boolean mayBeCopy = standby || base == null;
     for (TaskLaunch launch : launches.subList(0, listedCount)) {
-      assignment.addLaunches(addContents(state, launch));
-      Hop.ASSIGNED.recordNumbers(launch.getTaskId(), 0);
+      if (mayWithholdLaunches
+          && (unconfirmedBytes >= LAUNCH_BURST_BYTES
+              || (mayBeCopy && Launches.getMaxBytes(launch) > MAX_COPIED_LAUNCH_BYTES))) {
+        assignment.addWithheldTaskIds(launch.getTaskId());
+      } else {
+        TaskLaunch complete = addContents(state, launch);
+        unconfirmedBytes += complete.getSerializedSize();
+        assignment.addLaunches(complete);
+      }
     }
     return assignment;
+  }
+
+  /** Answers a LaunchRequest. {@code worker} is null if the connection does not hold its record. */
+  void sendLaunches(ClusterState state, @Nullable WorkerState worker, LaunchRequest request) {
+    List<Long> taskIds = request.getTaskIdsList();
+    TaskLaunches.Builder answer = TaskLaunches.newBuilder().setPosition(request.getPosition());
+    int byteCount = 0;
+    for (int index = 0; index < taskIds.size() && byteCount < LAUNCH_BURST_BYTES; index++) {
+      TaskLaunch launch = worker == null ? null : findLaunch(state, worker, taskIds.get(index));
+      if (launch != null) {
+        TaskLaunch complete = addContents(state, launch);
+        byteCount += complete.getSerializedSize();
+        answer.addLaunches(complete);
+      }
+    }
+    connection.sendToWorker(GatewayMessage.newBuilder().setLaunches(answer).build());
+  }
+
+  private static @Nullable TaskLaunch findLaunch(
+      ClusterState state, WorkerState worker, long taskId) {
+    AssignedSlot assigned = worker.findSlotOfTask(taskId);
+    Task task = assigned == null ? null : Slots.findTask(assigned.slot(), taskId);
+    return assigned != null
+            && task != null
+            && task.getIncarnation() == worker.incarnation()
+            && isPending(state, task)
+        ? Launches.createLaunch(state, assigned.jobName(), assigned.slot(), task)
+        : null;
+  }
+
+  private static boolean isPending(ClusterState state, Task task) {
+    return !Slots.isStopping(task)
+        && !Slots.isStarted(task)
+        && !Slots.isInDoubt(task, state.getClusterInfo());
   }
 
   private void listTask(
@@ -193,8 +308,7 @@ final class AssignmentSender {
       String jobName,
       Slot slot,
       Task task) {
-    boolean doubtful = Slots.isInDoubt(task, state.getClusterInfo());
-    if (!Slots.isStopping(task) && !Slots.isStarted(task) && !doubtful) {
+    if (isPending(state, task)) {
       if (launchBytesByTask.containsKey(task.getId())) {
         return;
       }
@@ -205,8 +319,11 @@ final class AssignmentSender {
       }
     }
     launchBytes -= launchBytesByTask.remove(task.getId());
-    if (mustStop(task) || doubtful) {
+    if (mustStop(task) || Slots.isInDoubt(task, state.getClusterInfo())) {
       assignment.addStoppingTaskIds(task.getId());
+      if (task.getExpedited()) {
+        assignment.addExpeditedTaskIds(task.getId());
+      }
     } else if (task.getHealthy()) {
       assignment.addHealthyTaskIds(task.getId());
     } else {
@@ -230,6 +347,7 @@ final class AssignmentSender {
   }
 
   private TaskLaunch addContents(ClusterState state, TaskLaunch launch) {
+    Hop.ASSIGNED.recordNumbers(launch.getTaskId(), 0);
     if (launch.getTemplate().getContentIds().isEmpty()) {
       return launch;
     }
@@ -239,11 +357,8 @@ final class AssignmentSender {
     }
     sentChunks.useChunks(
         ContentId.listIds(launch.getTemplate()),
-        id -> {
-          builder.addContents(state.getContents().getData(id));
-          return true;
-        });
-    sentChunks.evictChunks();
+        (id, _) -> builder.addContents(state.getContents().getData(id)));
+    sentChunks.evictChunks(_ -> {});
     return builder.build();
   }
 }

@@ -5,14 +5,22 @@ import static dev.tiller.server.gateway.BatchWeights.REGISTRATION_WEIGHT;
 import static dev.tiller.server.gateway.BatchWeights.REPORT_WEIGHT;
 
 import com.google.common.collect.Iterables;
+import dev.tiller.core.model.LostConnection;
 import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.model.WorkerReports;
+import dev.tiller.core.model.WorkerSession;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.WorkerState;
+import dev.tiller.protocol.wire.GatewayMessage;
+import dev.tiller.protocol.wire.ReportsApplied;
+import dev.tiller.server.admission.Acceptance;
 import dev.tiller.server.concurrent.CoalescedTask;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -37,11 +45,18 @@ final class BatchSender {
   /** A renewal alone waits this long for company, so that an idle cluster writes few entries. */
   private static final long RENEWAL_DELAY_NANOS = 150_000_000;
 
+  /** Reports that are held for longer wait for their session's next renewal or report. */
+  private static final long MAX_HOLD_NANOS = 1_000_000_000;
+
+  /** The batch holds the last of the session's reports up to {@code requestId}. */
+  private record ReportRequest(Session session, long requestId) {}
+
   /** Gets the renewals of a batch once its entry, {@code sequence}, has applied. */
   interface Listener {
     void onBatchApplied(List<Renewal> renewals, long sequence, boolean expired);
   }
 
+  private final int serverId;
   private final GatewayHost host;
   private final Executor executor;
   private final Supplier<ClusterState> stateSupplier;
@@ -49,16 +64,22 @@ final class BatchSender {
   private final CoalescedTask flushTask;
   private final SequencedSet<Session> renewalQueue = new LinkedHashSet<>();
   private final SequencedSet<Session> reportQueue = new LinkedHashSet<>();
+
+  /** Since when each session's reports have been ahead of this server's state. */
+  private final Map<Session, Long> heldNanosBySession = new LinkedHashMap<>();
+
   private int inFlightCount;
   private boolean lastBatchFull;
   private boolean urgent;
   private long flushedNanos;
 
   BatchSender(
+      int serverId,
       GatewayHost host,
       Executor executor,
       Supplier<ClusterState> stateSupplier,
       Listener listener) {
+    this.serverId = serverId;
     this.host = host;
     this.executor = executor;
     this.stateSupplier = stateSupplier;
@@ -78,6 +99,23 @@ final class BatchSender {
   void queueReports(Session session) {
     reportQueue.add(session);
     scheduleFlush();
+  }
+
+  /** Queues the held reports that {@code state} has caught up with. */
+  void releaseReports(ClusterState state) {
+    if (heldNanosBySession.isEmpty()) {
+      return;
+    }
+    long nowNanos = host.readNanos();
+    heldNanosBySession
+        .entrySet()
+        .removeIf(held -> {
+          boolean isReached = held.getKey().assignments.isWorkerInHistory(state);
+          if (isReached) {
+            queueReports(held.getKey());
+          }
+          return isReached || nowNanos - held.getValue() > MAX_HOLD_NANOS;
+        });
   }
 
   private void scheduleFlush() {
@@ -104,17 +142,24 @@ final class BatchSender {
   private void sendBatch(ClusterState state) {
     WorkerBatch.Builder batch = WorkerBatch.newBuilder();
     List<Renewal> renewals = new ArrayList<>();
+    List<ReportRequest> reportRequests = new ArrayList<>();
     int weight = 0;
     while (weight < MAX_RENEWAL_WEIGHT && !renewalQueue.isEmpty()) {
       weight += addRenewal(renewalQueue.removeFirst(), state, batch, renewals);
     }
     while (weight < MAX_BATCH_WEIGHT && !reportQueue.isEmpty()) {
-      weight +=
-          addReports(
-              reportQueue.removeFirst(),
-              state,
-              batch,
-              Math.ceilDiv(MAX_BATCH_WEIGHT - weight, REPORT_WEIGHT));
+      Session session = reportQueue.removeFirst();
+      // Another history may have given the same ids to other tasks.
+      if (!session.assignments.isWorkerInHistory(state)) {
+        heldNanosBySession.putIfAbsent(session, flushedNanos);
+        continue;
+      }
+      int reportWeight =
+          addReports(session, state, batch, Math.ceilDiv(MAX_BATCH_WEIGHT - weight, REPORT_WEIGHT));
+      weight += reportWeight;
+      if (reportWeight > 0 && session.reports.isEmpty() && session.reportRequestId != 0) {
+        reportRequests.add(new ReportRequest(session, session.reportRequestId));
+      }
     }
     lastBatchFull = weight >= MAX_RENEWAL_WEIGHT;
     if (weight == 0) {
@@ -123,17 +168,31 @@ final class BatchSender {
     inFlightCount++;
     host.submitBatch(
         batch.build(),
-        renewals.stream().mapToLong(Renewal::receivedSequence).min().orElse(state.getSequence()),
+        renewals.stream()
+            .map(Renewal::acceptance)
+            .min(Comparator.comparingLong(acceptance -> acceptance.nanos() - flushedNanos))
+            .orElse(new Acceptance(state.getSequence(), flushedNanos)),
         (sequence, expired) ->
             executor.execute(() -> {
               inFlightCount--;
               listener.onBatchApplied(renewals, sequence, expired);
+              if (!expired) {
+                reportRequests.forEach(BatchSender::confirmReports);
+              }
               flush();
             }));
   }
 
+  private static void confirmReports(ReportRequest request) {
+    request
+        .session()
+        .sendMessage(
+            GatewayMessage.newBuilder()
+                .setReportsApplied(ReportsApplied.newBuilder().setRequestId(request.requestId())));
+  }
+
   /** Returns the weight that was added. */
-  private static int addRenewal(
+  private int addRenewal(
       Session session, ClusterState state, WorkerBatch.Builder batch, List<Renewal> renewals) {
     WorkerState worker = session.findWorker(state);
     int weight = 0;
@@ -156,18 +215,36 @@ final class BatchSender {
               .setNameKnown(state.findWorker(session.connection.getWorkerName()) != null));
       weight += REGISTRATION_WEIGHT;
     }
-    if (worker != null && session.disconnected) {
-      batch.addDisconnections(
-          session
-              .toMessage(worker)
-              .setRequestId(session.lastRequestId)
-              .setObservedSequence(session.disconnectedSequence));
+    if (weight > 0) {
+      // In the batch that registers a worker, its volumes are known before it gets a task.
+      weight += session.volumes.addDifferences(state, batch);
+    }
+    if (worker != null && (session.disconnected || session.lost)) {
+      addDisconnection(session, worker, batch);
       weight += BatchWeights.STATUS_CHANGE_WEIGHT;
     }
     session.disconnected = false;
+    session.lost = false;
     return weight == 0
         ? 0
         : weight + session.registration.getSerializedSize() / ATTRIBUTE_BYTES_PER_WEIGHT;
+  }
+
+  private void addDisconnection(Session session, WorkerState worker, WorkerBatch.Builder batch) {
+    WorkerSession.Builder message =
+        session
+            .toMessage(worker)
+            .setRequestId(session.lastRequestId)
+            .setObservedSequence(session.disconnectedSequence);
+    if (session.disconnected) {
+      batch.addDisconnections(message);
+    } else {
+      batch.addLostConnections(
+          LostConnection.newBuilder()
+              .setSession(message)
+              .setServerId(serverId)
+              .setConnectionCount(session.primary ? 1 + session.standbyCount : 0));
+    }
   }
 
   /** Returns the weight that was added. */

@@ -1,5 +1,7 @@
 package dev.tiller.server.gateway;
 
+import dev.tiller.client.TokenBucket;
+import dev.tiller.core.model.HistoryPosition;
 import dev.tiller.core.model.Member;
 import dev.tiller.core.model.Registration;
 import dev.tiller.core.model.StopReason;
@@ -10,14 +12,16 @@ import dev.tiller.core.state.WorkerState;
 import dev.tiller.protocol.wire.GatewayMessage;
 import dev.tiller.protocol.wire.GatewayStatus;
 import dev.tiller.protocol.wire.Grant;
+import dev.tiller.protocol.wire.LaunchRequest;
 import dev.tiller.protocol.wire.Refusal;
 import dev.tiller.protocol.wire.Renew;
+import dev.tiller.protocol.wire.Standby;
 import dev.tiller.protocol.wire.Takeover;
+import dev.tiller.protocol.wire.TaskReports;
 import dev.tiller.protocol.wire.WorkerMessage;
+import dev.tiller.server.admission.Acceptance;
 import dev.tiller.server.concurrent.CoalescedTask;
-import dev.tiller.server.concurrent.Pacer;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import dev.tiller.server.config.Timeouts;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,9 +35,7 @@ import org.jspecify.annotations.Nullable;
  * grants. Public methods are thread-safe; the rest runs on the gateway's executor.
  */
 public final class Gateway {
-  /** A primary connection without a renewal for this long is reported as disconnected. */
-  private static final long SILENCE_NANOS = 5_000_000_000L;
-
+  private static final int PROTOCOL_LEVEL = 1;
   private static final long SCAN_INTERVAL_NANOS = 1_000_000_000;
   private static final int MAX_PENDING_REPORTS = 65_536;
 
@@ -54,33 +56,38 @@ public final class Gateway {
   private final GatewayHost host;
   private final BatchSender batches;
   private final HeldRenewals heldRenewals;
+  private final Disconnections disconnections;
   private final CoalescedTask pushTask;
   private final CoalescedTask tickTask;
   private final CoalescedTask drainTask;
-  private final Pacer inboxPacer;
+  private final TokenBucket inboxPacer;
   private final IgnoredRenewals ignoredRenewals = new IgnoredRenewals();
   private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
   private final Map<WorkerConnection, Session> sessions = new LinkedHashMap<>();
-  private final Int2ObjectMap<Session> primariesByWorkerId = new Int2ObjectOpenHashMap<>();
+  private final LaunchRequests launchRequests = new LaunchRequests();
+  private final SessionIndex index = new SessionIndex();
   private ClusterState state = ClusterState.EMPTY;
   private View view = new View(false, List.of(), List.of());
   private boolean hasServed;
+  private long servingSinceNanos;
   private long scannedNanos;
   private volatile ClusterState latestState = ClusterState.EMPTY;
   private volatile long latestStateNanos;
   private volatile View latestView = view;
   private volatile int primaryWorkerCount;
+  private volatile boolean hasSubscribers;
 
   public Gateway(int serverId, Executor executor, GatewayHost host) {
     this.serverId = serverId;
     this.executor = executor;
     this.host = host;
-    this.batches = new BatchSender(host, executor, () -> latestState, this::sendGrants);
+    this.batches = new BatchSender(serverId, host, executor, () -> latestState, this::sendGrants);
+    this.disconnections = new Disconnections(batches);
     this.heldRenewals = new HeldRenewals(host);
     this.pushTask = new CoalescedTask(executor, this::pushAssignments);
     this.tickTask = new CoalescedTask(executor, this::handleTick);
     this.drainTask = new CoalescedTask(executor, this::drainInbox);
-    this.inboxPacer = new Pacer(INBOX_INTERVAL_NANOS, 8, host.readNanos());
+    this.inboxPacer = new TokenBucket(INBOX_INTERVAL_NANOS, 8, host.readNanos());
     this.scannedNanos = host.readNanos();
   }
 
@@ -114,7 +121,7 @@ public final class Gateway {
     latestState = newState;
     latestStateNanos = host.readNanos();
     // A server that is catching up has no workers to push to. The tick covers the first one.
-    if (primaryWorkerCount > 0) {
+    if (hasSubscribers) {
       pushTask.scheduleRun();
     }
   }
@@ -157,12 +164,11 @@ public final class Gateway {
     }
     switch (message.getKindCase()) {
       case RENEW -> handleRenewal(session, message.getRenew());
-      case REPORTS -> handleReports(session, message.getReports().getReportsList());
-      case STANDBY -> {
-        demoteSession(session);
-        session.primaryServerId = message.getStandby().getPrimaryServerId();
-        offerTakeover(session);
-      }
+      case REPORTS -> handleReports(session, message.getReports());
+      case VOLUME_INVENTORY -> session.volumes.recordInventory(message.getVolumeInventory());
+      case STANDBY -> handleStandby(session, message.getStandby());
+      case LAUNCH_REQUEST -> handleLaunchRequest(session, message.getLaunchRequest());
+      case LEAVE -> session.standbyCount = 0;
       default -> {}
     }
   }
@@ -188,42 +194,54 @@ public final class Gateway {
       // No grant could be sent, and the renewal could register an incarnation that has ended.
       session.queuedRenewal = null;
       heldRenewals.dropRenewal(session);
-      if (session.primary && isIndexed(session) && view.serving()) {
-        reportDisconnection(session);
+      launchRequests.dropRequest(session);
+      if (index.containsSession(session) && view.serving()) {
+        disconnections.reportClose(session, latestState.getSequence());
       }
-      demoteSession(session);
+      index.removeSession(session);
+      session.closed = true;
     }
   }
 
-  private void reportDisconnection(Session session) {
-    session.disconnected = true;
-    session.disconnectedSequence = latestState.getSequence();
-    batches.queueRenewal(session, true);
+  private void handleStandby(Session session, Standby standby) {
+    index.setPrimary(session, false);
+    session.primaryServerId = standby.getPrimaryServerId();
+    session.assignments.recordStandby(standby);
+    if (session.assignments.isSubscribed()) {
+      pushAssignments();
+      indexSession(session);
+    } else {
+      // The worker may have left the history of these reports.
+      session.reports.clear();
+      index.removeSession(session);
+    }
+    offerTakeover(session);
   }
 
-  private void demoteSession(Session session) {
-    session.primary = false;
-    if (isIndexed(session)) {
-      primariesByWorkerId.remove(session.indexedWorkerId);
+  private void handleLaunchRequest(Session session, LaunchRequest request) {
+    pushAssignments();
+    if (hasServed) {
+      launchRequests.addRequest(session, request, state);
+    } else {
+      session.assignments.sendLaunches(state, null, request);
     }
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  private boolean isIndexed(Session session) {
-    return primariesByWorkerId.get(session.indexedWorkerId) == session;
-  }
-
-  private void indexSession(Session session, WorkerState worker) {
-    if (session.indexedWorkerId != worker.id() && isIndexed(session)) {
-      primariesByWorkerId.remove(session.indexedWorkerId);
+  /** Starts or continues the session's assignments. */
+  private void indexSession(Session session) {
+    WorkerState worker = session.findWorker(state);
+    // A restarted server's snapshot may hold a key that it has since revoked.
+    if (worker != null && hasServed) {
+      WorkerState checked = index.containsSession(session) ? worker : null;
+      index.addSession(session, worker.id());
+      session.assignments.sendIfUrgent(state, worker, checked);
     }
-    session.indexedWorkerId = worker.id();
-    primariesByWorkerId.put(worker.id(), session);
   }
 
   private void handleRenewal(Session session, Renew renew) {
     boolean promoted = !session.primary;
-    session.primary = true;
+    index.setPrimary(session, true);
+    session.standbyCount = renew.getStandbyCount();
     session.primaryServerId = 0;
     session.disconnected = false;
     session.heardNanos = host.readNanos();
@@ -233,20 +251,19 @@ public final class Gateway {
         renew.hasObservedSequence()
             ? Math.min(renew.getObservedSequence(), session.sentSequence)
             : session.sentSequence;
-    var renewal = new Renewal(session, renew.getRequestId(), observedSequence, state.getSequence());
-    session.assignments.recordRenewal(renew, promoted);
-    WorkerState worker = session.findWorker(state);
-    // A restarted server's snapshot may hold a key that it has since revoked.
-    if (worker != null && hasServed) {
-      WorkerState checked = isIndexed(session) ? worker : null;
-      indexSession(session, worker);
-      session.assignments.sendIfUrgent(state, worker, checked);
-    }
+    var renewal =
+        new Renewal(
+            session,
+            renew.getRequestId(),
+            observedSequence,
+            new Acceptance(state.getSequence(), session.heardNanos));
+    session.assignments.recordRenewal(renew);
+    indexSession(session);
     if (session.assignments.isWorkerInHistory(state)) {
       heldRenewals.dropRenewal(session);
       queueRenewal(renewal, promoted);
     } else {
-      heldRenewals.holdRenewal(renewal);
+      heldRenewals.holdRenewal(renewal, renew.getPosition());
     }
   }
 
@@ -258,8 +275,12 @@ public final class Gateway {
     }
   }
 
-  private void handleReports(Session session, List<TaskReport> reports) {
-    for (TaskReport report : reports) {
+  private void handleReports(Session session, TaskReports reports) {
+    session.reportRequestId = reports.getRequestId();
+    if (reports.hasPosition()) {
+      session.assignments.recordPosition(reports.getPosition());
+    }
+    for (TaskReport report : reports.getReportsList()) {
       TaskReport pending = session.reports.get(report.getTaskId());
       if (pending == null
           ? session.reports.size() < MAX_PENDING_REPORTS
@@ -267,18 +288,25 @@ public final class Gateway {
         session.reports.put(report.getTaskId(), report);
       }
     }
-    // Another history may have given the same ids to other tasks.
-    if (session.assignments.isWorkerInHistory(state)) {
-      batches.queueReports(session);
-    }
+    batches.queueReports(session);
   }
 
   /** A grant names the assignment version of a state in which its renewal has applied. */
   private void sendGrants(List<Renewal> renewals, long sequence, boolean expired) {
     pushAssignments();
+    long nowNanos = host.readNanos();
+    // A leader that finds recent renewals late, as with a fast clock, lets the leases run out.
+    // One that this server accepted while it was behind is late by its own outdated timestamp.
+    long recentNanos = Math.min(Timeouts.STALL_NANOS, nowNanos - servingSinceNanos);
+    if (expired
+        && view.serving()
+        && renewals.stream()
+            .allMatch(renewal -> nowNanos - renewal.acceptance().nanos() < recentNanos)) {
+      ignoredRenewals.recordIgnoredRenewal(nowNanos);
+    }
     for (Renewal renewal : renewals) {
       Session session = renewal.session();
-      if (!sessions.containsKey(session.connection)) {
+      if (session.closed) {
         continue;
       }
       WorkerState worker = session.findWorker(state);
@@ -289,7 +317,7 @@ public final class Gateway {
       } else if (worker == null) {
         sendRefusal(session.connection, describeRefusal(session));
       } else {
-        ignoredRenewals.recordIgnoredRenewal(host.readNanos());
+        ignoredRenewals.recordIgnoredRenewal(nowNanos);
         if (session.queuedRenewal == null) {
           session.queuedRenewal = renewal;
         }
@@ -314,20 +342,26 @@ public final class Gateway {
     Session session = renewal.session();
     ignoredRenewals.recordGrant();
     if (session.primary) {
-      indexSession(session, worker);
+      index.addSession(session, worker.id());
     }
     session.assignments.sendIfNewer(state, worker);
     session.assignments.recordGrant();
     session.sentSequence = Math.max(session.sentSequence, state.getSequence());
-    session.sendMessage(
-        GatewayMessage.newBuilder()
-            .setGrant(
-                Grant.newBuilder()
-                    .setRequestId(renewal.requestId())
-                    .setAssignmentVersion(worker.assignmentVersion())
-                    .setSequence(session.sentSequence)
-                    .setPosition(Histories.getPosition(state))
-                    .addAllFailedServerIds(view.failedServerIds())));
+    Grant.Builder grant =
+        Grant.newBuilder()
+            .setRequestId(renewal.requestId())
+            .setAssignmentVersion(worker.assignmentVersion())
+            .setSequence(session.sentSequence)
+            .setPosition(Histories.getPosition(state))
+            .addAllFailedServerIds(view.failedServerIds());
+    HistoryPosition contained =
+        session.assignments.findContainedPosition(state, grant.getPosition());
+    if (contained != null) {
+      grant
+          .setContainedPosition(contained)
+          .addAllIntermediatePositions(Histories.listIntermediatePositions(state, contained));
+    }
+    session.sendMessage(GatewayMessage.newBuilder().setGrant(grant));
   }
 
   private void sendStatus(Session session, boolean renewalExpired) {
@@ -337,7 +371,9 @@ public final class Gateway {
             .setStatus(
                 GatewayStatus.newBuilder()
                     .setServerId(serverId)
+                    .setProtocolLevel(PROTOCOL_LEVEL)
                     .setServing(view.serving())
+                    .setWorkerCount(latestState.getWorkers().size())
                     .addAllMembers(view.members())
                     .setSequence(session.sentSequence)
                     .setRenewalExpired(renewalExpired)));
@@ -353,6 +389,10 @@ public final class Gateway {
     long publishedNanos = latestStateNanos;
     ClusterState previous = state;
     state = latestState;
+    if (state != previous) {
+      batches.releaseReports(state);
+      launchRequests.answerRequests(state);
+    }
     if (state.getWorkers() == previous.getWorkers()) {
       return;
     }
@@ -362,7 +402,7 @@ public final class Gateway {
             previous.getWorkers(),
             workerId -> {
               closeIfRevoked(previous.findWorker(workerId), state.findWorker(workerId));
-              Session session = primariesByWorkerId.get(workerId);
+              Session session = index.findSession(workerId);
               WorkerState worker = session == null ? null : session.findWorker(state);
               if (session != null && worker != null) {
                 session.assignments.sendIfUrgent(state, worker, previous.findWorker(workerId));
@@ -384,6 +424,7 @@ public final class Gateway {
     View previous = view;
     view = newView;
     hasServed |= view.serving();
+    servingSinceNanos = previous.serving() ? servingSinceNanos : host.readNanos();
     boolean statusChanged =
         view.serving() != previous.serving() || !view.members().equals(previous.members());
     for (Session session : sessions.values()) {
@@ -410,7 +451,8 @@ public final class Gateway {
     long nowNanos = host.readNanos();
     heldRenewals.checkRenewals(state, renewal -> queueRenewal(renewal, true));
     batches.handleTimers(nowNanos);
-    primaryWorkerCount = primariesByWorkerId.size();
+    primaryWorkerCount = index.getPrimaryCount();
+    hasSubscribers = !index.isEmpty();
     ignoredRenewals.handleTimers(nowNanos);
     long elapsedNanos = nowNanos - scannedNanos;
     if (elapsedNanos < SCAN_INTERVAL_NANOS) {
@@ -419,13 +461,25 @@ public final class Gateway {
     scannedNanos = nowNanos;
     // Workers were not silent while this server was paused or out of service.
     boolean trustworthy = view.serving() && elapsedNanos < 2 * SCAN_INTERVAL_NANOS;
-    for (Session session : List.copyOf(primariesByWorkerId.values())) {
-      if (!trustworthy) {
+    disconnections.reportClosedPrimaries(nowNanos);
+    for (Session session : sessions.values()) {
+      if (!index.containsSession(session)) {
+        indexIfVacant(session);
+      } else if (!trustworthy) {
         session.heardNanos = nowNanos;
-      } else if (nowNanos - session.heardNanos > SILENCE_NANOS) {
-        reportDisconnection(session);
-        session.heardNanos = nowNanos;
+      } else if (session.primary) {
+        disconnections.reportIfSilent(session, latestState.getSequence(), nowNanos);
       }
+    }
+  }
+
+  /** A standby may have subscribed before this server knew its worker, and does not repeat that. */
+  private void indexIfVacant(Session session) {
+    WorkerState worker =
+        !session.primary && session.assignments.isSubscribed() ? session.findWorker(state) : null;
+    Session indexed = worker == null ? null : index.findSession(worker.id());
+    if (worker != null && (indexed == null || indexed.findWorker(state) == null)) {
+      indexSession(session);
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.tiller.server.gateway;
 
 import dev.tiller.core.model.Incident;
 import dev.tiller.core.model.WorkerBatch;
+import dev.tiller.server.admission.Acceptance;
 
 /** What a gateway needs from its server. */
 public interface GatewayHost {
@@ -20,9 +21,9 @@ public interface GatewayHost {
   /**
    * Forwards {@code batch} until it has applied.
    *
-   * @param receivedSequence the gateway's sequence when it received the oldest renewal
+   * @param acceptance when the gateway received the oldest renewal
    */
-  void submitBatch(WorkerBatch batch, long receivedSequence, BatchListener listener);
+  void submitBatch(WorkerBatch batch, Acceptance acceptance, BatchListener listener);
 
   void reportIncident(Incident.Kind kind, String subject, String detail);
 

@@ -1,11 +1,13 @@
 package dev.tiller.server.gateway;
 
+import dev.tiller.core.model.HistoryPosition;
 import dev.tiller.core.model.Incident;
 import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.Histories;
 import dev.tiller.protocol.wire.GatewayMessage;
 import dev.tiller.protocol.wire.Refusal;
+import dev.tiller.server.admission.Acceptance;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -22,7 +24,8 @@ final class HeldRenewals {
 
   private static final long INCIDENT_INTERVAL_NANOS = 60_000_000_000L;
 
-  private record Hold(Renewal renewal, long sinceNanos) {}
+  /** {@code position} is the renewal's own; later ones may follow the barrier. */
+  private record Hold(Renewal renewal, HistoryPosition position, long sinceNanos) {}
 
   /** The entry {@code sequence} was proposed after {@code startNanos}. */
   private record Barrier(long startNanos, long sequence) {}
@@ -38,8 +41,8 @@ final class HeldRenewals {
     this.nextIncidentNanos = host.readNanos();
   }
 
-  void holdRenewal(Renewal renewal) {
-    holds.put(renewal.session(), new Hold(renewal, host.readNanos()));
+  void holdRenewal(Renewal renewal, HistoryPosition position) {
+    holds.put(renewal.session(), new Hold(renewal, position, host.readNanos()));
   }
 
   void dropRenewal(Session session) {
@@ -51,10 +54,9 @@ final class HeldRenewals {
   /** Passes on the renewals that {@code state} has caught up with, and refuses those of a fork. */
   void checkRenewals(ClusterState state, Consumer<Renewal> release) {
     Barrier barrier = passedBarrier;
-    for (var iterator = holds.entrySet().iterator(); iterator.hasNext(); ) {
-      var entry = iterator.next();
-      Hold hold = entry.getValue();
-      if (entry.getKey().assignments.isWorkerInHistory(state)) {
+    for (var iterator = holds.values().iterator(); iterator.hasNext(); ) {
+      Hold hold = iterator.next();
+      if (Histories.containsPosition(state, hold.position())) {
         iterator.remove();
         release.accept(hold.renewal());
       } else if (barrier != null
@@ -73,7 +75,7 @@ final class HeldRenewals {
     long startNanos = host.readNanos();
     host.submitBatch(
         WorkerBatch.getDefaultInstance(),
-        state.getSequence(),
+        new Acceptance(state.getSequence(), startNanos),
         (sequence, _) -> {
           passedBarrier = sequence == 0 ? null : new Barrier(startNanos, sequence);
           barrierPending = false;
@@ -83,7 +85,8 @@ final class HeldRenewals {
   private void refuseWorker(Session session, ClusterState state) {
     String reason =
         "the worker has followed another history than this server's; one of the two was rolled"
-            + " back, or cut by `cluster recover`";
+            + " back, or cut by `cluster recover`. If this server's is the right one, restart the"
+            + " worker once with --reset-history";
     session.reports.clear();
     session.sendMessage(
         GatewayMessage.newBuilder()

@@ -36,6 +36,7 @@ final class Launches {
     if (spec.getTask().getLeaseMs() != task.getLeaseMs()) {
       return null;
     }
+    long volumeId = Volumes.hasSlotVolume(spec) ? slot.getVolume().getId() : 0;
     return TaskLaunch.newBuilder()
         .setTaskId(task.getId())
         .setJobName(jobName)
@@ -43,7 +44,11 @@ final class Launches {
         .setJobVersion(task.getJobVersion())
         .setJobType(spec.getType())
         .setTemplate(spec.getTask())
-        .setVolumeId(Volumes.hasSlotVolume(spec) ? slot.getVolume().getId() : 0)
+        .setVolumeId(volumeId)
+        // Below feature level 3 no creation is recorded, and only the first task may create it.
+        .setVolumeCreated(
+            volumeId != 0 && volumeId != task.getId() && !slot.getVolume().getCreationPending())
+        .setNamespaceCreationId(state.getNamespaces().getCreationId(jobName))
         .addAllPorts(task.getPortsList())
         .setMinHealthyMs(spec.getUpdate().getMinHealthyMs())
         .build();

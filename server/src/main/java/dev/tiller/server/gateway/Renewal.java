@@ -1,9 +1,11 @@
 package dev.tiller.server.gateway;
 
+import dev.tiller.server.admission.Acceptance;
+
 /**
  * One request for a lease.
  *
  * @param observedSequence the worker sent it after this sequence had applied
- * @param receivedSequence the gateway's sequence when it arrived
+ * @param acceptance when it arrived
  */
-record Renewal(Session session, long requestId, long observedSequence, long receivedSequence) {}
+record Renewal(Session session, long requestId, long observedSequence, Acceptance acceptance) {}

@@ -17,6 +17,7 @@ final class Session {
   final WorkerConnection connection;
   final Registration registration;
   final AssignmentSender assignments;
+  final VolumeSync volumes;
 
   /** The latest report of each task that is not in a batch yet. */
   final Long2ObjectMap<TaskReport> reports = new Long2ObjectLinkedOpenHashMap<>(0);
@@ -26,11 +27,23 @@ final class Session {
 
   long lastRequestId;
 
+  /** Of the latest TaskReports, which is answered once all {@link #reports} have applied. */
+  long reportRequestId;
+
+  /** The worker's other connections, as of its last renewal. */
+  int standbyCount;
+
+  /** The close of this connection, which is not the worker's only one, is not in a batch yet. */
+  boolean lost;
+
   /** The latest sequence that the worker was told. */
   long sentSequence;
 
   boolean disconnected;
   long disconnectedSequence;
+  boolean closed;
+
+  /** Changed only by {@link SessionIndex}. */
   boolean primary;
 
   /** For a standby connection, the server of the primary one; otherwise 0. */
@@ -47,6 +60,9 @@ final class Session {
   Session(WorkerConnection connection, Registration registration) {
     this.connection = connection;
     this.registration = registration;
+    this.volumes =
+        new VolumeSync(
+            connection.getWorkerName(), registration.getIncarnation(), connection::sendToWorker);
     this.assignments = new AssignmentSender(connection, registration.getProtocolLevel() >= 1);
   }
 

@@ -18,8 +18,8 @@ import dev.tiller.server.http.endpoints.TokenEndpoints;
 import dev.tiller.server.http.endpoints.VolumeEndpoints;
 import dev.tiller.server.http.endpoints.WorkerEndpoints;
 import dev.tiller.server.http.routing.OpenApiDocument;
-import dev.tiller.server.http.routing.RequestExecutors;
 import dev.tiller.server.http.routing.RequestLimits;
+import dev.tiller.server.http.routing.RequestResources;
 import dev.tiller.server.http.routing.Route;
 import dev.tiller.server.http.routing.Router;
 import dev.tiller.server.network.TaskLogSource;
@@ -35,6 +35,7 @@ import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.Http2Settings;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.net.JdkSSLEngineOptions;
 import io.vertx.core.net.KeyCertOptions;
 import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.core.net.ServerSSLOptions;
@@ -73,7 +74,7 @@ public final class HttpApiServer implements AutoCloseable {
           new VertxOptions()
               .setEventLoopPoolSize(THREAD_COUNT)
               .setWorkerPoolSize(1)
-              .setInternalBlockingPoolSize(1)
+              .setInternalBlockingPoolSize(THREAD_COUNT)
               .setUseDaemonThread(true)
               .setPreferNativeTransport(true)
               // The checker reports each pause of the whole process as a blocked event loop.
@@ -82,7 +83,7 @@ public final class HttpApiServer implements AutoCloseable {
                   new FileSystemOptions()
                       .setClassPathResolvingEnabled(false)
                       .setFileCachingEnabled(false)));
-  private final RequestExecutors executors = new RequestExecutors(THREAD_COUNT);
+  private final RequestResources resources;
   private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
   private final EventEndpoints events;
   private final Router router;
@@ -127,6 +128,9 @@ public final class HttpApiServer implements AutoCloseable {
       Supplier<String> metrics,
       TaskLogSource logs,
       SecretsKeyFile keyFile) {
+    resources =
+        new RequestResources(node.getShares(), limits, THREAD_COUNT, node::getReplicaDelayNanos);
+    vertx.setPeriodic(RequestResources.EXPIRY_INTERVAL_MILLIS, _ -> resources.expireWaiters());
     events = new EventEndpoints(node);
     var sampler = new ActivitySampler(node);
     samplerTimerId =
@@ -143,7 +147,7 @@ public final class HttpApiServer implements AutoCloseable {
     routes.addAll(JobReadEndpoints.createRoutes());
     var tasks = new TaskEndpoints(node, logs);
     routes.addAll(tasks.createRoutes());
-    routes.addAll(new ExecEndpoints(tasks, logs).createRoutes());
+    routes.addAll(new ExecEndpoints(tasks).createRoutes());
     routes.addAll(DiscoveryEndpoints.createRoutes());
     routes.addAll(VolumeEndpoints.createRoutes());
     routes.addAll(WorkerEndpoints.createRoutes());
@@ -156,7 +160,7 @@ public final class HttpApiServer implements AutoCloseable {
     routes.addAll(
         MonitoringEndpoints.createRoutes(
             node, metrics, () -> OpenApiDocument.renderDocument(routes)));
-    router = new Router(routes, new UiFiles()::findFile, node, limits, executors);
+    router = new Router(routes, new UiFiles()::findFile, node, limits, resources);
   }
 
   /** Presents a renewed certificate in later handshakes. */
@@ -185,7 +189,7 @@ public final class HttpApiServer implements AutoCloseable {
     } catch (IOException failure) {
       logger.warn("the HTTP server did not stop cleanly", failure);
     }
-    executors.close();
+    resources.close();
   }
 
   private void openListeners(InetSocketAddress address, @Nullable Credentials credentials)
@@ -203,6 +207,8 @@ public final class HttpApiServer implements AutoCloseable {
                         HttpServerOptions.DEFAULT_INITIAL_SETTINGS_INITIAL_WINDOW_SIZE));
     if (credentials != null) {
       options.setSsl(true).setUseAlpn(true).setKeyCertOptions(createKeyOptions(credentials));
+      // A handshake takes as long as a hundred requests, and belongs to no flow yet.
+      options.setSslEngineOptions(new JdkSSLEngineOptions().setUseWorkerThread(true));
     }
     // Each instance has an event loop, and Vert.x deals the port's connections among them.
     Supplier<Deployable> listener =
@@ -210,6 +216,7 @@ public final class HttpApiServer implements AutoCloseable {
             _ ->
                 vertx
                     .createHttpServer(options)
+                    .connectionHandler(router::addConnection)
                     .requestHandler(router)
                     .exceptionHandler(
                         failure -> logger.debug("HTTP connection failed: {}", failure.toString()))

@@ -1,9 +1,10 @@
 package dev.tiller.server.inputs;
 
+import dev.tiller.core.model.HistoryPosition;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.Histories;
 import dev.tiller.protocol.wire.InputRequest;
 import dev.tiller.server.concurrent.CoalescedTask;
-import dev.tiller.server.gateway.WorkerConnection;
 import dev.tiller.server.replica.ServerNode;
 import dev.tiller.server.secrets.SecretsKeyFile;
 import java.util.ArrayList;
@@ -25,34 +26,50 @@ public final class InputService {
   /** More than the tasks of any worker. */
   private static final int MAX_PENDING_TASK_COUNT = 1 << 17;
 
+  /** {@code position} is the worker's, as of its latest request. */
+  private record Request(Set<Long> taskIds, HistoryPosition position) {}
+
   private final Executor executor;
   private final ServerNode node;
   private final StaleTasks staleTasks;
   private final InputSubscriptions subscriptions;
   private final CoalescedTask requestTask;
   private final CoalescedTask timerTask;
+  private final CoalescedTask sendTask;
 
-  /** A request stays here until this server's state has reached its task. */
-  private final Map<WorkerConnection, Set<Long>> pendingTaskIds = new ConcurrentHashMap<>();
+  /** A request stays here until this server's state has reached its position and its task. */
+  private final Map<InputConnection, Request> pendingRequests = new ConcurrentHashMap<>();
+
+  private final Set<InputConnection> deltaConnections = ConcurrentHashMap.newKeySet();
 
   public InputService(Executor executor, ServerNode node, SecretsKeyFile keyFile) {
     this.executor = executor;
     this.node = node;
     this.staleTasks = new StaleTasks(node);
-    this.subscriptions = new InputSubscriptions(keyFile, System.nanoTime());
+    this.sendTask = new CoalescedTask(executor, this::sendInputs);
+    this.subscriptions =
+        new InputSubscriptions(
+            this::executeAndSend,
+            node.getShares(),
+            deltaConnections::contains,
+            keyFile,
+            node.getShares().clock().getAsLong());
     this.requestTask = new CoalescedTask(executor, this::answerRequests);
-    this.timerTask = new CoalescedTask(executor, this::sendChanges);
+    this.timerTask = new CoalescedTask(executor, this::queueChanges);
   }
 
-  public void onRequest(WorkerConnection connection, InputRequest request) {
-    pendingTaskIds.compute(
+  public void onRequest(InputConnection connection, InputRequest request) {
+    if (request.getAcceptsDeltas()) {
+      deltaConnections.add(connection);
+    }
+    pendingRequests.compute(
         connection,
         (_, pending) -> {
-          Set<Long> taskIds = pending == null ? new HashSet<>() : pending;
+          Set<Long> taskIds = pending == null ? new HashSet<>() : pending.taskIds();
           if (taskIds.size() < MAX_PENDING_TASK_COUNT) {
             taskIds.addAll(request.getTaskIdsList());
           }
-          return taskIds;
+          return new Request(taskIds, request.getPosition());
         });
     request
         .getStaleTaskIdsList()
@@ -60,32 +77,59 @@ public final class InputService {
     requestTask.scheduleRun();
   }
 
-  public void onClosed(WorkerConnection connection) {
-    pendingTaskIds.remove(connection);
-    executor.execute(() -> subscriptions.removeConnection(connection));
+  public void onClosed(InputConnection connection) {
+    pendingRequests.remove(connection);
+    deltaConnections.remove(connection);
+    executeAndSend(() -> subscriptions.removeConnection(connection));
+  }
+
+  /** A worker may ask for a task of which a faster gateway has told it. */
+  public void onStateChanged() {
+    if (!pendingRequests.isEmpty()) {
+      requestTask.scheduleRun();
+    }
   }
 
   public void handleTimer() {
     timerTask.scheduleRun();
   }
 
-  private void sendChanges() {
+  private void queueChanges() {
     answerRequests();
-    staleTasks.restartJobs(System.nanoTime());
-    subscriptions.sendChanges(node.getLocalState(), System.nanoTime());
+    long nowNanos = node.getShares().clock().getAsLong();
+    staleTasks.restartJobs(nowNanos);
+    subscriptions.queueChanges(node.getLocalState(), nowNanos);
+    sendTask.scheduleRun();
+  }
+
+  private void executeAndSend(Runnable task) {
+    executor.execute(() -> {
+      task.run();
+      sendTask.scheduleRun();
+    });
+  }
+
+  /** Takes one step, and lets new requests in before the next. */
+  private void sendInputs() {
+    if (subscriptions.sendInputs()) {
+      sendTask.scheduleRun();
+    }
   }
 
   private void answerRequests() {
     ClusterState state = node.getLocalState();
-    for (WorkerConnection connection : pendingTaskIds.keySet()) {
+    for (InputConnection connection : pendingRequests.keySet()) {
       List<Long> reachedIds = new ArrayList<>();
-      pendingTaskIds.computeIfPresent(
+      pendingRequests.computeIfPresent(
           connection,
-          (_, taskIds) -> {
-            taskIds.removeIf(id -> id <= state.getLastTaskId() && reachedIds.add(id));
-            return taskIds.isEmpty() ? null : taskIds;
+          (_, request) -> {
+            if (Histories.containsPosition(state, request.position())) {
+              request.taskIds().removeIf(id -> id <= state.getLastTaskId() && reachedIds.add(id));
+            }
+            return request.taskIds().isEmpty() ? null : request;
           });
-      subscriptions.addTasks(state, connection, reachedIds, System.nanoTime());
+      subscriptions.addTasks(state, connection, reachedIds);
+      sendTask.scheduleRun();
     }
   }
 }

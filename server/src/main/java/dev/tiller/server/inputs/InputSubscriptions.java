@@ -1,134 +1,371 @@
 package dev.tiller.server.inputs;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.hash.HashCode;
 import dev.tiller.core.model.JobVersion;
+import dev.tiller.core.model.Namespaces;
+import dev.tiller.core.model.Secret;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.SecretStore;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.protocol.wire.GatewayMessage;
-import dev.tiller.server.gateway.WorkerConnection;
+import dev.tiller.protocol.wire.TaskInputs;
+import dev.tiller.server.admission.ShareContext;
+import dev.tiller.server.inputs.InputRenderer.Rendering;
 import dev.tiller.server.secrets.SecretsKeyFile;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Which connection has asked for the inputs of which tasks. Inputs go only to the worker on which
- * the state has a live task that names them. Confined to one thread.
+ * the state has a live task that names them. A subscription keeps only a digest: the inputs are
+ * rendered when its turn to send comes. Confined to the thread of its executor.
  */
 final class InputSubscriptions {
+  static final int MAX_CACHED_BYTES = 32 << 20;
+  static final int MAX_UNWRITTEN_LARGE_BYTES = 32 << 20;
+  private static final int MAX_UNWRITTEN_SMALL_BYTES = 8 << 20;
+
+  /** The objects of a rendering or a message, and of each of its files and variables. */
+  private static final int OVERHEAD_BYTES = 512;
+
+  private static final int SMALL_SENDS_PER_STEP = 64;
+
+  /** The updates of one job are spaced so that at most 33 MB/s are sent for it. */
+  private static final long UPDATE_NANOS_PER_SENT_BYTE = 30;
+
+  /** A worker rewrites the whole file, also for a small delta. */
+  private static final long UPDATE_NANOS_PER_FILE_BYTE = 5;
+
+  private static final long UPDATE_BURST_NANOS = InputService.INTERVAL_MILLIS * 1_000_000L;
+
+  private static final long KEY_RETRY_NANOS = 1_000_000_000;
   private static final long SWEEP_INTERVAL_NANOS = 5_000_000_000L;
 
   private record Revision(String jobName, long revision) {}
 
-  private record Group(RevisionInputs inputs, Map<WorkerConnection, Set<Long>> taskIds) {}
+  /** The subscriptions to one revision. */
+  private static final class Group {
+    final Revision revision;
+    final String namespace;
+    final Map<InputConnection, Subscription> subscriptions = new HashMap<>(2);
+    // Of the latest rendering.
+    int[] sourceHashes = {};
+    int byteCount;
+    boolean awaitsKey;
+    // Those whose inputs may have changed, the longest waiting first.
+    final SequencedSet<Subscription> outdated = new LinkedHashSet<>(0);
+    boolean invalidated;
+    long nextUpdateNanos;
 
-  private final SecretsKeyFile keyFile;
-  private final ServiceCache services = new ServiceCache();
-  private final Map<Revision, Group> groups = new HashMap<>();
-  private final Set<WorkerConnection> closedConnections = new HashSet<>();
-  private long sweptNanos;
-
-  InputSubscriptions(SecretsKeyFile keyFile, long nowNanos) {
-    this.keyFile = keyFile;
-    this.sweptNanos = nowNanos;
+    Group(Revision revision, long nowNanos) {
+      this.revision = revision;
+      this.namespace = Namespaces.getNamespace(revision.jobName());
+      this.nextUpdateNanos = nowNanos;
+    }
   }
 
-  /** Subscribes to those of {@code taskIds} that are the worker's, and sends their inputs. */
-  void addTasks(
-      ClusterState state, WorkerConnection connection, List<Long> taskIds, long nowNanos) {
-    Map<Revision, Group> addedGroups = new LinkedHashMap<>();
+  private static final class Subscription {
+    final Group group;
+    final InputConnection connection;
+    final LongSet taskIds = new LongLinkedOpenHashSet(1);
+    // Null while one of the tasks has not been sent any inputs.
+    @Nullable HashCode sentDigest;
+
+    Subscription(Group group, InputConnection connection) {
+      this.group = group;
+      this.connection = connection;
+    }
+  }
+
+  private final ServiceCache services = new ServiceCache();
+  private final DeltaEncoder deltaEncoder = new DeltaEncoder();
+  private final Predicate<InputConnection> acceptsDeltas;
+  private final SecretCache secrets;
+  private final InputRenderer renderer;
+  private final SendQueue<Subscription> smallQueue;
+  private final SendQueue<Subscription> largeQueue;
+  private final Map<Revision, Group> groups = new HashMap<>();
+  private final Cache<Group, Rendering> renderings =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(MAX_CACHED_BYTES)
+          .<Group, Rendering>weigher((_, rendering) -> weighRendering(rendering))
+          .build();
+  private final Set<InputConnection> closedConnections = new HashSet<>();
+  private ClusterState state = ClusterState.EMPTY;
+  private long nowNanos;
+  private long sweptNanos;
+  private long keyRetriedNanos;
+
+  /** After each task that it gives to {@code executor}, {@link #sendInputs} may have work. */
+  InputSubscriptions(
+      Executor executor,
+      ShareContext shares,
+      Predicate<InputConnection> acceptsDeltas,
+      SecretsKeyFile keyFile,
+      long nowNanos) {
+    this.acceptsDeltas = acceptsDeltas;
+    this.secrets = new SecretCache(keyFile);
+    this.renderer = new InputRenderer(secrets, services);
+    this.smallQueue = new SendQueue<>(executor, shares, MAX_UNWRITTEN_SMALL_BYTES, nowNanos);
+    this.largeQueue = new SendQueue<>(executor, shares, MAX_UNWRITTEN_LARGE_BYTES, nowNanos);
+    this.nowNanos = nowNanos;
+    this.sweptNanos = nowNanos;
+    this.keyRetriedNanos = nowNanos;
+  }
+
+  /** Subscribes to those of {@code taskIds} that are the worker's, and queues their inputs. */
+  void addTasks(ClusterState newState, InputConnection connection, List<Long> taskIds) {
+    advanceState(newState);
     for (long taskId : taskIds) {
-      AssignedSlot assigned = findSlot(state, connection, taskId);
+      AssignedSlot assigned = findSlot(connection, taskId);
       Task task = assigned == null ? null : Slots.findTask(assigned.slot(), taskId);
-      JobState job = assigned == null ? null : state.findJob(assigned.jobName());
-      JobVersion version =
-          task == null || job == null ? null : job.findRevision(task.getRevision());
-      if (job == null || version == null) {
+      if (assigned == null || task == null) {
         continue;
       }
-      var revision = new Revision(job.name(), version.getRevision());
       Group group =
           groups.computeIfAbsent(
-              revision,
-              _ ->
-                  new Group(
-                      new RevisionInputs(
-                          job.name(), state.unpackSpec(version.getSpec()).getTask(), keyFile),
-                      new HashMap<>()));
-      group.taskIds().computeIfAbsent(connection, _ -> new LinkedHashSet<>()).add(taskId);
-      addedGroups.put(revision, group);
+              new Revision(assigned.jobName(), task.getRevision()),
+              revision -> new Group(revision, nowNanos));
+      Subscription subscription =
+          group.subscriptions.computeIfAbsent(connection, _ -> new Subscription(group, connection));
+      subscription.taskIds.add(taskId);
+      subscription.sentDigest = null;
+      queueSubscription(subscription);
     }
-    for (Group group : addedGroups.values()) {
-      if (!sendIfChanged(state, group, nowNanos)) {
-        sendInputs(state, group, connection);
+  }
+
+  void removeConnection(InputConnection connection) {
+    closedConnections.add(connection);
+    smallQueue.removeConnection(connection);
+    largeQueue.removeConnection(connection);
+  }
+
+  /** Queues the subscriptions whose inputs may have changed. */
+  void queueChanges(ClusterState newState, long newNowNanos) {
+    nowNanos = newNowNanos;
+    advanceState(newState);
+    smallQueue.handleTimer(nowNanos);
+    largeQueue.handleTimer(nowNanos);
+    if (nowNanos - sweptNanos >= SWEEP_INTERVAL_NANOS) {
+      sweptNanos = nowNanos;
+      dropEndedTasks();
+    }
+    IntSet changedHashes = new IntOpenHashSet();
+    services
+        .pollChangedNames(state, !groups.isEmpty(), nowNanos)
+        .forEach(name -> changedHashes.addAll(Sources.getJobHashes(name)));
+    invalidateGroups(changedHashes);
+    boolean retriesKey = nowNanos - keyRetriedNanos >= KEY_RETRY_NANOS;
+    keyRetriedNanos = retriesKey ? nowNanos : keyRetriedNanos;
+    for (Group group : groups.values()) {
+      if (retriesKey && group.awaitsKey) {
+        invalidateGroup(group);
+      }
+      queueUpdates(group);
+    }
+  }
+
+  /** Queues a few at each timer, because a burst to all workers would delay their assignments. */
+  private void queueUpdates(Group group) {
+    if (group.invalidated) {
+      group.invalidated = false;
+      group.outdated.addAll(group.subscriptions.values());
+    }
+    if (nowNanos - group.nextUpdateNanos > UPDATE_BURST_NANOS) {
+      group.nextUpdateNanos = nowNanos - UPDATE_BURST_NANOS;
+    }
+    while (!group.outdated.isEmpty() && nowNanos - group.nextUpdateNanos >= 0) {
+      group.nextUpdateNanos +=
+          group.byteCount * UPDATE_NANOS_PER_FILE_BYTE
+              + OVERHEAD_BYTES * UPDATE_NANOS_PER_SENT_BYTE;
+      queueSubscription(group.outdated.removeFirst());
+    }
+  }
+
+  /** Does a bounded amount of work, and returns whether more may be ready. */
+  boolean sendInputs() {
+    int smallCount = 0;
+    while (smallCount < SMALL_SENDS_PER_STEP && sendNextItem(true)) {
+      smallCount++;
+    }
+    return sendNextItem(false) || smallCount == SMALL_SENDS_PER_STEP;
+  }
+
+  private boolean sendNextItem(boolean small) {
+    SendQueue<Subscription> queue = small ? smallQueue : largeQueue;
+    Subscription subscription = queue.pollItem();
+    if (subscription == null) {
+      return false;
+    }
+    Group group = subscription.group;
+    dropEndedTasks(subscription);
+    JobState job = state.findJob(group.revision.jobName());
+    JobVersion version = job == null ? null : job.findRevision(group.revision.revision());
+    if (subscription.taskIds.isEmpty() || version == null) {
+      return true;
+    }
+    Rendering rendering = getRendering(group, version, small);
+    if (rendering == null || (small && group.byteCount > InputRenderer.SMALL_BYTES)) {
+      queueSubscription(largeQueue, subscription);
+    } else if (!rendering.digest().equals(subscription.sentDigest)) {
+      TaskInputs.Builder inputs =
+          group.byteCount > InputRenderer.SMALL_BYTES && acceptsDeltas.test(subscription.connection)
+              ? deltaEncoder.encodeInputs(rendering, subscription.sentDigest)
+              : rendering.inputs().toBuilder();
+      GatewayMessage message =
+          GatewayMessage.newBuilder()
+              .setTaskInputs(
+                  inputs.addAllTaskIds(subscription.taskIds).setSequence(state.getSequence()))
+              .build();
+      if (subscription.sentDigest != null) {
+        group.nextUpdateNanos += message.getSerializedSize() * UPDATE_NANOS_PER_SENT_BYTE;
+      }
+      subscription.sentDigest = rendering.digest();
+      queue.sendMessage(subscription.connection, group.namespace, message);
+    }
+    return true;
+  }
+
+  private @Nullable Rendering getRendering(Group group, JobVersion version, boolean small) {
+    Rendering rendering = renderings.getIfPresent(group);
+    if (rendering == null) {
+      rendering =
+          renderer.renderInputs(
+              state,
+              group.namespace,
+              state.unpackTemplate(version.getSpec().getTask()),
+              small,
+              nowNanos);
+      if (rendering != null) {
+        renderings.put(group, rendering);
+        group.sourceHashes = rendering.sources().getHashes();
+        group.byteCount = rendering.inputs().getSerializedSize();
+        group.awaitsKey = rendering.awaitsKey();
+      }
+      (small ? smallQueue : largeQueue)
+          .chargeBytes(
+              group.namespace, rendering == null ? InputRenderer.SMALL_BYTES : group.byteCount);
+    }
+    return rendering;
+  }
+
+  private void queueSubscription(Subscription subscription) {
+    boolean large = subscription.group.byteCount > InputRenderer.SMALL_BYTES;
+    queueSubscription(large ? largeQueue : smallQueue, subscription);
+  }
+
+  private void queueSubscription(SendQueue<Subscription> queue, Subscription subscription) {
+    if (!closedConnections.contains(subscription.connection)) {
+      queue.addItem(
+          subscription.connection,
+          subscription.group.namespace,
+          subscription,
+          subscription.sentDigest == null);
+    }
+  }
+
+  /** Notices changed secrets at once, so that no task starts with a value older than itself. */
+  @SuppressWarnings("ReferenceEquality")
+  private void advanceState(ClusterState newState) {
+    SecretStore oldSecrets = state.getSecrets();
+    state = newState;
+    if (oldSecrets != state.getSecrets()) {
+      IntSet changedHashes = new IntOpenHashSet();
+      addUnmatchedSecrets(oldSecrets, state.getSecrets(), changedHashes);
+      addUnmatchedSecrets(state.getSecrets(), oldSecrets, changedHashes);
+      invalidateGroups(changedHashes);
+      secrets.clearValues();
+    }
+  }
+
+  private static void addUnmatchedSecrets(SecretStore store, SecretStore other, IntSet hashes) {
+    for (Secret secret : store) {
+      if (!Objects.equals(secret, other.findSecret(secret.getName()))) {
+        hashes.addAll(Sources.getSecretHashes(secret.getName()));
       }
     }
   }
 
-  void removeConnection(WorkerConnection connection) {
-    closedConnections.add(connection);
-  }
-
-  void sendChanges(ClusterState state, long nowNanos) {
-    if (nowNanos - sweptNanos >= SWEEP_INTERVAL_NANOS) {
-      sweptNanos = nowNanos;
-      dropEndedTasks(state);
-      services.dropUnusedEntries(nowNanos);
+  private void invalidateGroups(IntSet changedHashes) {
+    if (!changedHashes.isEmpty()) {
+      for (Group group : groups.values()) {
+        if (Arrays.stream(group.sourceHashes).anyMatch(changedHashes::contains)) {
+          invalidateGroup(group);
+        }
+      }
     }
-    groups.values().forEach(group -> sendIfChanged(state, group, nowNanos));
   }
 
-  private void dropEndedTasks(ClusterState state) {
+  private void invalidateGroup(Group group) {
+    renderings.invalidate(group);
+    group.invalidated = true;
+  }
+
+  private void dropEndedTasks() {
+    IntSet usedHashes = new IntOpenHashSet();
     for (Group group : groups.values()) {
-      group
-          .taskIds()
-          .forEach(
-              (connection, ids) -> ids.removeIf(id -> findSlot(state, connection, id) == null));
-      group
-          .taskIds()
-          .entrySet()
-          .removeIf(
-              entry -> entry.getValue().isEmpty() || closedConnections.contains(entry.getKey()));
+      group.subscriptions.values().forEach(this::dropEndedTasks);
+      group.subscriptions.values().removeIf(subscription -> subscription.taskIds.isEmpty());
+      if (group.subscriptions.isEmpty()) {
+        renderings.invalidate(group);
+      } else {
+        Arrays.stream(group.sourceHashes).forEach(usedHashes::add);
+      }
     }
-    groups.values().removeIf(group -> group.taskIds().isEmpty());
+    groups.values().removeIf(group -> group.subscriptions.isEmpty());
     closedConnections.clear();
+    services.dropUnusedEntries(
+        name -> Sources.getJobHashes(name).intStream().anyMatch(usedHashes::contains), nowNanos);
   }
 
-  private boolean sendIfChanged(ClusterState state, Group group, long nowNanos) {
-    boolean changed = group.inputs().refreshInputs(state, services, nowNanos);
-    if (changed) {
-      group.taskIds().keySet().forEach(connection -> sendInputs(state, group, connection));
-    }
-    return changed;
+  private void dropEndedTasks(Subscription subscription) {
+    boolean closed = closedConnections.contains(subscription.connection);
+    subscription.taskIds.removeIf(id -> closed || !needsInputs(subscription.connection, id));
   }
 
-  private static void sendInputs(ClusterState state, Group group, WorkerConnection connection) {
-    List<Long> liveIds =
-        group.taskIds().getOrDefault(connection, Set.of()).stream()
-            .filter(id -> findSlot(state, connection, id) != null)
-            .toList();
-    if (!liveIds.isEmpty()) {
-      connection.sendToWorker(
-          GatewayMessage.newBuilder()
-              .setTaskInputs(
-                  group.inputs().getInputs().toBuilder()
-                      .addAllTaskIds(liveIds)
-                      .setSequence(state.getSequence()))
-              .build());
-    }
+  private boolean needsInputs(InputConnection connection, long taskId) {
+    AssignedSlot assigned = findSlot(connection, taskId);
+    Task task = assigned == null ? null : Slots.findTask(assigned.slot(), taskId);
+    return task != null && !(connection.isStandby() && Slots.isStarted(task));
   }
 
-  private static @Nullable AssignedSlot findSlot(
-      ClusterState state, WorkerConnection connection, long taskId) {
+  private @Nullable AssignedSlot findSlot(InputConnection connection, long taskId) {
     WorkerState worker = state.findWorker(connection.getWorkerName());
-    return worker == null || worker.worker().getKeyRevoked() ? null : worker.findSlotOfTask(taskId);
+    AssignedSlot assigned =
+        worker == null || !connection.isAuthorizedIn(state) ? null : worker.findSlotOfTask(taskId);
+    // A task of a deleted namespace may still be stopping, and must not get its successor's
+    // secrets.
+    return assigned == null || state.getNamespaces().isFormerTask(assigned.jobName(), taskId)
+        ? null
+        : assigned;
+  }
+
+  private static int weighRendering(Rendering rendering) {
+    int partCount =
+        rendering.inputs().getFilesCount()
+            + rendering.inputs().getEnvCount()
+            + rendering.inputs().getSecretValuesCount();
+    return rendering.inputs().getSerializedSize() + (2 + partCount) * OVERHEAD_BYTES;
   }
 }

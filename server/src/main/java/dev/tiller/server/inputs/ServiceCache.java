@@ -4,53 +4,105 @@ import dev.tiller.client.model.TaskAddress;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.server.http.views.Discovery;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The healthy tasks of the jobs that templates name. A list is the same object until it changes.
- */
+/** The listings of the jobs that templates name: at most one for each job of the state. */
 final class ServiceCache {
   /** A worker that goes down or changes its address leaves its tasks' jobs unchanged. */
   private static final long MAX_AGE_NANOS = 1_000_000_000;
 
-  private record Entry(@Nullable JobState job, long listedNanos, List<Map<String, Object>> tasks) {}
+  /** A listing outlasts its last reader, whose successor needs the retained addresses. */
+  private static final long UNUSED_TIMEOUT_NANOS = 60_000_000_000L;
+
+  private static final class Entry {
+    final ServiceListing listing;
+    long updatedNanos;
+    long usedNanos;
+
+    Entry(JobState job, long nowNanos) {
+      listing = new ServiceListing(job);
+      usedNanos = nowNanos;
+    }
+  }
 
   private final Map<String, Entry> entriesByName = new HashMap<>();
+  private Set<String> changedNames = new HashSet<>();
+  private Discovery discovery = new Discovery(ClusterState.EMPTY);
+  private ClusterState polledState = ClusterState.EMPTY;
+
+  List<TaskAddress> getAddresses(
+      ClusterState state, String jobName, boolean restarts, long nowNanos) {
+    Entry entry = updateEntry(state, jobName, nowNanos);
+    if (entry == null) {
+      return List.of();
+    }
+    return restarts ? entry.listing.getRestartAddresses() : entry.listing.getAddresses();
+  }
+
+  /**
+   * Returns the jobs whose listings have changed since the last call, and if {@code
+   * includesCreated}, those that were created.
+   */
+  Set<String> pollChangedNames(ClusterState state, boolean includesCreated, long nowNanos) {
+    if (includesCreated) {
+      state.forEachChangedJob(
+          polledState,
+          (old, job) -> {
+            if (job != null && (old == null || !old.isVisible() || !isSameRun(old, job))) {
+              changedNames.add(job.name());
+            }
+          });
+    }
+    polledState = state;
+    discovery = new Discovery(state);
+    List.copyOf(entriesByName.keySet()).forEach(name -> updateEntry(state, name, nowNanos));
+    Set<String> result = changedNames;
+    changedNames = new HashSet<>();
+    return result;
+  }
+
+  void dropUnusedEntries(Predicate<String> isUsed, long nowNanos) {
+    entriesByName.forEach(
+        (name, entry) -> entry.usedNanos = isUsed.test(name) ? nowNanos : entry.usedNanos);
+    entriesByName.values().removeIf(entry -> nowNanos - entry.usedNanos > UNUSED_TIMEOUT_NANOS);
+  }
 
   @SuppressWarnings("ReferenceEquality")
-  List<Map<String, Object>> getTasks(ClusterState state, String jobName, long nowNanos) {
+  private @Nullable Entry updateEntry(ClusterState state, String jobName, long nowNanos) {
     JobState job = state.findVisibleJob(jobName);
     Entry entry = entriesByName.get(jobName);
-    if (entry != null && entry.job() == job && nowNanos - entry.listedNanos() < MAX_AGE_NANOS) {
-      return entry.tasks();
+    if (entry != null && (job == null || !isSameRun(job, entry.listing.getJob()))) {
+      entriesByName.remove(jobName);
+      changedNames.add(jobName);
+      entry = null;
     }
-    List<Map<String, Object>> tasks = new ArrayList<>();
-    if (job != null) {
-      Discovery.forEachTask(
-          state, job, task -> tasks.add(toValues(Discovery.renderAddress(state, task))));
+    if (job == null
+        || (entry != null
+            && entry.listing.getJob() == job
+            && nowNanos - entry.updatedNanos < MAX_AGE_NANOS)) {
+      return entry;
     }
-    entry =
-        new Entry(
-            job, nowNanos, entry != null && entry.tasks().equals(tasks) ? entry.tasks() : tasks);
-    entriesByName.put(jobName, entry);
-    return entry.tasks();
+    if (entry == null) {
+      entry = new Entry(job, nowNanos);
+      entriesByName.put(jobName, entry);
+    }
+    if (discovery.getState() != state) {
+      discovery = new Discovery(state);
+    }
+    entry.updatedNanos = nowNanos;
+    if (entry.listing.updateAddresses(discovery, job, nowNanos)) {
+      changedNames.add(jobName);
+    }
+    return entry;
   }
 
-  void dropUnusedEntries(long nowNanos) {
-    entriesByName.values().removeIf(entry -> nowNanos - entry.listedNanos() > 10 * MAX_AGE_NANOS);
-  }
-
-  private static Map<String, Object> toValues(TaskAddress address) {
-    return Map.of(
-        "address", address.address(),
-        "ports", address.ports(),
-        "task_id", address.taskId(),
-        "slot", address.slot(),
-        "worker", address.worker(),
-        "datacenter", address.datacenter());
+  private static boolean isSameRun(JobState first, JobState second) {
+    return first.job().getRunId() == second.job().getRunId();
   }
 }

@@ -1,6 +1,9 @@
 package dev.tiller.server.inputs;
 
+import dev.tiller.core.fairness.FairQueue;
+import dev.tiller.core.fairness.Flow;
 import dev.tiller.core.model.Command;
+import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.RestartJob;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slots;
@@ -10,8 +13,11 @@ import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.server.replica.ServerNode;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -23,14 +29,20 @@ import org.jspecify.annotations.Nullable;
 final class StaleTasks {
   private static final long INTERVAL_NANOS = 1_000_000_000;
 
+  /**
+   * One secret can make thousands of jobs stale, whose restarts must not displace users' writes.
+   */
+  private static final int MAX_RESTARTS_PER_INTERVAL = 100;
+
   private record StaleTask(String workerName, long taskId) {}
 
   private final ServerNode node;
   private final Set<StaleTask> tasks = ConcurrentHashMap.newKeySet();
-  private long checkedNanos = System.nanoTime();
+  private long checkedNanos;
 
   StaleTasks(ServerNode node) {
     this.node = node;
+    this.checkedNanos = node.getShares().clock().getAsLong();
   }
 
   /** Thread-safe. */
@@ -48,23 +60,34 @@ final class StaleTasks {
     }
     checkedNanos = nowNanos;
     ClusterState state = node.getLocalState();
-    Set<String> restartedNames = new HashSet<>();
-    for (StaleTask stale : List.copyOf(tasks)) {
+    Set<String> staleNames = new HashSet<>();
+    var restarts =
+        new FairQueue<JobState>(state.getNamespaces()::getWeight, MAX_RESTARTS_PER_INTERVAL);
+    // A fixed order would let restarts that are always refused take every turn.
+    List<StaleTask> shuffled = new ArrayList<>(tasks);
+    Collections.shuffle(shuffled);
+    for (StaleTask stale : shuffled) {
       AssignedSlot assigned = findSlot(state, stale);
       JobState job = assigned == null ? null : state.findVisibleJob(assigned.jobName());
       if (assigned == null || job == null) {
         tasks.remove(stale);
       } else if (needsRestart(job, assigned.slot().getTask(), stale)
-          && restartedNames.add(job.name())) {
-        var _ =
-            node.submitCommand(
-                Command.newBuilder()
-                    .setRestartJob(
-                        RestartJob.newBuilder()
-                            .setName(job.name())
-                            .setExpectedVersion(job.job().getVersion()))
-                    .build());
+          && staleNames.add(job.name())) {
+        restarts.addItem(new Flow(Namespaces.getNamespace(job.name()), ""), "", job);
       }
+    }
+    for (int count = 0; count < MAX_RESTARTS_PER_INTERVAL && !restarts.isEmpty(); count++) {
+      var entry = Objects.requireNonNull(restarts.pollEntry());
+      restarts.chargeFlow(entry.getFlow(), 1);
+      JobState job = entry.getItem();
+      var _ =
+          node.submitCommand(
+              Command.newBuilder()
+                  .setRestartJob(
+                      RestartJob.newBuilder()
+                          .setName(job.name())
+                          .setExpectedVersion(job.job().getVersion()))
+                  .build());
     }
   }
 

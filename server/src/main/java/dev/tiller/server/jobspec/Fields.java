@@ -24,6 +24,10 @@ public final class Fields {
     return value;
   }
 
+  public static boolean isName(String name) {
+    return NAME.matcher(name).matches();
+  }
+
   /** Checks the name of a job, a token or a datacenter. */
   public static String parseName(String field, @Nullable String name) {
     return requireMatch(

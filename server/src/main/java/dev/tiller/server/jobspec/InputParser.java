@@ -6,6 +6,7 @@ import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.client.model.JobDefinition;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.SecretVariable;
+import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.Variable;
 import dev.tiller.server.templates.FileTemplate;
 import java.util.ArrayList;
@@ -17,7 +18,15 @@ import java.util.Objects;
 /** Parses a job's {@code secrets}, and the content or template of its {@code files}. */
 final class InputParser {
   private static final List<String> CHANGE_ACTIONS =
-      List.of("restart", "none", "SIGHUP", "SIGINT", "SIGQUIT", "SIGUSR1", "SIGUSR2", "SIGTERM");
+      List.of(
+          FileTemplate.RESTART_ACTION,
+          "none",
+          "SIGHUP",
+          "SIGINT",
+          "SIGQUIT",
+          "SIGUSR1",
+          "SIGUSR2",
+          "SIGTERM");
 
   private InputParser() {}
 
@@ -60,11 +69,28 @@ final class InputParser {
     String action =
         parseAction(
             field + ".on_change",
-            Objects.requireNonNullElse(file.onChange(), batch ? "none" : "restart"));
-    if (batch && action.equals("restart")) {
+            Objects.requireNonNullElse(
+                file.onChange(), batch ? "none" : FileTemplate.RESTART_ACTION));
+    if (batch && action.equals(FileTemplate.RESTART_ACTION)) {
       throw new InvalidFieldException(field + ".on_change", "cannot be restart in a batch job");
     }
     return InlineFile.newBuilder().setTemplate(true).setContent(text).setOnChange(action);
+  }
+
+  /** Refuses a file that can never be current, because each restart would change it. */
+  static void checkSelfListing(String jobName, TaskTemplate task) {
+    for (InlineFile file : task.getFilesList()) {
+      if (file.getOnChange().equals(FileTemplate.RESTART_ACTION)) {
+        var template = new FileTemplate(file.getContent());
+        if (template.usesTaskId() && template.getServiceNames().contains(jobName)) {
+          throw new InvalidFieldException(
+              "files",
+              ("the template %s lists its own job and uses {{task_id}}, so each restart would"
+                      + " change it; use {{slot}} instead, or set on_change to a signal or none")
+                  .formatted(InvalidFieldException.quoteValue(file.getPath())));
+        }
+      }
+    }
   }
 
   private static String parseAction(String field, String text) {

@@ -20,7 +20,7 @@ import dev.tiller.core.model.RestartPolicy;
 import dev.tiller.core.model.Schedule;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.UpdatePolicy;
-import dev.tiller.core.scheduler.CronSchedule;
+import dev.tiller.core.planner.CronSchedule;
 import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.util.List;
@@ -72,6 +72,7 @@ public final class JobSpecParser {
     parseAvailabilityFields(job, builder);
     parseBatchFields(job, builder);
     VolumeFields.checkSlotVolumes(job, builder);
+    InputParser.checkSelfListing(builder.getName(), task);
     JobSpec spec = builder.build();
     checkSize("", spec);
     return spec;

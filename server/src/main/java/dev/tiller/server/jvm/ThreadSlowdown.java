@@ -1,10 +1,13 @@
 package dev.tiller.server.jvm;
 
-import java.lang.management.ManagementFactory;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures how many times longer a thread's work takes than its CPU time: about 1 however high the
- * load, and more if the thread is throttled, swapped out or kept from a processor.
+ * load, and more if the thread is throttled, swapped out or kept from a processor by another
+ * process. Time that its own process takes from it does not count, because that load would follow
+ * the leadership to any server. See journal/elections-under-load.md.
  */
 public final class ThreadSlowdown {
   /** The weight of the earlier samples. */
@@ -13,30 +16,37 @@ public final class ThreadSlowdown {
   /** Less work than this share of the time cannot delay anything, and is too little to measure. */
   private static final double MIN_CPU_SHARE = 0.05;
 
-  private final ComponentThread thread;
-  private long lastNanos = System.nanoTime();
-  private long lastIdleNanos;
-  private long lastCpuNanos;
+  /** A process that gets this share of all its processors competes mostly with itself. */
+  private static final double OWN_LOAD_SHARE = 0.6;
+
+  private @Nullable ThreadTimes lastTimes;
   private double recentBusyNanos;
   private double recentCpuNanos;
+  private final AtomicLong delayNanos = new AtomicLong();
 
-  public ThreadSlowdown(ComponentThread thread) {
-    this.thread = thread;
+  /** Returns the total time lost to any process, and to the collector's pauses. Thread-safe. */
+  public long getDelayNanos() {
+    return delayNanos.get();
   }
 
-  /** Call it at intervals, on the measured thread. */
-  public double takeSample() {
-    long nowNanos = System.nanoTime();
-    long idleNanos = thread.getIdleNanos();
-    long cpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-    double elapsedNanos = (double) (nowNanos - lastNanos);
-    recentBusyNanos = DECAY * recentBusyNanos + elapsedNanos - (double) (idleNanos - lastIdleNanos);
-    recentCpuNanos =
-        DECAY * recentCpuNanos
-            + Math.max((double) (cpuNanos - lastCpuNanos), MIN_CPU_SHARE * elapsedNanos);
-    lastNanos = nowNanos;
-    lastIdleNanos = idleNanos;
-    lastCpuNanos = cpuNanos;
-    return recentBusyNanos / recentCpuNanos;
+  /** Call it at intervals. */
+  public double takeSample(ThreadTimes times) {
+    ThreadTimes last = lastTimes == null ? times : lastTimes;
+    lastTimes = times;
+    double elapsedNanos = (double) (times.nowNanos() - last.nowNanos());
+    double cpuNanos = (double) (times.cpuNanos() - last.cpuNanos());
+    long pauseNanos = times.pauseNanos() - last.pauseNanos();
+    long excludedNanos = times.idleNanos() - last.idleNanos() + pauseNanos;
+    delayNanos.addAndGet(
+        pauseNanos + Math.max(0, (long) (elapsedNanos - cpuNanos) - excludedNanos));
+    boolean isOwnLoad =
+        (double) (times.nanosPerProcessor() - last.nanosPerProcessor())
+            >= OWN_LOAD_SHARE * elapsedNanos;
+    // A pause of an idle thread is excluded twice.
+    double busyNanos =
+        isOwnLoad ? cpuNanos : Math.max(cpuNanos, elapsedNanos - (double) excludedNanos);
+    recentBusyNanos = DECAY * recentBusyNanos + busyNanos;
+    recentCpuNanos = DECAY * recentCpuNanos + Math.max(cpuNanos, MIN_CPU_SHARE * elapsedNanos);
+    return recentCpuNanos == 0 ? 1 : recentBusyNanos / recentCpuNanos;
   }
 }

@@ -1,8 +1,8 @@
 package dev.tiller.server.metrics;
 
 import com.google.common.collect.Maps;
-import dev.tiller.core.controller.ControllerCounters;
-import dev.tiller.core.controller.StepKind;
+import dev.tiller.core.decision.ControllerCounters;
+import dev.tiller.core.decision.StepKind;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.StateBudget;
@@ -67,6 +67,7 @@ public final class ServerMetrics implements AutoCloseable {
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final LeaseHeadroom leaseHeadroom = new LeaseHeadroom();
   private final ServerNode node;
+  private final ShareMetrics shares;
   private final Map<Stage, Timer> timersByStage;
   private final Map<StepKind, Timer> timersByStepKind;
 
@@ -80,6 +81,7 @@ public final class ServerMetrics implements AutoCloseable {
       IntSupplier workerConnectionCount,
       Supplier<Instant> certificateExpiry) {
     this.node = node;
+    this.shares = new ShareMetrics(registry, node.getCounters().shares);
     this.timersByStage =
         Maps.immutableEnumMap(Maps.toMap(EnumSet.allOf(Stage.class), this::registerTimer));
     this.timersByStepKind =
@@ -130,6 +132,7 @@ public final class ServerMetrics implements AutoCloseable {
     ClusterState state = node.getLocalState();
     counts = new StateCounts(state);
     leases = leaseHeadroom.measureHeadroom(state, readMonotonicMillis());
+    shares.updateSeries(state.getNamespaces());
     return registry.scrape();
   }
 
@@ -268,6 +271,14 @@ public final class ServerMetrics implements AutoCloseable {
         counters.overloadRefusals);
     registerCounter(
         "leader.replacements", "Attempts to replace a stalled leader", counters.leaderReplacements);
+    registerCounter(
+        "leader.rejections",
+        "Leaders that this server and a majority found silent or slow",
+        counters.leaderRejections);
+    registerCounter(
+        "leader.false.rejections",
+        "Leaders that were rejected as silent, and heard again within 160 ms",
+        counters.falseRejections);
     ControllerCounters controller = counters.controller;
     registerCounter(
         "placement.conflicts",
@@ -281,6 +292,10 @@ public final class ServerMetrics implements AutoCloseable {
         "leader.plans",
         "Evaluations that the leader sent again after a conflict or a timeout",
         controller.repeatedEvaluations);
+    registerCounter(
+        "early.plans",
+        "Evaluations that the leader answered with a plan that came with the job change",
+        controller.earlyPlans);
     registerCounter(
         "lost.tasks", "Tasks recorded as lost because their lease ran out", controller.lostTasks);
     registerCounter("expired.workers", "Workers recorded as down", controller.expiredWorkers);

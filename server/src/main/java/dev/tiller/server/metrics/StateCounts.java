@@ -2,9 +2,9 @@ package dev.tiller.server.metrics;
 
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
-import dev.tiller.core.controller.CrashLoops;
 import dev.tiller.core.model.Worker;
-import dev.tiller.core.scheduler.Fit;
+import dev.tiller.core.planner.Fit;
+import dev.tiller.core.reconcile.CrashLoops;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.JobSummary;

@@ -2,6 +2,7 @@ package dev.tiller.server.network;
 
 import dev.tiller.protocol.tls.TlsContext;
 import dev.tiller.protocol.transport.LinkFilter;
+import dev.tiller.protocol.transport.LinkStatistics;
 import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.raft.model.Peer;
 import dev.tiller.server.consensus.LogEnvironment;
@@ -39,6 +40,12 @@ public final class LogRunner implements LogEnvironment, AutoCloseable {
 
     /** Messages in either direction may have been lost. */
     void onDisconnected(int serverId);
+
+    /** See {@link PeerMesh.Receiver#onConnectionChanged}. */
+    default void onConnectionChanged(int serverId) {}
+
+    /** Called after each tick of the log. */
+    default void onTick() {}
   }
 
   private final PeerMesh mesh;
@@ -61,7 +68,13 @@ public final class LogRunner implements LogEnvironment, AutoCloseable {
     mesh = new PeerMesh(options.self(), tls, linkFilter);
     Executor eventLoop = mesh.getExecutor();
     consensusExecutor = task -> eventLoop.execute(() -> runGuarded(task));
-    for (LogThread thread : List.of(LogThread.WRITER, LogThread.SEGMENTS, LogThread.SNAPSHOTS)) {
+    for (LogThread thread :
+        List.of(
+            LogThread.WRITER,
+            LogThread.SEGMENTS,
+            LogThread.ALLOCATOR,
+            LogThread.SNAPSHOTS,
+            LogThread.PARSER)) {
       String name = "log-" + thread.name().toLowerCase(Locale.ROOT);
       threads.put(thread, new ComponentThread(name, (_, error) -> reportFailure(name, error)));
     }
@@ -97,8 +110,23 @@ public final class LogRunner implements LogEnvironment, AutoCloseable {
               }
             });
           }
+
+          @Override
+          public void onConnectionChanged(Peer peer) {
+            runGuarded(() -> receiver.onConnectionChanged(peer.getId()));
+          }
         },
-        () -> runGuarded(log::handleTick));
+        () ->
+            runGuarded(() -> {
+              log.handleTick();
+              receiver.onTick();
+            }));
+  }
+
+  /** Call it on the event loop. */
+  public LinkStatistics readLinkStatistics(int serverId) {
+    Peer peer = log.findPeer(serverId);
+    return peer == null ? LinkStatistics.NONE : mesh.readStatistics(peer);
   }
 
   /** Closes the connections at once, and gives up on the files if the disk has stalled. */
@@ -125,7 +153,8 @@ public final class LogRunner implements LogEnvironment, AutoCloseable {
     return switch (thread) {
       case CONSENSUS -> consensusExecutor;
       case APPLY -> applyExecutor;
-      case WRITER, SEGMENTS, SNAPSHOTS -> Objects.requireNonNull(threads.get(thread));
+      case WRITER, SEGMENTS, ALLOCATOR, SNAPSHOTS, PARSER ->
+          Objects.requireNonNull(threads.get(thread));
     };
   }
 

@@ -7,6 +7,7 @@ import dev.tiller.protocol.transport.Connection;
 import dev.tiller.protocol.transport.ConnectionHandler;
 import dev.tiller.protocol.transport.Limits;
 import dev.tiller.protocol.transport.LinkFilter;
+import dev.tiller.protocol.transport.LinkStatistics;
 import dev.tiller.protocol.transport.Transport;
 import dev.tiller.raft.model.Peer;
 import dev.tiller.server.config.Timeouts;
@@ -46,6 +47,12 @@ public final class PeerMesh implements AutoCloseable {
 
     /** Frames in either direction may have been lost. */
     void onDisconnected(Peer peer);
+
+    /**
+     * This server or {@code peer} sends on another connection than before, so earlier frames in
+     * that direction may have been lost. A request that is repeated now uses the new connection.
+     */
+    void onConnectionChanged(Peer peer);
   }
 
   private record Endpoint(int serverId, String address) {
@@ -59,6 +66,7 @@ public final class PeerMesh implements AutoCloseable {
   private final Transport transport;
   private final ScheduledExecutorService eventLoop;
   private final Map<Endpoint, Link> links = new ConcurrentHashMap<>();
+  private final long startNanos = System.nanoTime();
   private @Nullable Receiver receiver;
 
   public PeerMesh(Peer self, TlsContext tls, LinkFilter linkFilter) {
@@ -110,6 +118,13 @@ public final class PeerMesh implements AutoCloseable {
     }
   }
 
+  /** Returns the counts of the connection that {@link #sendFrame} uses. On the event loop. */
+  public LinkStatistics readStatistics(Peer peer) {
+    Link link = links.get(new Endpoint(peer));
+    Channel channel = link == null ? null : link.active;
+    return channel == null ? LinkStatistics.NONE : channel.connection.readStatistics();
+  }
+
   @Override
   public void close() {
     transport.close();
@@ -126,6 +141,10 @@ public final class PeerMesh implements AutoCloseable {
     private long nextDialNanos = usedNanos;
     private long nextPingNanos = usedNanos;
     private long redialNanos = Timeouts.TICK_NANOS;
+    // The connection of the peer's last frame other than a ping.
+    private @Nullable Channel receiving;
+    private boolean hasConnectionChanged;
+    private long nextChangeNanos = usedNanos;
     private final Set<String> loggedFailures = new HashSet<>();
 
     Link(Endpoint endpoint) {
@@ -145,16 +164,57 @@ public final class PeerMesh implements AutoCloseable {
       Channel current = active;
       if (current != null && nowNanos - nextPingNanos >= 0) {
         nextPingNanos = nowNanos + Timeouts.PING_INTERVAL_NANOS;
-        current.sendPing(isIdle);
+        // Health reports usually keep the active connection busy.
+        if (nowNanos - usedNanos >= Timeouts.PING_INTERVAL_NANOS) {
+          current.sendPing(isIdle);
+        }
         if (standby != null) {
           standby.sendPing(isIdle);
           if (standby.heardNanos - current.heardNanos > Timeouts.CONNECTION_SILENCE_NANOS) {
-            active = standby;
+            setActive(standby);
             standby = current;
           }
         }
       }
+      reportConnectionChange(nowNanos);
+      // The preparation takes CPU time, which a starting server needs.
+      if (nowNanos - startNanos >= Timeouts.CATCH_UP_NANOS) {
+        prioritizeCloses();
+      }
       return !isIdle || hasOutbound || current != null;
+    }
+
+    /** The peer elects a successor once both have closed. */
+    private void prioritizeCloses() {
+      for (Channel channel : new Channel[] {standby, active}) {
+        if (channel != null) {
+          channel.connection.prioritizeClose();
+        }
+      }
+    }
+
+    private void setActive(@Nullable Channel channel) {
+      active = channel;
+      hasConnectionChanged = true;
+    }
+
+    void recordFrame(Channel channel) {
+      hasConnectionChanged |= !channel.equals(receiving);
+      receiving = channel;
+    }
+
+    /** The rate is limited, because a stalled connection's frames can alternate with newer ones. */
+    private void reportConnectionChange(long nowNanos) {
+      Channel current = active;
+      Peer peer = current == null ? null : current.peer;
+      if (hasConnectionChanged
+          && peer != null
+          && receiver != null
+          && nowNanos - nextChangeNanos >= 0) {
+        hasConnectionChanged = false;
+        nextChangeNanos = nowNanos + Timeouts.PING_INTERVAL_NANOS;
+        receiver.onConnectionChanged(peer);
+      }
     }
 
     private void openConnection() {
@@ -207,7 +267,7 @@ public final class PeerMesh implements AutoCloseable {
         }
       }
       if (active == null) {
-        active = channel;
+        setActive(channel);
       } else {
         standby = channel;
       }
@@ -216,7 +276,7 @@ public final class PeerMesh implements AutoCloseable {
     @SuppressWarnings("ReferenceEquality")
     void detachChannel(Channel channel) {
       if (channel == active) {
-        active = standby;
+        setActive(standby);
         standby = null;
         if (active == null && receiver != null && channel.peer != null) {
           receiver.onDisconnected(channel.peer);
@@ -261,7 +321,10 @@ public final class PeerMesh implements AutoCloseable {
       PeerFrame frame = PeerFrame.parseFrom(bytes);
       if (peer == null) {
         acceptHello(frame);
-      } else if (receiver != null && frame.getKindCase() != PeerFrame.KindCase.KIND_NOT_SET) {
+      } else if (receiver != null
+          && link != null
+          && frame.getKindCase() != PeerFrame.KindCase.KIND_NOT_SET) {
+        link.recordFrame(this);
         receiver.onFrame(peer, frame);
       }
     }

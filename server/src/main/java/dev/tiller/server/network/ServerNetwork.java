@@ -1,5 +1,6 @@
 package dev.tiller.server.network;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.tiller.core.model.Member;
 import dev.tiller.protocol.tls.CertificateAuthority;
 import dev.tiller.protocol.tls.Identity;
@@ -14,6 +15,7 @@ import dev.tiller.server.replica.ServerEnvironment.Component;
 import dev.tiller.server.replica.ServerNode;
 import dev.tiller.server.tracing.Hop;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Executor;
@@ -35,7 +37,10 @@ public final class ServerNetwork implements LogRunner.MessageReceiver, AutoClose
   // Apart from the peers' event loop, so that no amount of worker traffic makes this server silent.
   private final Transport workerTransport;
 
-  private final WorkerConnections workerConnections = new WorkerConnections();
+  private final WorkerConnections workerConnections =
+      new WorkerConnections(
+          ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
+              .getMaxFileDescriptorCount());
   private final TaskLogRelay logRelay;
 
   public ServerNetwork(
@@ -51,7 +56,7 @@ public final class ServerNetwork implements LogRunner.MessageReceiver, AutoClose
     this.peerBacklog =
         new BacklogLimit(environment.getExecutor(Component.REPLICA), MAX_PEER_BACKLOG_BYTES);
     this.workerTransport = new Transport("worker", WORKER_THREAD_COUNT, linkFilter);
-    this.logRelay = new TaskLogRelay(workerConnections, environment, node::getStatus);
+    this.logRelay = new TaskLogRelay(workerConnections, environment::sendToPeer, node::getStatus);
   }
 
   public void openWorkerListener(
@@ -83,8 +88,20 @@ public final class ServerNetwork implements LogRunner.MessageReceiver, AutoClose
   }
 
   @Override
+  public void onTick() {
+    node.onConsensusTick();
+  }
+
+  @Override
   public void onDisconnected(int serverId) {
     node.onPeerDisconnected(serverId);
+    logRelay.onPeerMessagesLost(serverId);
+  }
+
+  @Override
+  public void onConnectionChanged(int serverId) {
+    node.onPeerMessagesLost(serverId);
+    logRelay.onPeerMessagesLost(serverId);
   }
 
   @Override
@@ -93,7 +110,7 @@ public final class ServerNetwork implements LogRunner.MessageReceiver, AutoClose
       logRelay.onPeerRequest(serverId, message.getLogRequest());
     } else if (message.hasLogChunk()) {
       logRelay.onChunk(new Identity.Server(serverId), message.getLogChunk());
-    } else if (peerBacklog.tryAdmit(message.getSerializedSize())) {
+    } else if (message.hasHealth() || peerBacklog.tryAdmit(message.getSerializedSize())) {
       if (message.hasCommands()) {
         message
             .getCommands()
@@ -101,6 +118,9 @@ public final class ServerNetwork implements LogRunner.MessageReceiver, AutoClose
             .forEach(forwarded -> Hop.RECEIVED.recordCommand(forwarded.getCommand()));
       }
       node.onPeerMessage(serverId, message);
+    } else if (message.hasPlans()) {
+      // No short timeout covers a deferred plan.
+      node.onPeerMessagesLost(serverId);
     }
   }
 }

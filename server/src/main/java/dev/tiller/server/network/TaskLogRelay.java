@@ -1,5 +1,10 @@
 package dev.tiller.server.network;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.tiller.protocol.tls.Identity;
 import dev.tiller.protocol.transport.Connection;
 import dev.tiller.protocol.wire.GatewayMessage;
@@ -7,7 +12,6 @@ import dev.tiller.protocol.wire.LogChunk;
 import dev.tiller.protocol.wire.LogRequest;
 import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.server.replica.NodeStatus;
-import dev.tiller.server.replica.ServerEnvironment;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -15,30 +19,54 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Relays requests for task output. The state does not say where a worker is connected, so a server
- * without a connection to it asks all peers, and takes the first answer from the worker.
+ * without a connection to it asks all peers, and takes the first answer from the worker. A request
+ * has no further effect if it is repeated, so one that is lost with a connection is sent again.
  */
 final class TaskLogRelay implements TaskLogSource {
-  private static final int MAX_PENDING_REQUESTS = 1_024;
+  /** Above what the APIs of all servers admit together, so that their shares alone decide. */
+  private static final int MAX_PENDING_REQUESTS = 16_384;
+
   private static final int TIMEOUT_SECONDS = 5;
+
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(TIMEOUT_SECONDS);
+
+  /** A worker has no connection for a moment when it registers again, as under disk pressure. */
+  private static final long RECONNECT_NANOS = SECONDS.toNanos(2);
+
+  private static final long MIN_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(20);
 
   private static final LogChunk NOT_CONNECTED = createError("the task's worker is not connected");
   private static final LogChunk OVERLOADED =
       createError("more than %d log requests are in progress".formatted(MAX_PENDING_REQUESTS));
+
+  /** Also the answer to a peer whose request was lost: the worker may have acted on it. */
   static final LogChunk TIMED_OUT =
       createError("the task's worker did not answer within %d s".formatted(TIMEOUT_SECONDS));
 
-  /** A request that only the identities in {@code respondents} may answer. */
-  private record PendingRequest(Set<Identity> respondents, CompletableFuture<LogChunk> result) {}
+  /**
+   * A request that only the identities in {@code respondents} may answer.
+   *
+   * @param connection the worker's connection, or null for a request to peers
+   */
+  private record PendingRequest(
+      Set<Identity> respondents,
+      @Nullable Connection connection,
+      CompletableFuture<LogChunk> result) {}
+
+  interface PeerSender {
+    void sendToPeer(int serverId, PeerMessage message);
+  }
 
   private final WorkerConnections workers;
-  private final ServerEnvironment environment;
+  private final PeerSender peers;
   private final Supplier<NodeStatus> statusSupplier;
   private final Map<Long, PendingRequest> pendingRequests = new ConcurrentHashMap<>();
 
@@ -46,28 +74,73 @@ final class TaskLogRelay implements TaskLogSource {
   private final AtomicLong lastRequestId =
       new AtomicLong(ThreadLocalRandom.current().nextLong(1L << 62));
 
-  TaskLogRelay(
-      WorkerConnections workers,
-      ServerEnvironment environment,
-      Supplier<NodeStatus> statusSupplier) {
+  TaskLogRelay(WorkerConnections workers, PeerSender peers, Supplier<NodeStatus> statusSupplier) {
     this.workers = workers;
-    this.environment = environment;
+    this.peers = peers;
     this.statusSupplier = statusSupplier;
   }
 
   @Override
   public CompletableFuture<LogChunk> readLog(LogRequest request) {
-    return askWorker(request)
+    return attemptRead(request, System.nanoTime(), /* wasLost= */ false);
+  }
+
+  /** {@code wasLost} is whether an earlier attempt may have reached the worker. */
+  private CompletableFuture<LogChunk> attemptRead(
+      LogRequest request, long startNanos, boolean wasLost) {
+    long deadlineNanos = startNanos + TIMEOUT_NANOS;
+    return askWorker(request, deadlineNanos)
         .thenCompose(chunk ->
-            isNotConnected(chunk) ? askPeers(request) : CompletableFuture.completedFuture(chunk));
+            isNotConnected(chunk) ? askPeers(request, deadlineNanos) : completedFuture(chunk))
+        .thenCompose(chunk -> {
+          boolean isLost = wasLost || TaskLogSource.isTimeout(chunk);
+          if (isFinalAnswer(request, chunk, wasLost)) {
+            return completedFuture(chunk);
+          }
+          long elapsedNanos = System.nanoTime() - startNanos;
+          long remainingNanos = (isLost ? TIMEOUT_NANOS : RECONNECT_NANOS) - elapsedNanos;
+          if (remainingNanos <= 0) {
+            return completedFuture(isLost ? TIMED_OUT : NOT_CONNECTED);
+          }
+          long delayNanos = Math.min(MIN_RETRY_DELAY_NANOS + elapsedNanos / 2, remainingNanos);
+          return new CompletableFuture<LogRequest>()
+              .completeOnTimeout(request, delayNanos, NANOSECONDS)
+              .thenCompose(repeated -> attemptRead(repeated, startNanos, isLost));
+        });
+  }
+
+  /**
+   * An error of a repeated exec start is not final: a lost attempt may have started the command,
+   * and a client that gets a refusal would start it again.
+   */
+  private static boolean isFinalAnswer(LogRequest request, LogChunk chunk, boolean wasLost) {
+    if (wasLost && request.getExec().getCommandCount() > 0) {
+      return chunk.getError().isEmpty();
+    }
+    return !isNotConnected(chunk) && !TaskLogSource.isTimeout(chunk);
+  }
+
+  void onWorkerClosed(Connection connection) {
+    endRequests(pending -> connection.equals(pending.connection()));
+  }
+
+  void onPeerMessagesLost(int serverId) {
+    var peer = new Identity.Server(serverId);
+    endRequests(pending -> pending.respondents().contains(peer));
+  }
+
+  private void endRequests(Predicate<PendingRequest> isLost) {
+    pendingRequests.values().stream()
+        .filter(isLost)
+        .forEach(pending -> pending.result().complete(TIMED_OUT));
   }
 
   /** Answers a peer from this server's own connections. */
   void onPeerRequest(int serverId, LogRequest request) {
     var _ =
-        askWorker(request)
+        askWorker(request, System.nanoTime() + TIMEOUT_NANOS)
             .thenAccept(chunk ->
-                environment.sendToPeer(
+                peers.sendToPeer(
                     serverId,
                     PeerMessage.newBuilder()
                         .setLogChunk(chunk.toBuilder().setRequestId(request.getRequestId()))
@@ -83,21 +156,27 @@ final class TaskLogRelay implements TaskLogSource {
     }
   }
 
-  private CompletableFuture<LogChunk> askWorker(LogRequest request) {
+  private CompletableFuture<LogChunk> askWorker(LogRequest request, long deadlineNanos) {
     Connection connection = workers.findNewestConnection(request.getWorkerName());
     if (connection == null) {
-      return CompletableFuture.completedFuture(NOT_CONNECTED);
+      return completedFuture(NOT_CONNECTED);
     }
     return sendRequest(
         Set.of(connection.getPeer()),
-        requestId ->
-            connection.sendMessage(
-                GatewayMessage.newBuilder()
-                    .setLogRequest(request.toBuilder().setRequestId(requestId))
-                    .build()));
+        connection,
+        deadlineNanos,
+        requestId -> {
+          GatewayMessage message =
+              GatewayMessage.newBuilder()
+                  .setLogRequest(request.toBuilder().setRequestId(requestId))
+                  .build();
+          if (!connection.sendMessage(message)) {
+            onWorkerClosed(connection);
+          }
+        });
   }
 
-  private CompletableFuture<LogChunk> askPeers(LogRequest request) {
+  private CompletableFuture<LogChunk> askPeers(LogRequest request, long deadlineNanos) {
     NodeStatus status = statusSupplier.get();
     List<Integer> serverIds =
         status.servers().stream()
@@ -106,32 +185,38 @@ final class TaskLogRelay implements TaskLogSource {
             .filter(serverId -> serverId != status.serverId())
             .toList();
     if (serverIds.isEmpty()) {
-      return CompletableFuture.completedFuture(NOT_CONNECTED);
+      return completedFuture(NOT_CONNECTED);
     }
     return sendRequest(
         serverIds.stream().map(Identity.Server::new).toList(),
+        null,
+        deadlineNanos,
         requestId -> {
           PeerMessage message =
               PeerMessage.newBuilder()
                   .setLogRequest(request.toBuilder().setRequestId(requestId))
                   .build();
-          serverIds.forEach(serverId -> environment.sendToPeer(serverId, message));
+          serverIds.forEach(serverId -> peers.sendToPeer(serverId, message));
         });
   }
 
   private CompletableFuture<LogChunk> sendRequest(
-      Collection<? extends Identity> respondents, LongConsumer send) {
+      Collection<? extends Identity> respondents,
+      @Nullable Connection connection,
+      long deadlineNanos,
+      LongConsumer send) {
     if (pendingRequests.size() >= MAX_PENDING_REQUESTS) {
-      return CompletableFuture.completedFuture(OVERLOADED);
+      return completedFuture(OVERLOADED);
     }
     long requestId = lastRequestId.incrementAndGet();
-    var pending = new PendingRequest(ConcurrentHashMap.newKeySet(), new CompletableFuture<>());
+    var pending =
+        new PendingRequest(ConcurrentHashMap.newKeySet(), connection, new CompletableFuture<>());
     pending.respondents().addAll(respondents);
     pendingRequests.put(requestId, pending);
     send.accept(requestId);
     return pending
         .result()
-        .completeOnTimeout(TIMED_OUT, TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .completeOnTimeout(TIMED_OUT, deadlineNanos - System.nanoTime(), NANOSECONDS)
         .whenComplete((_, _) -> pendingRequests.remove(requestId));
   }
 

@@ -1,5 +1,6 @@
 package dev.tiller.server.network;
 
+import dev.tiller.core.state.ClusterState;
 import dev.tiller.protocol.tls.Identity;
 import dev.tiller.protocol.transport.Connection;
 import dev.tiller.protocol.transport.ConnectionHandler;
@@ -7,6 +8,7 @@ import dev.tiller.protocol.wire.GatewayMessage;
 import dev.tiller.protocol.wire.Refusal;
 import dev.tiller.protocol.wire.WorkerMessage;
 import dev.tiller.server.gateway.WorkerConnection;
+import dev.tiller.server.inputs.InputConnection;
 import dev.tiller.server.inputs.InputService;
 import dev.tiller.server.replica.ServerNode;
 import java.io.IOException;
@@ -30,18 +32,22 @@ record WorkerListener(
   public @Nullable ConnectionHandler createHandler(Connection connection) {
     return switch (connection.getPeer()) {
       case Identity.Anonymous _ -> issuer.createHandler(connection);
-      case Identity.Worker worker -> new WorkerHandler(worker.name(), connection);
+      case Identity.Worker worker ->
+          connections.checkCapacity() ? new WorkerHandler(worker.name(), connection) : null;
       case Identity.Server _ -> null;
     };
   }
 
-  private final class WorkerHandler implements ConnectionHandler, WorkerConnection {
+  private final class WorkerHandler
+      implements ConnectionHandler, WorkerConnection, InputConnection {
     private final Connection connection;
     private final WorkerAuthorization authorization;
     private final BacklogLimit backlog = new BacklogLimit(gatewayExecutor, MAX_BACKLOG_BYTES);
 
     /** Set by the first authorized frame, so that a revoked key displaces no connection. */
     private boolean admitted;
+
+    private volatile boolean standby;
 
     WorkerHandler(String workerName, Connection connection) {
       this.connection = connection;
@@ -53,6 +59,16 @@ record WorkerListener(
     @Override
     public String getWorkerName() {
       return authorization.workerName();
+    }
+
+    @Override
+    public boolean isStandby() {
+      return standby;
+    }
+
+    @Override
+    public boolean isAuthorizedIn(ClusterState state) {
+      return authorization.isValidIn(state);
     }
 
     @Override
@@ -70,6 +86,16 @@ record WorkerListener(
     }
 
     @Override
+    public void sendInputs(GatewayMessage message, Runnable onWritten) {
+      connection.sendMessage(message, onWritten);
+    }
+
+    @Override
+    public void closeOnLimit(String reason) {
+      connection.closeOnLimit(reason);
+    }
+
+    @Override
     public void onFrame(ByteBuffer frame) throws IOException {
       if (!checkAuthorization()) {
         return;
@@ -78,11 +104,16 @@ record WorkerListener(
         admitted = true;
         connections.addConnection(getWorkerName(), connection);
       }
-      if (!backlog.tryAdmit(frame.remaining())) {
+      int frameBytes = frame.remaining();
+      WorkerMessage message = WorkerMessage.parseFrom(frame);
+      // A log chunk never waits for the gateway.
+      if (!message.hasLogChunk() && !backlog.tryAdmit(frameBytes)) {
         throw new IOException(
             "more than %d bytes wait for the gateway".formatted(MAX_BACKLOG_BYTES));
       }
-      WorkerMessage message = WorkerMessage.parseFrom(frame);
+      if (message.hasStandby() || message.hasRenew()) {
+        standby = message.hasStandby();
+      }
       if (message.hasLogChunk()) {
         logRelay.onChunk(connection.getPeer(), message.getLogChunk());
       } else if (message.hasInputRequest()) {
@@ -96,6 +127,7 @@ record WorkerListener(
     public void onClosed(@Nullable Throwable cause) {
       if (admitted) {
         connections.removeConnection(getWorkerName(), connection);
+        logRelay.onWorkerClosed(connection);
         node.getGateway().onClosed(this);
         inputs.onClosed(this);
       }

@@ -13,7 +13,7 @@ import java.util.function.Supplier;
  * @param random confined to the replica's executor
  * @param localReceiver gets the messages that this server sends to itself
  */
-record NodeContext(
+public record NodeContext(
     int serverId,
     ServerEnvironment environment,
     Supplier<ReplicatedLog> logSupplier,
@@ -21,19 +21,19 @@ record NodeContext(
     NodeCounters counters,
     BiConsumer<Integer, PeerMessage> localReceiver) {
 
-  long readNanos() {
+  public long readNanos() {
     return environment.readNanos();
   }
 
-  ReplicatedLog getLog() {
+  public ReplicatedLog getLog() {
     return logSupplier.get();
   }
 
-  IdempotencyKey createIdempotencyKey() {
+  public IdempotencyKey createIdempotencyKey() {
     return IdempotencyKey.newBuilder().setHigh(random.nextLong()).setLow(random.nextLong()).build();
   }
 
-  void sendMessage(int targetId, PeerMessage.Builder message) {
+  public void sendMessage(int targetId, PeerMessage.Builder message) {
     if (targetId == serverId) {
       localReceiver.accept(serverId, message.build());
     } else {
@@ -41,11 +41,11 @@ record NodeContext(
     }
   }
 
-  void runOnReplica(Runnable task) {
+  public void runOnReplica(Runnable task) {
     environment.getExecutor(ServerEnvironment.Component.REPLICA).execute(task);
   }
 
-  void runInBackground(Runnable task) {
+  public void runInBackground(Runnable task) {
     environment.getExecutor(ServerEnvironment.Component.BACKGROUND).execute(task);
   }
 }

@@ -1,6 +1,7 @@
 package dev.tiller.server.replica;
 
-import dev.tiller.core.controller.ControllerCounters;
+import dev.tiller.core.decision.ControllerCounters;
+import dev.tiller.core.fairness.ShareMeters;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Counts what one server has done since it started. Read by any thread. */
@@ -13,9 +14,13 @@ public final class NodeCounters {
   public final LongAdder plans = new LongAdder();
   public final LongAdder overloadRefusals = new LongAdder();
   public final LongAdder leaderReplacements = new LongAdder();
+  public final LongAdder leaderRejections = new LongAdder();
+  public final LongAdder falseRejections = new LongAdder();
   public final ControllerCounters controller;
+  public final ShareMeters shares;
 
   NodeCounters(ControllerCounters controller) {
     this.controller = controller;
+    this.shares = controller.shares;
   }
 }

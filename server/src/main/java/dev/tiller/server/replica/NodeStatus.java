@@ -34,4 +34,12 @@ public record NodeStatus(
   public boolean isServing() {
     return unavailableReason.isEmpty();
   }
+
+  /** Returns this status unchanged without a quorum, or if {@code newTerm} is outdated. */
+  NodeStatus withLeader(int newLeaderId, long newTerm) {
+    return hasQuorum && newTerm >= term
+        ? new NodeStatus(
+            serverId, newLeaderId, newTerm, hasQuorum, hasCaughtUp, unavailableReason, servers)
+        : this;
+  }
 }

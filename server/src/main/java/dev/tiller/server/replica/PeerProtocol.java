@@ -4,14 +4,28 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.Member;
-import dev.tiller.core.state.EntryApplier;
+import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.Snapshot;
 import dev.tiller.core.state.StateBudget;
+import dev.tiller.protocol.wire.FailoverPhases;
 import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.protocol.wire.PeerStatus;
+import dev.tiller.server.admission.CommandForwarder;
+import dev.tiller.server.admission.ReadBarriers;
+import dev.tiller.server.apply.DivergenceDetector;
+import dev.tiller.server.apply.Replica;
 import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.consensus.ReplicatedLog.LogStatus;
 import dev.tiller.server.gateway.Gateway;
+import dev.tiller.server.health.Attester;
+import dev.tiller.server.health.FailoverTimer;
+import dev.tiller.server.health.LeaderStallDetector;
+import dev.tiller.server.health.LegacyHealth;
+import dev.tiller.server.health.PeerMonitor;
+import dev.tiller.server.health.PeerTable;
+import dev.tiller.server.health.ServiceMonitor;
+import dev.tiller.server.health.SlowExclusion;
+import dev.tiller.server.leader.Leadership;
 import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
@@ -23,6 +37,8 @@ import org.slf4j.LoggerFactory;
  */
 final class PeerProtocol {
   private static final Logger LOG = LoggerFactory.getLogger(PeerProtocol.class);
+  private static final String NO_QUORUM_REASON =
+      "no quorum: it hears from no majority of the voters";
 
   private final NodeContext context;
   private final PeerTable peers;
@@ -33,18 +49,22 @@ final class PeerProtocol {
   private final ServiceMonitor monitor;
   private final LeaderStallDetector stallDetector;
   private final Attester attester;
-  private final SlowPeers slowPeers;
-  private final SlowExclusion slowExclusion;
+  private final PeerMonitor health;
+  private final FailoverTimer failoverTimer = new FailoverTimer();
   private final long stateBudgetBytes;
   private long leaderTerm;
   // The term that the log says this server leads, whether or not its controller runs.
   private long ownLogTerm;
   private long rejectedTerm;
   private boolean shuttingDown;
+  private long peerAppliedIndex;
+  private boolean hasReachedPeers;
   private long tickNanos;
   private long statusNanos;
   private long leaderActionNanos;
   private volatile NodeStatus nodeStatus;
+  // When the timers last checked whether this server is fit to serve.
+  private volatile long checkedNanos;
 
   PeerProtocol(
       NodeContext context,
@@ -52,7 +72,8 @@ final class PeerProtocol {
       Replica replica,
       CommandForwarder forwarder,
       ReadBarriers barriers,
-      Gateway gateway) {
+      Gateway gateway,
+      PeerMonitor health) {
     this.context = context;
     this.peers = peers;
     this.replica = replica;
@@ -63,10 +84,10 @@ final class PeerProtocol {
     long nowNanos = context.readNanos();
     this.monitor = new ServiceMonitor(nowNanos);
     this.attester = new Attester(context, peers, replica, monitor);
-    this.slowPeers = new SlowPeers(context.serverId(), peers);
-    this.slowExclusion = new SlowExclusion(context.serverId(), peers, nowNanos);
+    this.health = health;
     this.tickNanos = nowNanos;
     this.statusNanos = nowNanos;
+    this.checkedNanos = nowNanos;
     this.stallDetector =
         new LeaderStallDetector(context, peers, replica, forwarder, barriers, gateway, monitor);
     this.leaderActionNanos = nowNanos - Timeouts.RETRY_NANOS;
@@ -76,6 +97,21 @@ final class PeerProtocol {
   /** Thread-safe. */
   NodeStatus getNodeStatus() {
     return nodeStatus;
+  }
+
+  /**
+   * Returns why this server accepts no request now, or an empty string. After a pause of the
+   * process, a request may have waited in its socket for longer than its client. Thread-safe.
+   */
+  String findRefusalReason(long nowNanos) {
+    // Read first: a later check has already put the pause into the status.
+    boolean hasPaused = nowNanos - checkedNanos >= Timeouts.RESPONSIVE_NANOS;
+    String reason = nodeStatus.unavailableReason();
+    if (reason.isEmpty() && health.getView().isIsolated()) {
+      // Its clients are better off elsewhere at once. Its workers stay until the silence lasts.
+      return NO_QUORUM_REASON;
+    }
+    return reason.isEmpty() && hasPaused ? "its replica thread has not run for 1 s" : reason;
   }
 
   void acquireLeadership(long term, long epoch) {
@@ -97,6 +133,7 @@ final class PeerProtocol {
 
   void setMembers(List<Member> members) {
     peers.setMembers(members, context.readNanos());
+    health.setMembers(peers.getMembers());
     if (!peers.isMember(context.serverId())) {
       forwarder.confirmOwnRemoval();
     }
@@ -147,33 +184,46 @@ final class PeerProtocol {
     }
   }
 
-  void handleDisconnection(int peerId) {
-    PeerTable.Peer peer = peers.findPeer(peerId);
-    if (peer != null) {
-      peer.markSilent(context.readNanos());
-    }
+  void abandonEvaluations(int peerId) {
     Leadership leadership = replica.getLeadership();
     if (leadership != null) {
       leadership.getController().abandonEvaluations(peerId);
     }
   }
 
+  void repeatRequests(int peerId) {
+    abandonEvaluations(peerId);
+    if (peerId == replica.getLeaderId()) {
+      forwarder.resendUndecidedCommands();
+    }
+  }
+
   private void handleStatus(PeerTable.Peer peer, PeerStatus status) {
     peer.status = status;
-    slowPeers.recordStatus(peer, status, context.readNanos());
-    slowExclusion.recordStatus(status, context.readNanos());
+    peer.statusNanos = context.readNanos();
     replica.confirmHead(peer, status.getHead());
     replica.getDivergence().comparePeer(peer.id, status, replica.getApplied().appliedIndex());
     if (status.getLeaderTerm() > leaderTerm) {
       replica.endLeadership();
       followLeader(peer.id, status.getLeaderTerm());
     }
+    if (status.getLeaderTerm() == leaderTerm) {
+      forwarder.recordLeaderStatus(status, context.readNanos());
+    }
   }
 
   private void followLeader(int leaderId, long term) {
     LOG.info("serverId={} leads term={}", leaderId, term);
+    failoverTimer.recordLeader(
+        leaderId,
+        term,
+        health.findDetection(),
+        context.environment().readWallMillis(),
+        context.readNanos());
     leaderTerm = term;
     replica.setLeaderId(leaderId);
+    // The forwarder acknowledges a transfer now, and a read that follows must see the new leader.
+    nodeStatus = nodeStatus.withLeader(leaderId, term);
     forwarder.setLeader(leaderId, term);
     gateway.forgetIgnoredRenewals();
     monitor.suspendAttestations(context.readNanos());
@@ -182,6 +232,8 @@ final class PeerProtocol {
   void handleTick() {
     long nowNanos = context.readNanos();
     detectOwnPause(nowNanos);
+    failoverTimer.recordProgress(
+        replica.getApplied().state().getHead(), forwarder.getOldestWaitNanos(nowNanos), nowNanos);
     Leadership leadership = replica.getLeadership();
     if (leadership != null) {
       expireDelayedCommands(nowNanos);
@@ -191,19 +243,30 @@ final class PeerProtocol {
     if (nowNanos - statusNanos < Timeouts.STATUS_INTERVAL_NANOS) {
       return;
     }
+    // A follower too needs a confirmed time, in case its clock steps just before it is elected.
+    peers.correctWallMillis(context.environment().readWallMillis(), nowNanos);
     replica.handleTimers(nowNanos);
     forwarder.handleTimers(nowNanos);
     if (!nodeStatus.hasQuorum()) {
       forwarder.abandonMembershipCommands();
     }
     barriers.sendProbeIfDue(nowNanos);
-    monitor.updateLag(
-        replica.getApplied().appliedIndex(), peers.getMedianAppliedIndex(nowNanos), nowNanos);
-    stallDetector.detectStall(leaderTerm, nowNanos);
-    slowPeers.updateScores(nowNanos);
-    slowExclusion.updateExclusion(isLeading(), nowNanos);
+    updateLag(nowNanos);
+    stallDetector.detectStall(nowNanos);
     broadcastStatus(nowNanos);
+    checkedNanos = nowNanos;
     replaceLeaderIfNeeded(nowNanos);
+  }
+
+  /**
+   * The backlog of a start is not lag, so it needs no recovery period. It ends when this server has
+   * applied what its peers had reported by the previous status.
+   */
+  private void updateLag(long nowNanos) {
+    long appliedIndex = replica.getApplied().appliedIndex();
+    hasReachedPeers |= barriers.hasPassed() && appliedIndex >= peerAppliedIndex;
+    peerAppliedIndex = peers.getMedianAppliedIndex(nowNanos);
+    monitor.updateLag(appliedIndex, hasReachedPeers ? peerAppliedIndex : 0, nowNanos);
   }
 
   private void expireDelayedCommands(long nowNanos) {
@@ -249,19 +312,21 @@ final class PeerProtocol {
     }
     long stalledTerm = stallDetector.getStalledTerm();
     if (isLeading()
-        && (shuttingDown || slowExclusion.isExcluded() || replica.getLeadership() == null)) {
+        && (shuttingDown
+            || health.getView().mustTransferLeadership()
+            || replica.getLeadership() == null)) {
       leaderActionNanos = nowNanos;
       var _ = context.getLog().transferLeadership(peers.findSuccessorId(_ -> true, nowNanos));
     } else if (stalledTerm != 0
         && !isLeading()
-        && (stalledTerm != rejectedTerm
-            || nowNanos - leaderActionNanos >= Timeouts.REPLACEMENT_RETRY_NANOS)
         && peers.isSharedByMajority(
             true, status -> status.getStalledTerm() == stalledTerm, nowNanos)) {
-      LOG.warn("a majority finds the leader of term={} stalled", stalledTerm);
+      if (stalledTerm != rejectedTerm) {
+        LOG.warn("a majority finds the leader of term={} stalled", stalledTerm);
+        rejectedTerm = stalledTerm;
+        context.counters().leaderReplacements.increment();
+      }
       leaderActionNanos = nowNanos;
-      rejectedTerm = stalledTerm;
-      context.counters().leaderReplacements.increment();
       context.getLog().replaceLeader(stalledTerm);
     }
   }
@@ -280,17 +345,20 @@ final class PeerProtocol {
       return "not a member of the cluster";
     }
     if (!hasQuorum) {
-      return "no quorum: it hears from no majority of the voters";
+      return NO_QUORUM_REASON;
     }
-    if (slowExclusion.isExcluded()) {
+    if (health.getView().isExcluded()) {
       return SlowExclusion.REASON;
     }
-    if (monitor.isLagging() || !barriers.hasPassed()) {
+    boolean isStalled = nowNanos - barriers.getPassedNanos() >= Timeouts.STALL_NANOS;
+    String divergenceAdvice = isStalled ? replica.findDivergenceAdvice(nowNanos) : null;
+    if (divergenceAdvice != null) {
+      return divergenceAdvice;
+    }
+    if (monitor.isLagging() || !hasReachedPeers) {
       return "catching up with the log";
     }
-    return nowNanos - barriers.getPassedNanos() >= Timeouts.STALL_NANOS
-        ? "no leader has applied its requests for 2 s"
-        : "";
+    return isStalled ? "no leader has applied its requests for 2 s" : "";
   }
 
   private void broadcastStatus(long nowNanos) {
@@ -325,8 +393,7 @@ final class PeerProtocol {
             barriers.hasPassed(),
             reason,
             servers);
-    gateway.setView(
-        new Gateway.View(reason.isEmpty(), peers.getMembers(), peers.getFailedIds(nowNanos)));
+    gateway.setView(new Gateway.View(reason.isEmpty(), peers.getMembers(), peers.getFailedIds()));
   }
 
   /** A leader that has lost its quorum steps down without a new term. */
@@ -342,25 +409,31 @@ final class PeerProtocol {
     PeerStatus.Builder status =
         PeerStatus.newBuilder()
             .setUnavailableReason(unavailableReason)
-            .addAllSuspectedServerIds(peers.getSuspectedIds(nowNanos))
             .setWallTimeMs(context.environment().readWallMillis())
-            .setSupportedFeatureLevel(EntryApplier.SUPPORTED_FEATURE_LEVEL)
+            .setSupportedFeatureLevel(FeatureLevels.SUPPORTED)
             .setStateBudgetBytes(stateBudgetBytes)
             .setPlanCount(context.counters().plans.sum())
             .setPrimaryWorkerCount(gateway.getPrimaryWorkerCount());
+    FailoverPhases failover = failoverTimer.findLatestFailover();
+    if (failover != null) {
+      status.setLastFailover(failover);
+    }
     stallDetector.describeStall(status);
-    slowPeers.describePeers(status, nowNanos);
+    LegacyHealth.describePeers(status, peers, health.getView(), nowNanos);
+    double slowdown = context.environment().sampleReplicaSlowdown();
+    health.recordReplicaSample(slowdown, unavailableReason.isEmpty());
     status
+        .setSentNanos(nowNanos)
         .setWriteNanos(MILLISECONDS.toNanos(context.getLog().getStatus().recentWriteMillis()))
-        .setThreadSlowdown((float) context.environment().sampleReplicaSlowdown())
-        .setSnapshotIndex(context.getLog().getStatus().snapshotIndex())
-        .setSlowExclusion(slowExclusion.isExcluded());
+        .setThreadSlowdown((float) slowdown)
+        .setSnapshotIndex(context.getLog().getStatus().snapshotIndex());
     if (replica.getReloadReason() == null) {
       status
           .setAppliedIndex(applied.appliedIndex())
           .setFingerprint(DivergenceDetector.computeFingerprint(applied.state()))
           .setHead(applied.state().getHead())
           .setJobCount(applied.state().getJobCount())
+          .setContentBytes(applied.state().getContents().getByteCount())
           .addAllAgreeingServerIds(replica.getDivergence().getAgreeingIds());
     }
     Leadership leadership = replica.getLeadership();

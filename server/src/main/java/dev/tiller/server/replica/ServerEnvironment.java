@@ -1,7 +1,8 @@
 package dev.tiller.server.replica;
 
-import dev.tiller.core.controller.StepKind;
+import dev.tiller.core.decision.StepKind;
 import dev.tiller.core.state.ListMapper;
+import dev.tiller.protocol.transport.LinkStatistics;
 import dev.tiller.protocol.wire.PeerMessage;
 import java.io.IOException;
 import java.util.concurrent.Executor;
@@ -23,6 +24,8 @@ public interface ServerEnvironment {
     LONG_SEARCH,
     /** On the leader, matches joining workers against the constraints of the blocked jobs. */
     MATCHER,
+    /** On the leader, hashes and serializes large entries. Elsewhere, decodes a backlog. */
+    ENCODER,
     /** The scrubber. A task may take seconds. */
     BACKGROUND
   }
@@ -60,6 +63,9 @@ public interface ServerEnvironment {
   /** Never blocks, and may drop the message. */
   void sendToPeer(int serverId, PeerMessage message);
 
+  /** Returns the counts of the connection on which {@link #sendToPeer} sends. */
+  LinkStatistics readLinkStatistics(int serverId);
+
   void recordLatency(Stage stage, long nanos);
 
   /** Records how long one step of this server's controller took. */
@@ -71,6 +77,14 @@ public interface ServerEnvironment {
    */
   default double sampleReplicaSlowdown() {
     return 1;
+  }
+
+  /**
+   * Returns the total time that the replica's thread has lost to the collector's pauses and to
+   * waiting for a processor, up to the last {@link #sampleReplicaSlowdown}. Thread-safe.
+   */
+  default long getReplicaDelayNanos() {
+    return 0;
   }
 
   /** Returns the least lag at which a server fetches a peer's state instead of replaying. */
@@ -99,7 +113,10 @@ public interface ServerEnvironment {
     return new byte[0];
   }
 
-  /** Blocks until {@code bytes} is durable. A server without an API needs no such record. */
+  /**
+   * Blocks until {@code bytes} is durable. After a failure, {@link #readUnrevokedTokens} throws. A
+   * server without an API needs no such record.
+   */
   default void writeUnrevokedTokens(byte[] bytes) throws IOException {}
 
   /** Returns the threads that decode a snapshot. */

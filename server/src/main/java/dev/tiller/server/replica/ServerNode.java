@@ -1,7 +1,10 @@
 package dev.tiller.server.replica;
 
-import dev.tiller.core.controller.ControllerCounters;
-import dev.tiller.core.controller.Results;
+import com.google.common.base.Throwables;
+import com.google.protobuf.ByteString;
+import dev.tiller.core.commands.FeatureGate;
+import dev.tiller.core.decision.ControllerCounters;
+import dev.tiller.core.decision.Results;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
@@ -11,22 +14,38 @@ import dev.tiller.core.model.PackedSpec;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.Snapshot;
 import dev.tiller.protocol.wire.PeerMessage;
+import dev.tiller.server.admission.Acceptance;
+import dev.tiller.server.admission.CommandForwarder;
+import dev.tiller.server.admission.ReadBarriers;
+import dev.tiller.server.admission.RefusedException;
+import dev.tiller.server.admission.ShareContext;
+import dev.tiller.server.admission.WriteAdmission;
+import dev.tiller.server.apply.ChangeLog;
+import dev.tiller.server.apply.Replica;
+import dev.tiller.server.apply.RevocationGuard;
+import dev.tiller.server.apply.SnapshotDecoder;
+import dev.tiller.server.apply.StartLatencies;
+import dev.tiller.server.apply.StatePublisher;
 import dev.tiller.server.concurrent.CoalescedTask;
 import dev.tiller.server.consensus.ReplicatedLog;
-import dev.tiller.server.consensus.storage.FileContent;
+import dev.tiller.server.consensus.ReplicatedLog.SnapshotParser;
+import dev.tiller.server.consensus.storage.SnapshotContent;
 import dev.tiller.server.gateway.Gateway;
 import dev.tiller.server.gateway.GatewayHost;
+import dev.tiller.server.health.PeerMonitor;
+import dev.tiller.server.health.PeerTable;
+import dev.tiller.server.leader.Leadership;
+import dev.tiller.server.leader.PlannerService;
 import dev.tiller.server.replica.ServerEnvironment.Component;
 import dev.tiller.server.replica.ServerEnvironment.Stage;
 import dev.tiller.server.tracing.Hop;
-import java.io.IOException;
-import java.io.InputStream;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -34,18 +53,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * One server's logic, without I/O or threads. Create it and a log that calls it on the replica's
  * executor, call {@link #start}, start the log, and then call {@link #handleTimers} every {@link
- * Timeouts#TICK_NANOS}. Other methods than the listener's are thread-safe. Futures complete on the
- * replica's executor, so their callbacks must be brief.
+ * Timeouts#TICK_NANOS}. Other methods than the listener's are thread-safe, unless they name a
+ * thread. Futures complete on the replica's executor, so their callbacks must be brief.
  */
 public final class ServerNode implements ReplicatedLog.Listener {
-  /** Beyond these, requests are refused as OVERLOADED. */
-  private static final int MAX_PENDING_COMMANDS = 1024;
-
-  private static final int MAX_PENDING_READS = 4096;
-
   private final NodeContext context;
   private final ChangeLog changeLog = new ChangeLog();
   private final StartLatencies startLatencies;
+  private final PeerMonitor health;
   private final PeerTable peers;
   private final CommandForwarder forwarder;
   private final ReadBarriers barriers;
@@ -56,11 +71,13 @@ public final class ServerNode implements ReplicatedLog.Listener {
   private final PlannerService plannerService;
   private final PeerProtocol protocol;
   private final CoalescedTask tickTask;
-  private final AdmissionLimit commandAdmission = new AdmissionLimit(MAX_PENDING_COMMANDS);
-  private final AdmissionLimit readAdmission = new AdmissionLimit(MAX_PENDING_READS);
+  private final ShareContext shares;
+  private final WriteAdmission writeAdmission;
+  private final AtomicInteger pendingRequestCount = new AtomicInteger();
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
   private volatile @Nullable ReplicatedLog log;
   private volatile boolean shuttingDown;
+  private volatile Runnable stateListener = () -> {};
 
   /** {@code seed} must differ for each start of a server. */
   public ServerNode(int serverId, ServerEnvironment environment, long seed) {
@@ -75,23 +92,40 @@ public final class ServerNode implements ReplicatedLog.Listener {
             () -> Objects.requireNonNull(log, "the node has not been started"),
             new SplittableRandom(seed),
             counters,
-            this::onPeerMessage);
-    peers = new PeerTable(serverId);
-    forwarder = new CommandForwarder(context);
+            this::dispatchMessage);
+    health = new PeerMonitor(context);
+    peers = new PeerTable(serverId, health::getView);
+    forwarder = new CommandForwarder(context, this::getLocalState);
     barriers = new ReadBarriers(context, forwarder);
     gateway = new Gateway(serverId, environment.getExecutor(Component.GATEWAY), new Host());
     startLatencies = new StartLatencies(environment.readWallMillis());
     revocations = new RevocationGuard(environment);
     publisher =
-        new StatePublisher(forwarder, changeLog, startLatencies, revocations, gateway::setState);
+        new StatePublisher(forwarder, changeLog, startLatencies, revocations, this::announceState);
     replica = new Replica(context, peers, forwarder, publisher);
     plannerService = new PlannerService(context, publisher::getState);
-    protocol = new PeerProtocol(context, peers, replica, forwarder, barriers, gateway);
+    protocol = new PeerProtocol(context, peers, replica, forwarder, barriers, gateway, health);
     tickTask = new CoalescedTask(environment.getExecutor(Component.REPLICA), this::handleTick);
+    shares =
+        new ShareContext(
+            name -> getLocalState().getNamespaces().getWeight(name),
+            counters.shares,
+            environment::readNanos);
+    writeAdmission = new WriteAdmission(shares);
   }
 
   public void start(ReplicatedLog openedLog) {
     log = openedLog;
+  }
+
+  /** {@code listener} runs on the replica's executor after each change of the local state. */
+  public void setStateListener(Runnable listener) {
+    stateListener = listener;
+  }
+
+  private void announceState(ClusterState state) {
+    gateway.setState(state);
+    stateListener.run();
   }
 
   public int getMaxLeaseMillis() {
@@ -107,8 +141,12 @@ public final class ServerNode implements ReplicatedLog.Listener {
 
   private void handleTick() {
     protocol.handleTick();
+    writeAdmission.expireWaiters();
+    if (getStatus().hasCaughtUp()) {
+      revocations.retryWrite(publisher.getState());
+    }
     if (shuttingDown
-        && commandAdmission.getPendingCount() + readAdmission.getPendingCount() == 0
+        && pendingRequestCount.get() == 0
         && (!protocol.isLeading() || peers.isVoterMajority(id -> id == context.serverId()))) {
       drained.complete(null);
     }
@@ -126,42 +164,83 @@ public final class ServerNode implements ReplicatedLog.Listener {
 
   /** Never completes exceptionally. A command without an idempotency key gets a random one. */
   public CompletableFuture<CommandResult> submitCommand(Command command) {
+    return submitCommand(command, () -> true);
+  }
+
+  /** A membership command leaves the leader's queue once {@code isClientWaiting} is false. */
+  public CompletableFuture<CommandResult> submitCommand(
+      Command command, BooleanSupplier isClientWaiting) {
     Hop.ACCEPTED.recordCommand(command);
-    CommandResult refusal = admitRequest(commandAdmission);
     long startNanos = context.readNanos();
+    CommandResult refusal = findRefusal(startNanos);
     if (refusal != null) {
       return CompletableFuture.completedFuture(refusal);
     }
-    CompletableFuture<CommandResult> future = new CompletableFuture<>();
-    long acceptedSequence = getLocalState().getSequence();
+    ClusterState state = getLocalState();
+    var acceptance = new Acceptance(state.getSequence(), startNanos, isClientWaiting);
     Command packed = PackedSpec.packCommand(command);
+    pendingRequestCount.incrementAndGet();
+    CompletableFuture<CommandResult> result =
+        FeatureGate.findRefusal(state, packed) == null
+            ? admitCommand(state, packed, acceptance)
+            : admitAtCurrentLevel(packed, acceptance);
+    return result.whenComplete((_, _) -> pendingRequestCount.decrementAndGet());
+  }
+
+  /** The local state may lack the entry that raised the feature level. */
+  private CompletableFuture<CommandResult> admitAtCurrentLevel(
+      Command packed, Acceptance acceptance) {
+    return readState()
+        .thenCompose(state -> {
+          CommandResult refusal = FeatureGate.findRefusal(state, packed);
+          return refusal == null
+              ? admitCommand(state, packed, acceptance)
+              : CompletableFuture.completedFuture(refusal);
+        })
+        .exceptionally(failure -> createRefusal(Code.UNAVAILABLE, failure));
+  }
+
+  private CompletableFuture<CommandResult> admitCommand(
+      ClusterState state, Command packed, Acceptance acceptance) {
+    return writeAdmission
+        .admitCommand(state, packed, () -> forwardCommand(packed, acceptance))
+        .exceptionally(failure -> {
+          context.counters().overloadRefusals.increment();
+          return createRefusal(Code.OVERLOADED, failure);
+        });
+  }
+
+  private static CommandResult createRefusal(Code code, Throwable failure) {
+    return Results.createError(
+        code, "%s", String.valueOf(Throwables.getRootCause(failure).getMessage()));
+  }
+
+  private CompletableFuture<CommandResult> forwardCommand(Command packed, Acceptance acceptance) {
+    CompletableFuture<CommandResult> future = new CompletableFuture<>();
     context.runOnReplica(() ->
         forwarder.forwardCommand(
             packed.hasIdempotencyKey()
                 ? packed
                 : packed.toBuilder().setIdempotencyKey(context.createIdempotencyKey()).build(),
-            acceptedSequence,
-            (result, _) -> {
-              commandAdmission.releasePermit(context.readNanos() - startNanos);
-              future.complete(result);
-            }));
+            acceptance,
+            (result, _) -> future.complete(result)));
     return future;
   }
 
   /**
    * Returns a state that holds every write that was acknowledged before this call, or fails with
-   * {@link RefusedException}.
+   * {@link RefusedException}. Concurrent calls share a barrier; the caller bounds their number.
    */
   public CompletableFuture<ClusterState> readState() {
-    CommandResult refusal = admitRequest(readAdmission);
-    long startNanos = context.readNanos();
+    CommandResult refusal = findRefusal(context.readNanos());
     if (refusal != null) {
       return CompletableFuture.failedFuture(new RefusedException(refusal));
     }
     CompletableFuture<ClusterState> future = new CompletableFuture<>();
+    pendingRequestCount.incrementAndGet();
     context.runOnReplica(() ->
         barriers.awaitBarrier(result -> {
-          readAdmission.releasePermit(context.readNanos() - startNanos);
+          pendingRequestCount.decrementAndGet();
           if (ReadBarriers.isPassed(result)) {
             future.complete(getLocalState());
           } else {
@@ -171,22 +250,11 @@ public final class ServerNode implements ReplicatedLog.Listener {
     return future;
   }
 
-  private @Nullable CommandResult admitRequest(AdmissionLimit admission) {
-    NodeStatus status = getStatus();
-    if (!status.isServing()) {
+  private @Nullable CommandResult findRefusal(long nowNanos) {
+    String reason = protocol.findRefusalReason(nowNanos);
+    if (!reason.isEmpty()) {
       return Results.createError(
-          Code.UNAVAILABLE,
-          "serverId=%d is not serving: %s",
-          context.serverId(),
-          status.unavailableReason());
-    }
-    if (!admission.tryAcquire()) {
-      context.counters().overloadRefusals.increment();
-      return Results.createError(
-          Code.OVERLOADED,
-          "serverId=%d has %d requests in progress",
-          context.serverId(),
-          admission.getPendingCount());
+          Code.UNAVAILABLE, "serverId=%d is not serving: %s", context.serverId(), reason);
     }
     return null;
   }
@@ -205,6 +273,15 @@ public final class ServerNode implements ReplicatedLog.Listener {
     return protocol.getNodeStatus();
   }
 
+  /** See {@link ServerEnvironment#getReplicaDelayNanos}. */
+  public long getReplicaDelayNanos() {
+    return context.environment().getReplicaDelayNanos();
+  }
+
+  public ShareContext getShares() {
+    return shares;
+  }
+
   public NodeCounters getCounters() {
     return context.counters();
   }
@@ -221,21 +298,41 @@ public final class ServerNode implements ReplicatedLog.Listener {
     return gateway;
   }
 
+  /** Call it on the consensus thread, after each tick of the log. */
+  public void onConsensusTick() {
+    health.handleTick();
+  }
+
+  /** Call it on the consensus thread. */
   public void onPeerMessage(int peerId, PeerMessage message) {
+    health.handleMessage(peerId, message);
+    if (!message.hasHealth()) {
+      dispatchMessage(peerId, message);
+    }
+  }
+
+  private void dispatchMessage(int peerId, PeerMessage message) {
     if (message.hasEvaluations()) {
-      context
-          .environment()
-          .getExecutor(Component.PLANNER)
-          .execute(() -> plannerService.planEvaluations(peerId, message.getEvaluations()));
+      plannerService.planEvaluations(peerId, message.getEvaluations());
     } else if (log != null) {
       context.runOnReplica(() -> protocol.handleMessage(peerId, message));
     }
   }
 
-  /** Spares the timeouts when a peer's connection is known to be closed. */
+  /**
+   * Spares the timeouts when a peer's connection is known to be closed. On the consensus thread.
+   */
   public void onPeerDisconnected(int peerId) {
+    health.handleDisconnection(peerId);
     if (log != null) {
-      context.runOnReplica(() -> protocol.handleDisconnection(peerId));
+      context.runOnReplica(() -> protocol.abandonEvaluations(peerId));
+    }
+  }
+
+  /** Repeats the requests that {@code peerId} has not answered, without their timeouts. */
+  public void onPeerMessagesLost(int peerId) {
+    if (log != null) {
+      context.runOnReplica(() -> protocol.repeatRequests(peerId));
     }
   }
 
@@ -260,6 +357,11 @@ public final class ServerNode implements ReplicatedLog.Listener {
   }
 
   @Override
+  public void onBacklogged(long index, ByteString entry) {
+    replica.decodeEntryAhead(index, entry);
+  }
+
+  @Override
   public void onLeadershipAcquired(long term, long epoch) {
     protocol.acquireLeadership(term, epoch);
   }
@@ -275,16 +377,15 @@ public final class ServerNode implements ReplicatedLog.Listener {
   }
 
   @Override
-  public CompletableFuture<FileContent> captureSnapshot(long index) {
-    CompletableFuture<FileContent> future = new CompletableFuture<>();
+  public CompletableFuture<SnapshotContent> captureSnapshot(long index) {
+    CompletableFuture<SnapshotContent> future = new CompletableFuture<>();
     replica.captureSnapshot(index, future);
     return future;
   }
 
   @Override
-  public Runnable readSnapshot(InputStream input) throws IOException {
-    Snapshot snapshot = Snapshot.readFrom(input, context.environment().getListMapper());
-    return () -> replica.installSnapshot(snapshot);
+  public SnapshotParser createSnapshotParser() {
+    return new SnapshotDecoder(replica, context.environment().getListMapper());
   }
 
   private final class Host implements GatewayHost {
@@ -294,13 +395,13 @@ public final class ServerNode implements ReplicatedLog.Listener {
     }
 
     @Override
-    public void submitBatch(WorkerBatch batch, long receivedSequence, BatchListener listener) {
+    public void submitBatch(WorkerBatch batch, Acceptance acceptance, BatchListener listener) {
       long startNanos = context.readNanos();
       Command command = Command.newBuilder().setWorkerBatch(batch).build();
       context.runOnReplica(() ->
           forwarder.forwardCommand(
               command,
-              receivedSequence,
+              acceptance,
               (result, sequence) -> {
                 long elapsedNanos = context.readNanos() - startNanos;
                 context.environment().recordLatency(Stage.WORKER_BATCH, elapsedNanos);

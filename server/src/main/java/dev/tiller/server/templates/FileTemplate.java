@@ -1,5 +1,6 @@
 package dev.tiller.server.templates;
 
+import com.google.common.base.Utf8;
 import com.samskivert.mustache.BasicCollector;
 import com.samskivert.mustache.Mustache;
 import com.samskivert.mustache.MustacheException;
@@ -20,16 +21,18 @@ import org.jspecify.annotations.Nullable;
 public final class FileTemplate {
   public static final String SECRET_PREFIX = "secrets.";
   public static final String SERVICE_PREFIX = "services.";
-  private static final int MAX_OUTPUT_LENGTH = 1 << 20;
+
+  /** The {@code on_change} of a file whose change restarts its job. */
+  public static final String RESTART_ACTION = "restart";
 
   private static final int MAX_SECTION_COUNT = 64;
-  private static final int MAX_STEP_COUNT = 1_000_000;
   private static final Set<String> TASK_FIELDS =
       Set.of("address", "task_id", "slot", "worker", "datacenter", "-first", "-last", "-index");
 
   private final String text;
   private final SortedSet<String> secretNames = new TreeSet<>();
   private final SortedSet<String> serviceNames = new TreeSet<>();
+  private boolean usesTaskId;
 
   /** Throws an {@link IllegalArgumentException} that names the cause if {@code text} is invalid. */
   public FileTemplate(String text) {
@@ -49,13 +52,17 @@ public final class FileTemplate {
     return serviceNames;
   }
 
+  public boolean usesTaskId() {
+    return usesTaskId;
+  }
+
   /** Throws an {@link IllegalArgumentException} if a value is missing or a limit is exceeded. */
-  public String render(Map<String, Object> values) {
-    var output = new BoundedWriter();
+  public String render(Map<String, Object> values, RenderBudget budget) {
+    var output = new BoundedWriter(budget);
     try {
       Mustache.compiler()
           .escapeHTML(false)
-          .withCollector(new BoundedCollector())
+          .withCollector(new BoundedCollector(budget))
           .compile(text)
           .execute(values, output);
     } catch (MustacheException failure) {
@@ -72,6 +79,7 @@ public final class FileTemplate {
 
     @Override
     public void visitVariable(String name) {
+      usesTaskId |= name.equals("task_id");
       if (name.startsWith(SECRET_PREFIX)) {
         secretNames.add(name.substring(SECRET_PREFIX.length()));
       } else if (!TASK_FIELDS.contains(name) && !name.startsWith("ports.")) {
@@ -119,14 +127,21 @@ public final class FileTemplate {
 
   /** Counts lookups and iterations, since nested sections can take long without any output. */
   private static final class BoundedCollector extends BasicCollector {
-    private long stepCount;
+    private final RenderBudget budget;
+    // Charged with the next section, because the library wraps an exception of a lookup.
+    private int lookupCount;
+
+    BoundedCollector(RenderBudget budget) {
+      this.budget = budget;
+    }
 
     @Override
     public @Nullable Iterator<?> toIterator(Object value) {
       if (!(value instanceof List<?> list)) {
         return null;
       }
-      addSteps(list.size());
+      budget.addSteps(list.size() + lookupCount);
+      lookupCount = 0;
       return list.iterator();
     }
 
@@ -137,7 +152,7 @@ public final class FileTemplate {
       return fetcher == null
           ? null
           : (map, key) -> {
-            stepCount++;
+            lookupCount++;
             return fetcher.get(map, key);
           };
     }
@@ -146,25 +161,25 @@ public final class FileTemplate {
     public <K, V> Map<K, V> createFetcherCache() {
       return new HashMap<>();
     }
-
-    private void addSteps(int count) {
-      stepCount += count;
-      if (stepCount > MAX_STEP_COUNT) {
-        throw new IllegalArgumentException("takes more than %d steps".formatted(MAX_STEP_COUNT));
-      }
-    }
   }
 
   private static final class BoundedWriter extends Writer {
     final StringBuilder builder = new StringBuilder();
+    private final RenderBudget budget;
+
+    BoundedWriter(RenderBudget budget) {
+      this.budget = budget;
+    }
+
+    @Override
+    public void write(String text) {
+      budget.addBytes(Utf8.encodedLength(text));
+      builder.append(text);
+    }
 
     @Override
     public void write(char[] characters, int offset, int length) {
-      if (builder.length() + length > MAX_OUTPUT_LENGTH) {
-        throw new IllegalArgumentException(
-            "renders more than %d characters".formatted(MAX_OUTPUT_LENGTH));
-      }
-      builder.append(characters, offset, length);
+      write(new String(characters, offset, length));
     }
 
     @Override

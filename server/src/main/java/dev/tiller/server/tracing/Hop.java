@@ -3,6 +3,7 @@ package dev.tiller.server.tracing;
 import dev.tiller.core.model.Command;
 import jdk.jfr.Enabled;
 import jdk.jfr.Event;
+import jdk.jfr.FlightRecorder;
 import jdk.jfr.Name;
 import jdk.jfr.StackTrace;
 
@@ -66,6 +67,10 @@ public enum Hop {
   }
 
   private void commitEvent(String jobName, long number, long secondNumber) {
+    // The first event would load the recorder's metadata, on the consensus thread.
+    if (!FlightRecorder.isInitialized()) {
+      return;
+    }
     var event = new HopEvent();
     if (event.isEnabled()) {
       event.hop = name();

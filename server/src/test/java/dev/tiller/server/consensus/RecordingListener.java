@@ -1,7 +1,9 @@
 package dev.tiller.server.consensus;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.core.model.Member;
-import dev.tiller.server.consensus.storage.FileContent;
+import dev.tiller.server.consensus.ReplicatedLog.SnapshotParser;
+import dev.tiller.server.consensus.storage.SnapshotContent;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -87,7 +89,7 @@ final class RecordingListener implements ReplicatedLog.Listener {
   }
 
   @Override
-  public CompletableFuture<FileContent> captureSnapshot(long index) {
+  public CompletableFuture<SnapshotContent> captureSnapshot(long index) {
     captureCount.incrementAndGet();
     List<Long> captured = getValues();
     return CompletableFuture.completedFuture(output -> {
@@ -98,8 +100,24 @@ final class RecordingListener implements ReplicatedLog.Listener {
   }
 
   @Override
-  public Runnable readSnapshot(InputStream input) throws IOException {
+  public SnapshotParser createSnapshotParser() {
     beforeLoad.run();
+    return new SnapshotParser() {
+      private ByteString body = ByteString.EMPTY;
+
+      @Override
+      public void addBytes(ByteString bytes) {
+        body = body.concat(bytes);
+      }
+
+      @Override
+      public Runnable finishSnapshot() throws IOException {
+        return readSnapshot(body.newInput());
+      }
+    };
+  }
+
+  private Runnable readSnapshot(InputStream input) throws IOException {
     if (refusesSnapshots) {
       refusesSnapshots = false;
       throw new IOException("the test refuses this snapshot");

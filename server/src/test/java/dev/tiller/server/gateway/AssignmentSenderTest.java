@@ -2,6 +2,8 @@ package dev.tiller.server.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.core.model.ClusterInfo;
+import dev.tiller.core.model.HistoryPosition;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
@@ -10,6 +12,7 @@ import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.TaskTemplate;
+import dev.tiller.core.model.TermMark;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.state.ClusterState;
@@ -19,6 +22,7 @@ import dev.tiller.protocol.transport.Limits;
 import dev.tiller.protocol.wire.Assignment;
 import dev.tiller.protocol.wire.GatewayMessage;
 import dev.tiller.protocol.wire.Renew;
+import dev.tiller.protocol.wire.Standby;
 import dev.tiller.protocol.wire.TaskLaunch;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -98,7 +102,7 @@ class AssignmentSenderTest implements WorkerConnection {
 
   private void confirmAndSend(AssignmentSender sender) {
     long version = sent.isEmpty() ? 0 : sent.getLast().getVersion();
-    sender.recordRenewal(Renew.newBuilder().setAssignmentVersion(version).build(), false);
+    sender.recordRenewal(Renew.newBuilder().setAssignmentVersion(version).build());
     sender.sendIfNewer(state, state.findWorker(0));
     sender.recordGrant();
   }
@@ -176,5 +180,77 @@ class AssignmentSenderTest implements WorkerConnection {
                 .addHealthyTaskIds(7)
                 .addRemovedTaskIds(8)
                 .build());
+  }
+
+  @Test
+  void standbySendsALargeLaunchOnlyOnRequest() {
+    placeTasks(3, 2000);
+    var sender = new AssignmentSender(this, true);
+    sender.recordStandby(Standby.newBuilder().setPosition(Histories.getPosition(state)).build());
+
+    sender.sendIfUrgent(state, state.findWorker(0), null);
+
+    assertThat(getLaunchedIds()).isEmpty();
+    assertThat(sent.getLast().getWithheldTaskIdsList()).containsExactly(0L, 1L, 2L);
+  }
+
+  @Test
+  void standbyThatConfirmsOnlyOnRequestGetsEverySmallLaunch() {
+    var sender = new AssignmentSender(this, true);
+    Standby.Builder standby = Standby.newBuilder().setPosition(Histories.getPosition(state));
+    sender.recordStandby(standby.build());
+    placeTasks(0, 100);
+    for (int index = 0; index < 1000; index++) {
+      writeJob(
+          JobWrite.newBuilder()
+              .addPutSlots(
+                  Slot.newBuilder().setIndex(index).setTask(Task.newBuilder().setId(index))));
+      sender.sendIfNewer(state, state.findWorker(0));
+      assertThat(getLaunchedIds()).containsExactly((long) index);
+      if (sent.getLast().getNeedsConfirmation()) {
+        sender.recordStandby(
+            standby
+                .setAssignmentVersion(1)
+                .setReceivedVersion(sent.getLast().getVersion())
+                .build());
+      }
+    }
+  }
+
+  @Test
+  void standbyIsSentNothingFromAStateThatLacksItsPosition() {
+    placeTasks(1, 0);
+    var sender = new AssignmentSender(this, true);
+    sender.recordStandby(
+        Standby.newBuilder().setPosition(HistoryPosition.newBuilder().setTermMarkId(7)).build());
+
+    sender.sendIfUrgent(state, state.findWorker(0), null);
+
+    assertThat(sent).isEmpty();
+  }
+
+  @Test
+  void assignmentListsTheEndOfEachTermSinceTheWorkersPosition() {
+    ClusterInfo.Builder info = ClusterInfo.newBuilder();
+    for (int term = 1; term <= 5; term++) {
+      info.addTermMarks(TermMark.newBuilder().setId(term).setFirstSequence(term * 10L));
+    }
+    sequence = 50;
+    state =
+        TransactionApplier.applyTransaction(
+            state, Transaction.newBuilder().setClusterInfo(info).build(), sequence);
+    placeTasks(1, 0);
+    var sender = new AssignmentSender(this, true);
+    sender.recordStandby(Standby.newBuilder().setPosition(createPosition(2, 25)).build());
+
+    sender.sendIfUrgent(state, state.findWorker(0), null);
+
+    assertThat(sent.getLast().getContainedPosition()).isEqualTo(createPosition(2, 29));
+    assertThat(sent.getLast().getIntermediatePositionsList())
+        .containsExactly(createPosition(3, 39), createPosition(4, 49));
+  }
+
+  private static HistoryPosition createPosition(long termMarkId, long sequence) {
+    return HistoryPosition.newBuilder().setTermMarkId(termMarkId).setSequence(sequence).build();
   }
 }

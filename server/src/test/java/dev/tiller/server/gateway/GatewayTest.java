@@ -14,45 +14,56 @@ import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.TransactionApplier;
 import dev.tiller.protocol.wire.GatewayMessage;
 import dev.tiller.protocol.wire.Renew;
+import dev.tiller.protocol.wire.Standby;
 import dev.tiller.protocol.wire.TaskReports;
 import dev.tiller.protocol.wire.WorkerMessage;
+import dev.tiller.server.admission.Acceptance;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class GatewayTest implements GatewayHost {
-  private record Connection(String getWorkerName) implements WorkerConnection {
+  private record Connection(String getWorkerName, Consumer<GatewayMessage> receiver)
+      implements WorkerConnection {
     @Override
     public boolean checkAuthorization() {
       return true;
     }
 
     @Override
-    public void sendToWorker(GatewayMessage message) {}
+    public void sendToWorker(GatewayMessage message) {
+      receiver.accept(message);
+    }
   }
 
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final List<WorkerBatch> batches = new ArrayList<>();
+  private final List<GatewayMessage> sentMessages = new ArrayList<>();
   private final Queue<BatchListener> batchesInFlight = new ArrayDeque<>();
   private final Gateway gateway = new Gateway(1, tasks::add, this);
   private ClusterState state = ClusterState.EMPTY;
+  private long nowNanos;
+  private int incidentCount;
 
   @Override
   public long readNanos() {
-    return 0;
+    return nowNanos;
   }
 
   @Override
-  public void submitBatch(WorkerBatch batch, long receivedSequence, BatchListener listener) {
+  public void submitBatch(WorkerBatch batch, Acceptance acceptance, BatchListener listener) {
     batches.add(batch);
     batchesInFlight.add(listener);
   }
 
   @Override
-  public void reportIncident(Incident.Kind kind, String subject, String detail) {}
+  public void reportIncident(Incident.Kind kind, String subject, String detail) {
+    incidentCount++;
+  }
 
   @Override
   public void recordAssignmentLatency(long nanos) {}
@@ -90,6 +101,77 @@ class GatewayTest implements GatewayHost {
         .isEqualTo(BatchWeights.MAX_BATCH_WEIGHT / BatchWeights.REPORT_WEIGHT);
   }
 
+  @Test
+  void reportsFromAnotherHistoryAreNotForwarded() {
+    Connection connection = connectWorker(0);
+    TaskReports.Builder reports =
+        TaskReports.newBuilder().addReports(TaskReport.newBuilder().setTaskId(1));
+
+    reports.getPositionBuilder().setTermMarkId(7);
+    sendMessage(connection, WorkerMessage.newBuilder().setReports(reports));
+    assertThat(batches).isEmpty();
+
+    reports.getPositionBuilder().clear();
+    sendMessage(connection, WorkerMessage.newBuilder().setReports(reports));
+    assertThat(batches).hasSize(1);
+  }
+
+  @Test
+  void standbyDropsHeldReportsWhenItsWorkerLeavesTheirHistory() {
+    Connection connection = connectWorker(0);
+    TaskReports.Builder reports =
+        TaskReports.newBuilder().addReports(TaskReport.newBuilder().setTaskId(1));
+    reports.getPositionBuilder().setTermMarkId(7);
+    sendMessage(connection, WorkerMessage.newBuilder().setReports(reports));
+
+    Standby.Builder standby = Standby.newBuilder();
+    sendMessage(connection, WorkerMessage.newBuilder().setStandby(standby));
+    standby.getPositionBuilder().clear();
+    sendMessage(connection, WorkerMessage.newBuilder().setStandby(standby));
+    connectWorker(1);
+
+    assertThat(batches).isEmpty();
+  }
+
+  @Test
+  void reportsOfABatchThatTheLeaderRefusesAsLateAreNotAcknowledged() {
+    Connection connection = connectWorker(0);
+    TaskReports.Builder reports =
+        TaskReports.newBuilder().addReports(TaskReport.newBuilder().setTaskId(1));
+
+    sendMessage(connection, WorkerMessage.newBuilder().setReports(reports.setRequestId(1)));
+    batchesInFlight.remove().onApplied(0, true);
+    sendMessage(connection, WorkerMessage.newBuilder().setReports(reports.setRequestId(2)));
+    applyOldestBatch();
+
+    assertThat(sentMessages)
+        .filteredOn(GatewayMessage::hasReportsApplied)
+        .extracting(message -> message.getReportsApplied().getRequestId())
+        .containsExactly(2L);
+  }
+
+  @Test
+  void positionThatFollowsABarrierProvesNoFork() {
+    Connection connection = connectWorker(0);
+    Renew.Builder renew = Renew.newBuilder().setRequestId(1);
+    renew.getPositionBuilder().setGeneration(1);
+    sendMessage(connection, WorkerMessage.newBuilder().setRenew(renew));
+    nowNanos += 300_000_000;
+    runTasks();
+    assertThat(batches).as("the barrier").hasSize(1);
+
+    TaskReports.Builder reports = TaskReports.newBuilder();
+    reports.getPositionBuilder().setGeneration(2);
+    sendMessage(connection, WorkerMessage.newBuilder().setReports(reports));
+    Transaction.Builder transaction = Transaction.newBuilder();
+    transaction.getClusterInfoBuilder().setGeneration(1);
+    gateway.setState(TransactionApplier.applyTransaction(state, transaction.build(), 1));
+    applyOldestBatch();
+
+    assertThat(incidentCount).isZero();
+    assertThat(batches.getLast().getRenewalsList()).hasSize(1);
+  }
+
   private Connection connectWorker(int workerId) {
     WorkerInfo info =
         WorkerInfo.newBuilder()
@@ -104,7 +186,7 @@ class GatewayTest implements GatewayHost {
         TransactionApplier.applyTransaction(
             state, Transaction.newBuilder().addPutWorkers(worker).build(), 1);
     gateway.setState(state);
-    var connection = new Connection(info.getName());
+    var connection = new Connection(info.getName(), sentMessages::add);
     sendMessage(
         connection,
         WorkerMessage.newBuilder()

@@ -7,6 +7,7 @@ import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.model.JobDefinition;
 import dev.tiller.client.model.JobDefinitionBuilder;
 import dev.tiller.client.model.JobSummary;
+import dev.tiller.core.model.Capabilities;
 import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.protocol.tls.CertificateAuthority;
 import dev.tiller.protocol.tls.Identity;
@@ -38,6 +39,10 @@ final class ApiFixture implements AutoCloseable {
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   ApiFixture(Path directory, int serverCount) throws Exception {
+    this(directory, serverCount, TaskObserver.NONE);
+  }
+
+  ApiFixture(Path directory, int serverCount, TaskObserver observer) throws Exception {
     cluster = TestCluster.start(directory, serverCount);
     adminToken = cluster.getFiles().readAdminToken();
     CertificateAuthority authority = cluster.getFiles().readCertificateAuthority();
@@ -50,7 +55,7 @@ final class ApiFixture implements AutoCloseable {
             new SimulatedFleet.Options(
                 seeds,
                 name -> authority.issueCredentials(new Identity.Worker(name), List.of()),
-                TaskObserver.NONE,
+                observer,
                 1,
                 false));
     fleet.addWorkers(
@@ -62,6 +67,8 @@ final class ApiFixture implements AutoCloseable {
                     .setAddress("127.0.0.1")
                     .setCpuMillis(32_000)
                     .setMemoryMib(65_536)
+                    .addAttributes(Capabilities.createAttribute(Capabilities.INPUTS))
+                    .addAttributes(Capabilities.createAttribute(Capabilities.SLOT_VOLUMES))
                     .setFirstPort(40_000)
                     .setPortCount(25_000)
                     .build())

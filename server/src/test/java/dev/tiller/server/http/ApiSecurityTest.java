@@ -79,7 +79,7 @@ class ApiSecurityTest {
         boolean write = !method.equals("GET") && !target.endsWith("/plan");
         boolean administrative =
             target.matches("/v1/(tokens.*|cluster/backup)")
-                || (write && !target.matches("/v1/(jobs|batch|tasks|secrets)/.*"));
+                || (write && !target.matches("/v1/(jobs|batch|tasks|secrets|volumes)/.*"));
         assertThat(getStatus(1, "unknown", method, target)).as(target).isEqualTo(401);
         assertThat(getStatus(1, join, method, target)).as(target).isEqualTo(403);
         assertThat(getStatus(1, read, method, target) == 403)

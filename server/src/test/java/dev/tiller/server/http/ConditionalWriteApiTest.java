@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tiller.client.Api;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.model.JobChange;
+import dev.tiller.client.model.JobRevision;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -59,7 +60,7 @@ class ConditionalWriteApiTest {
     if (exists) {
       api.sendRequest("PUT", target, JOB.formatted(1));
       assertThat(api.sendRequest("GET", target, null).headers().firstValue("etag"))
-          .contains("\"1\"");
+          .hasValueSatisfying(tag -> assertThat(tag).matches("\"1-\\d+\""));
     }
 
     assertThat(api.sendRequest("PUT", target, JOB.formatted(2), header, value).statusCode())
@@ -88,6 +89,44 @@ class ConditionalWriteApiTest {
         .isEqualTo(412);
     assertThat(api.sendRequest(method, target, body, "If-None-Match", "*").statusCode())
         .isEqualTo(412);
+  }
+
+  @Test
+  void entityTagOfAPurgedJobDoesNotMatchItsSuccessor() {
+    String target = "/v1/jobs/recreated";
+    api.sendRequest("PUT", target, JOB.formatted(1));
+    String oldTag = api.sendRequest("GET", target, null).headers().firstValue("etag").orElseThrow();
+    api.sendRequest("DELETE", target + "?purge=true", null);
+    api.sendRequest("PUT", target, JOB.formatted(2));
+    String newTag = api.sendRequest("GET", target, null).headers().firstValue("etag").orElseThrow();
+
+    assertThat(api.sendRequest("PUT", target, JOB.formatted(3), "If-Match", oldTag).statusCode())
+        .isEqualTo(412);
+    assertThat(
+            api.sendRequest("PUT", target, JOB.formatted(3), "If-None-Match", newTag).statusCode())
+        .isEqualTo(412);
+    assertThat(api.sendRequest("PUT", target, JOB.formatted(3), "If-Match", newTag).statusCode())
+        .isEqualTo(200);
+    assertThat(api.sendRequest("PUT", target, JOB.formatted(4), "If-Match", newTag).statusCode())
+        .isEqualTo(412);
+  }
+
+  @Test
+  void historyMarksChangesThatSpanDeletedVersions() {
+    String target = "/v1/jobs/gapped";
+    for (int release = 1; release <= 5; release++) {
+      api.sendRequest(
+          "PUT", target, "{\"command\": [\"release-%d\"], \"count\": 0}".formatted(release));
+      api.sendRequest("POST", target + "/scale", "{\"count\": 1}");
+    }
+
+    List<JobRevision> revisions = api.cluster.execute(Api.listJobVersions("gapped")).items();
+    for (int index = 0; index < revisions.size() - 1; index++) {
+      JobRevision revision = revisions.get(index);
+      assertThat(revision.deletedVersionCount())
+          .isEqualTo(revision.version() - revisions.get(index + 1).version() - 1);
+    }
+    assertThat(revisions).anyMatch(revision -> revision.deletedVersionCount() > 0);
   }
 
   @Test

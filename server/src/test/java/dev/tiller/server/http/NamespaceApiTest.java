@@ -18,6 +18,7 @@ import dev.tiller.client.model.JobType;
 import dev.tiller.client.model.NamespaceDefinition;
 import dev.tiller.client.model.NamespaceDefinition.Amounts;
 import dev.tiller.client.model.TaskInfo;
+import dev.tiller.client.model.TaskState;
 import dev.tiller.client.model.TokenRole;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.Token;
@@ -116,6 +117,70 @@ class NamespaceApiTest {
           .as(target)
           .contains("\"ledger\"", "\"billing\"");
     }
+  }
+
+  @Test
+  void weightIsStoredAndDefaultsToOne() {
+    execute(Api.putNamespace("weighted", new NamespaceDefinition(null, null, 20)));
+    assertThat(execute(Api.getNamespace("weighted")).weight()).isEqualTo(20);
+    assertThat(api.sendRequest("GET", "/v1/audit", null).body()).contains("weight=20");
+    execute(Api.putNamespace("weighted", new NamespaceDefinition(null, null)));
+    assertThat(execute(Api.getNamespace("weighted")).weight()).isEqualTo(1);
+    assertThat(api.sendRequest("PUT", "/v1/namespaces/weighted", "{\"weight\": 0}").body())
+        .contains("weight", "1000");
+    execute(Api.deleteNamespace("weighted"));
+  }
+
+  @Test
+  void nothingOfADeletedNamespacePassesToItsSuccessor() {
+    var unlimited = new NamespaceDefinition(null, null);
+    execute(Api.putNamespace("reused", unlimited));
+    String oldToken =
+        execute(Api.createToken("predecessor", TokenRole.DEPLOY, null, List.of("reused"))).secret();
+    String wideToken =
+        execute(Api.createToken("wide", TokenRole.READ, null, List.of("reused", "routing")))
+            .secret();
+    execute(Api.putJob(defineJob("former").namespace("reused").shutdownDelay("1h").build()));
+    TaskInfo task = awaitHealthyTask("reused", "former", 0);
+    execute(Api.getTask(task.id()));
+    execute(Api.stopJob("former", true).withNamespace("reused"));
+    execute(Api.deleteNamespace("reused"));
+    execute(Api.putNamespace("reused", unlimited));
+    String newToken =
+        execute(Api.createToken("successor", TokenRole.DEPLOY, null, List.of("reused"))).secret();
+    api.sendTo(1, newToken, "PUT", "/v1/jobs/current?namespace=reused", JOB.formatted(""));
+
+    assertThat(api.sendTo(1, oldToken, "GET", "/v1/jobs?namespace=reused", null).statusCode())
+        .isEqualTo(401);
+    assertThat(api.sendTo(1, wideToken, "GET", "/v1/jobs?namespace=reused", null).statusCode())
+        .isEqualTo(403);
+    assertThat(api.sendTo(1, wideToken, "GET", "/v1/jobs?namespace=routing", null).statusCode())
+        .isEqualTo(200);
+    for (String path :
+        List.of("/v1/audit", "/v1/events", "/v1/tasks", "/v1/workers/" + task.worker())) {
+      String target = path.startsWith("/v1/workers") ? path : path + "?namespace=reused";
+      assertThat(api.sendRequest("GET", target, null).body()).as(path).contains("former");
+      HttpResponse<String> response = api.sendTo(1, newToken, "GET", target, null);
+      assertThat(response.statusCode()).isEqualTo(200);
+      assertThat(response.body()).as(path).doesNotContain("former");
+    }
+    for (String path : List.of("/v1/audit", "/v1/events")) {
+      assertThat(api.sendTo(1, newToken, "GET", path + "?namespace=reused", null).body())
+          .contains("current");
+    }
+    assertThat(
+            api.sendTo(1, newToken, "GET", "/v1/tasks/" + task.id() + "/logs", null).statusCode())
+        .isEqualTo(404);
+
+    execute(Api.forceStopTask(task.id()));
+    awaitValue(() -> execute(Api.getTask(task.id())).state(), state -> state == TaskState.STOPPED);
+    // The former job's records are deleted before those of a job that is purged later.
+    execute(Api.stopJob("current", true).withNamespace("reused"));
+    String events =
+        awaitValue(
+            () -> api.sendTo(1, newToken, "GET", "/v1/events?namespace=reused", null).body(),
+            body -> body.contains("job.deleted"));
+    assertThat(events).doesNotContain("former");
   }
 
   @Test

@@ -149,6 +149,8 @@ class OpenApiContractTest {
     callOperation("deleteSecret", "password", null, 200);
     callOperation("listVolumes", "", null, 200);
     callOperation("deleteVolume", "web", null, 400);
+    callOperation("deleteVolumeById", "999", null, 404);
+    callOperation("adoptVolume", "999", null, 404);
     callOperation("releaseHold", "", null, 200);
     callOperation("transferLeader", "", "{\"server_id\": 1}", 200);
     callOperation("stopJobs", "", "{\"names\": [\"nightly\"], \"purge\": true}", 200);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.client.Api;
 import dev.tiller.client.model.JobSummary;
+import dev.tiller.client.model.NamespaceDefinition;
 import dev.tiller.client.model.TokenRole;
 import dev.tiller.server.TestCluster;
 import dev.tiller.server.http.routing.RequestLimits;
@@ -15,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -82,7 +84,7 @@ class RequestLimitsTest {
         new RequestLimits(
             HIGH_LIMIT, HIGH_LIMIT, HIGH_LIMIT, BODY.length(), 1 << 20, LONG_TIMEOUT));
 
-    assertOneOfTwoRequestsIsRefused("buffered-", "exceed %d bytes".formatted(BODY.length()));
+    assertOneOfTwoRequestsIsRefused("buffered-", "server's %d bytes".formatted(BODY.length()));
   }
 
   @Test
@@ -96,6 +98,67 @@ class RequestLimitsTest {
     }
     awaitStatus(adminToken, 200);
     assertThat(listJobNames("slow")).isEmpty();
+  }
+
+  @Test
+  void namespaceWithTooManyRequestsInFlightLeavesRoomForAnother() throws Exception {
+    startListener(new RequestLimits(HIGH_LIMIT, HIGH_LIMIT, 9, 1 << 20, 1 << 20, LONG_TIMEOUT));
+
+    assertSaturationSparesAnotherNamespace("in-flight", "9 requests in flight");
+  }
+
+  @Test
+  void namespaceWithTooManyBodiesLeavesRoomForAnother() throws Exception {
+    int limitBytes = 9 * BODY.length();
+    startListener(
+        new RequestLimits(HIGH_LIMIT, HIGH_LIMIT, HIGH_LIMIT, limitBytes, 1 << 20, LONG_TIMEOUT));
+
+    assertSaturationSparesAnotherNamespace("bodies", limitBytes + " bytes");
+  }
+
+  @Test
+  void clientThatRetriesAtOnceGetsFewRefusals() throws Exception {
+    startListener(new RequestLimits(HIGH_LIMIT, HIGH_LIMIT, HIGH_LIMIT, 1, 1 << 20, LONG_TIMEOUT));
+    long startNanos = System.nanoTime();
+
+    for (int count = 0; count < 3; count++) {
+      assertThat(putJob(adminToken)).startsWith("HTTP/1.1 429");
+    }
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofMillis(600));
+  }
+
+  private void assertSaturationSparesAnotherNamespace(String namespace, String expectedDetail)
+      throws IOException {
+    cluster.execute(Api.putNamespace(namespace, new NamespaceDefinition(null, null)));
+    List<PartialRequest> requests = new ArrayList<>();
+    try {
+      for (int index = 0; index < 12; index++) {
+        requests.add(new PartialRequest(adminToken, "held?namespace=" + namespace));
+      }
+      var refused = new ArrayList<PartialRequest>();
+      awaitValue(
+          () -> {
+            refused.clear();
+            for (PartialRequest request : requests) {
+              if (request.hasResponse()) {
+                refused.add(request);
+              }
+            }
+            return refused.size();
+          },
+          count -> count >= 3);
+
+      assertThat(putJob(adminToken)).startsWith("HTTP/1.1 200");
+      assertThat(refused.getFirst().readResponse())
+          .startsWith("HTTP/1.1 429")
+          .contains(expectedDetail, "namespace=" + namespace);
+    } finally {
+      for (PartialRequest request : requests) {
+        request.close();
+      }
+    }
   }
 
   private void assertOneOfTwoRequestsIsRefused(String prefix, String expectedDetail)

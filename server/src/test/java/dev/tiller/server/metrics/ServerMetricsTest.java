@@ -30,7 +30,7 @@ class ServerMetricsTest {
   @Test
   void documentationAndAlertRulesMatchTheExportedMetrics() throws Exception {
     try (var cluster = TestCluster.start(directory, 1)) {
-      Set<String> exportedNames = findMetricNames(scrapeMetrics(cluster));
+      Set<String> exportedNames = findMetricNames(scrapeMetrics(cluster, 1));
 
       assertThat(findMetricNames(Files.readString(Path.of("../docs/monitoring.md"))))
           .containsExactlyInAnyOrderElementsOf(exportedNames);
@@ -45,6 +45,11 @@ class ServerMetricsTest {
     try (var cluster = TestCluster.start(directory, 2)) {
       cluster.execute(Api.putJob(JobDefinition.builder("routes").command(List.of("true")).build()));
       awaitSamples(cluster, "tiller_jobs 1.0", "tiller_blocked_jobs 1.0", "tiller_quorum 1.0");
+      String metrics = scrapeMetrics(cluster, 1) + scrapeMetrics(cluster, 2);
+      for (String kind : List.of("command", "reconciliation", "placement")) {
+        assertThat(metrics)
+            .containsPattern("tiller_leader_step_seconds_count\\{kind=\"" + kind + "\"} [1-9]");
+      }
 
       cluster.stopServer(2);
       awaitSamples(
@@ -55,14 +60,14 @@ class ServerMetricsTest {
   private static void awaitSamples(TestCluster cluster, String... expectedLines) {
     await()
         .atMost(TestCluster.TIMEOUT)
-        .untilAsserted(() -> assertThat(scrapeMetrics(cluster).lines()).contains(expectedLines));
+        .untilAsserted(() -> assertThat(scrapeMetrics(cluster, 1).lines()).contains(expectedLines));
   }
 
-  private static String scrapeMetrics(TestCluster cluster)
+  private static String scrapeMetrics(TestCluster cluster, int serverId)
       throws IOException, InterruptedException {
     HttpRequest request =
         HttpRequest.newBuilder(
-                URI.create(ServerAddresses.formatHttpUrl(cluster.getMember(1)) + "/metrics"))
+                URI.create(ServerAddresses.formatHttpUrl(cluster.getMember(serverId)) + "/metrics"))
             .header("Authorization", "Bearer " + cluster.getFiles().readAdminToken())
             .build();
     try (var client = HttpClient.newHttpClient()) {

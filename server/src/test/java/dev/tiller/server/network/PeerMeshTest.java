@@ -1,28 +1,41 @@
 package dev.tiller.server.network;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.tiller.core.model.Member;
 import dev.tiller.protocol.tls.CertificateAuthority;
 import dev.tiller.protocol.tls.Identity;
 import dev.tiller.protocol.tls.TlsContext;
+import dev.tiller.protocol.transport.Connection;
+import dev.tiller.protocol.transport.Limits;
 import dev.tiller.protocol.transport.LinkFilter;
+import dev.tiller.protocol.transport.Transport;
 import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.raft.model.Peer;
 import dev.tiller.server.TestCluster;
+import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.consensus.Peers;
 import dev.tiller.server.consensus.model.PeerFrame;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PeerMeshTest {
   private static final PeerFrame FRAME =
@@ -34,6 +47,7 @@ class PeerMeshTest {
   private final class Node implements PeerMesh.Receiver {
     final BlockingQueue<Peer> senders = new LinkedBlockingQueue<>();
     final BlockingQueue<Peer> disconnectedPeers = new LinkedBlockingQueue<>();
+    final BlockingQueue<Peer> changedPeers = new LinkedBlockingQueue<>();
     final Peer peer;
     final PeerMesh mesh;
 
@@ -55,6 +69,11 @@ class PeerMeshTest {
     @Override
     public void onDisconnected(Peer other) {
       disconnectedPeers.add(other);
+    }
+
+    @Override
+    public void onConnectionChanged(Peer other) {
+      changedPeers.add(other);
     }
 
     void awaitDelivery(Node receiver) {
@@ -85,6 +104,89 @@ class PeerMeshTest {
 
     restarted.awaitDelivery(first);
     first.awaitDelivery(restarted);
+  }
+
+  /** The test plays server 2. Its first connection is the one on which server 1 sends. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void changeOfTheConnectionInEitherDirectionIsReported(boolean closesFirst) throws Exception {
+    Member nodeMember = TestCluster.createMember(1);
+    Member member = TestCluster.createMember(2);
+    var node = new Node(nodeMember);
+    Peer peer = Peers.toPeer(member, 2);
+    PeerFrame hello = PeerFrame.newBuilder().setHello(peer).build();
+    var tls = new TlsContext(authority.issueCredentials(new Identity.Server(2), List.of()));
+    try (var transport = new Transport("test", 1)) {
+      Connection first =
+          transport
+              .openConnection(
+                  nodeMember.getHost(),
+                  nodeMember.getPeerPort(),
+                  tls,
+                  Limits.SERVER,
+                  connection -> {
+                    connection.sendMessage(hello);
+                    return _ -> connection.sendMessage(PeerFrame.getDefaultInstance());
+                  })
+              .join();
+      first.sendMessage(FRAME);
+      assertThat(node.senders.poll(10, SECONDS)).isEqualTo(peer);
+      var second = new CompletableFuture<Connection>();
+      var _ =
+          transport.openListener(
+              new InetSocketAddress(member.getHost(), member.getPeerPort()),
+              tls,
+              Limits.SERVER,
+              connection -> {
+                connection.sendMessage(hello);
+                // Server 1 sends pings only on a connection that has joined its link.
+                return frame -> {
+                  if (!frame.hasRemaining()) {
+                    second.complete(connection);
+                  }
+                };
+              });
+      Connection standby = second.get(10, SECONDS);
+      // Longer than the limit on the rate of reports, so the first connection's have all come.
+      while (node.changedPeers.poll(3 * Timeouts.PING_INTERVAL_NANOS, NANOSECONDS) != null) {}
+
+      if (closesFirst) {
+        first.close();
+      } else {
+        standby.sendMessage(FRAME);
+      }
+
+      assertThat(node.changedPeers.poll(10, SECONDS)).isEqualTo(peer);
+      assertThat(node.disconnectedPeers).isEmpty();
+    }
+  }
+
+  /** Linux closes the highest descriptors of a killed process first. */
+  @Test
+  void peerSocketsGetTheHighestDescriptorsAndStillClose() throws Exception {
+    var first = new Node(TestCluster.createMember(1));
+    var second = new Node(TestCluster.createMember(2));
+    first.awaitDelivery(second);
+    second.awaitDelivery(first);
+
+    // This process holds both ends of both connections.
+    await().until(() -> countHighDescriptors() == 4);
+    second.mesh.close();
+
+    assertThat(first.disconnectedPeers.poll(10, SECONDS)).isEqualTo(second.peer);
+    await().until(() -> countHighDescriptors() == 0);
+  }
+
+  private static long countHighDescriptors() throws IOException {
+    long maxCount =
+        ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
+            .getMaxFileDescriptorCount();
+    try (Stream<Path> descriptors = Files.list(Path.of("/proc/self/fd"))) {
+      return descriptors
+          .mapToLong(path -> Long.parseLong(path.getFileName().toString()))
+          .filter(number -> number >= Math.min(maxCount, 1 << 16) - 256)
+          .count();
+    }
   }
 
   @Test

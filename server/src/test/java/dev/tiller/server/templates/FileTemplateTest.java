@@ -14,6 +14,10 @@ class FileTemplateTest {
   private static final Map<String, Object> TASK =
       Map.of("address", "10.0.0.1", "ports", Map.of("http", 80));
 
+  private static RenderBudget createBudget() {
+    return new RenderBudget(1 << 20, 1_000_000);
+  }
+
   @Test
   void rendersSecretsAsTextAndOneSectionForEachTask() {
     var template =
@@ -36,7 +40,8 @@ class FileTemplateTest {
                     "services.web",
                     List.of(TASK, TASK),
                     "services.idle",
-                    List.of())))
+                    List.of()),
+                createBudget()))
         .isEqualTo("password=<a&{{b}}>\nserver 10.0.0.1:80\nserver 10.0.0.1:80\nnone");
   }
 
@@ -57,7 +62,7 @@ class FileTemplateTest {
   void templateCallsNoMethod() {
     var template = new FileTemplate("{{#services.web}}{{ports.http.class}}{{/services.web}}");
 
-    assertThatThrownBy(() -> template.render(Map.of("services.web", List.of(TASK))))
+    assertThatThrownBy(() -> template.render(Map.of("services.web", List.of(TASK)), createBudget()))
         .hasMessageContaining("ports.http.class");
   }
 
@@ -69,9 +74,11 @@ class FileTemplateTest {
 
     assertThatThrownBy(() -> new FileTemplate(open.repeat(7_000) + close.repeat(7_000)))
         .hasMessageContaining("sections");
-    assertThatThrownBy(() -> new FileTemplate(open.repeat(3) + close.repeat(3)).render(values))
+    assertThatThrownBy(
+            () -> new FileTemplate(open.repeat(3) + close.repeat(3)).render(values, createBudget()))
         .hasMessageContaining("steps");
-    assertThatThrownBy(() -> new FileTemplate(open + "x".repeat(1_000) + close).render(values))
-        .hasMessageContaining("characters");
+    assertThatThrownBy(
+            () -> new FileTemplate(open + "x".repeat(1_000) + close).render(values, createBudget()))
+        .hasMessageContaining("bytes");
   }
 }

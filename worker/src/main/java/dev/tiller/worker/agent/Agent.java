@@ -1,21 +1,28 @@
 package dev.tiller.worker.agent;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.tiller.core.model.Slots;
+import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskReport;
 import dev.tiller.protocol.wire.Assignment;
 import dev.tiller.protocol.wire.GatewayMessage;
 import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.InputRequest;
+import dev.tiller.protocol.wire.Leave;
 import dev.tiller.protocol.wire.LogRequest;
 import dev.tiller.protocol.wire.Refusal;
 import dev.tiller.protocol.wire.Renew;
+import dev.tiller.protocol.wire.Standby;
+import dev.tiller.protocol.wire.TaskInputs;
 import dev.tiller.protocol.wire.TaskReports;
+import dev.tiller.protocol.wire.VolumeInventory;
 import dev.tiller.protocol.wire.WorkerMessage;
 import dev.tiller.worker.driver.Driver;
 import dev.tiller.worker.driver.EventLoop;
 import dev.tiller.worker.driver.EventLoop.Timer;
-import java.util.function.Consumer;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,7 +31,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Renews one worker's lease, applies its assignments to a {@link Driver} and reports on its tasks.
  * Confined to its {@link EventLoop}. It holds no state that must survive it: a new agent with the
- * same driver and incarnation continues where it ended.
+ * same driver, incarnation and {@link HistoryStore} continues where it ended.
  */
 public final class Agent {
   private static final Logger logger = LoggerFactory.getLogger(Agent.class);
@@ -39,15 +46,14 @@ public final class Agent {
   private final Driver driver;
   private final LogReader logReader;
   private final GatewayLinks links;
+  private final RequestHedger hedger;
+  private final LaunchFetcher fetcher;
+  private final AssignmentReceiver assignments;
   private final RenewalLog renewals;
   private final TaskTable tasks;
   private final InputTable inputs;
-  private final FollowedHistory history = new FollowedHistory();
-
-  /** The version of the newest assignment received. */
-  private long assignmentVersion;
-
-  private boolean needsFullAssignment;
+  private final VolumeTable volumes;
+  private final FollowedHistory history;
 
   /**
    * The newest assignment, until the first grant proves it current. It may come from a lagging
@@ -64,6 +70,9 @@ public final class Agent {
   private long timedRequestId;
   private String lastRefusal = "";
 
+  /** Runs once between two grants, if a task waits for the second. */
+  private @Nullable Timer probeTimer;
+
   /** True while a driver's report must not start tasks or send messages, as the caller will. */
   private boolean reconciling;
 
@@ -76,7 +85,9 @@ public final class Agent {
       RandomGenerator random,
       GatewayConnector connector,
       Driver driver,
-      LogReader logReader) {
+      VolumeStore volumeStore,
+      LogReader logReader,
+      HistoryStore historyStore) {
     this.workerName = config.info().getName();
     this.loop = loop;
     this.random = random;
@@ -85,12 +96,19 @@ public final class Agent {
     this.renewals = new RenewalLog(loop.readNanos());
     this.leaseStartNanos = loop.readNanos();
     this.inputs = new InputTable(driver);
-    this.tasks = new TaskTable(driver, inputs);
+    this.volumes = new VolumeTable(volumeStore, this::handleVolumeChange);
+    this.tasks = new TaskTable(driver, inputs, volumes);
     this.links = new GatewayLinks(config, loop, random, connector, new LinkListener());
+    this.hedger = new RequestHedger(loop, links, inputs::isAwaitingInputs);
+    this.history = new FollowedHistory(historyStore, links::updateStandbys);
+    this.fetcher = new LaunchFetcher(loop, random, links, hedger, tasks, history);
+    this.assignments =
+        new AssignmentReceiver(links, tasks, fetcher, history, new AssignmentListener());
   }
 
   public void start() {
     driver.attachListener(this::recordReport).forEach(tasks::adoptTask);
+    volumes.attachToStore();
     links.open();
   }
 
@@ -98,6 +116,7 @@ public final class Agent {
   public void close() {
     closed = true;
     links.close();
+    fetcher.cancelTimer();
     cancelGrantTimer();
     cancelRenewalTimer();
   }
@@ -118,9 +137,14 @@ public final class Agent {
     return links.getPrimaryServerId();
   }
 
-  /** Returns 0 if there is no standby connection. */
-  public int getStandbyServerId() {
-    return links.getStandbyServerId();
+  /** Returns the servers of the standby connections, the best successor of the primary first. */
+  public List<Integer> listStandbyServerIds() {
+    return links.listStandbyServerIds();
+  }
+
+  /** Returns whether this agent has as many connections as it keeps. */
+  public boolean hasAllConnections() {
+    return links.hasAllLinks();
   }
 
   private void recordReport(TaskReport report) {
@@ -132,58 +156,60 @@ public final class Agent {
     }
   }
 
-  private void recordAssignment(Assignment assignment) {
-    if (!history.acceptPosition(assignment.getPosition())
-        || assignment.getVersion() <= assignmentVersion) {
-      return;
-    }
-    if (assignment.getBaseVersion() != 0
-        && (assignment.getBaseVersion() != assignmentVersion || !hasJoined())) {
-      requestFullAssignment();
-      return;
-    }
-    needsFullAssignment = false;
-    assignmentVersion = assignment.getVersion();
-    if (hasJoined()) {
-      applyAssignment(assignment);
-    } else {
-      unconfirmedAssignment = assignment;
-    }
-    honorGrants();
-  }
-
-  /** A delta lacks its base if an assignment from the previous primary gateway arrived late. */
-  private void requestFullAssignment() {
-    if (!needsFullAssignment) {
-      needsFullAssignment = true;
-      sendRenewal();
+  private void handleVolumeChange() {
+    if (!reconciling && !closed && links.getPrimaryServerId() != 0) {
+      sendInventory();
+      reconcileTasks();
     }
   }
 
-  private void applyAssignment(Assignment assignment) {
+  private void sendInventory() {
+    VolumeInventory inventory = volumes.pollInventory();
+    if (inventory != null) {
+      links.sendOnPrimary(WorkerMessage.newBuilder().setVolumeInventory(inventory).build());
+    }
+  }
+
+  private void applyAssignment(Assignment assignment, long baseLastTaskId) {
     reconciling = true;
-    tasks.applyAssignment(assignment);
+    tasks.applyAssignment(assignment, baseLastTaskId);
     reconciling = false;
+    for (long taskId : assignment.getExpeditedTaskIdsList()) {
+      loop.scheduleAction(
+          MILLISECONDS.toNanos(Slots.EXPEDITED_STOP_TIMEOUT_MILLIS),
+          () -> {
+            if (!closed) {
+              driver.killTask(taskId, StopReason.JOB_STOPPED);
+            }
+          });
+    }
   }
 
   private void honorGrants() {
-    long requestId = renewals.honorNewestGrant(assignmentVersion);
+    long requestId = renewals.honorNewestGrant(assignments.getVersion());
     if (requestId == RenewalLog.NONE) {
       reconcileTasks();
       return;
     }
     // Tasks that the assignment omits are killed before the extension can cover them.
     if (unconfirmedAssignment != null) {
-      applyAssignment(unconfirmedAssignment);
+      applyAssignment(unconfirmedAssignment, 0);
       unconfirmedAssignment = null;
+      links.updateStandbys();
     }
     leaseStartNanos = renewals.getSentNanos(requestId);
     driver.extendLeases(leaseStartNanos);
     tasks.queueReportsSentBefore(requestId);
+    inputs.requestUnconfirmedInputs();
     lastRefusal = "";
+    if (probeTimer != null) {
+      probeTimer.cancel();
+      probeTimer = null;
+    }
     if (requestId >= timedRequestId) {
       cancelGrantTimer();
       links.recordTimelyGrant();
+      fetcher.requestFromPrimary();
     } else {
       links.recordLateGrant();
     }
@@ -203,9 +229,13 @@ public final class Agent {
     boolean needsGrant = tasks.startWaitingTasks(loop.readNanos() - leaseStartNanos);
     reconciling = false;
     sendReports();
-    InputRequest request = inputs.pollRequest();
+    fetcher.updateTimer();
+    InputRequest.Builder request = inputs.pollRequest();
     if (request != null) {
-      links.sendOnPrimary(WorkerMessage.newBuilder().setInputRequest(request).build());
+      hedger.sendInputRequest(request.setPosition(history.getPosition()));
+    }
+    if (needsGrant && probeTimer == null) {
+      probeTimer = loop.scheduleAction(hedger.getTimeoutNanos(), links::probeStandbys);
     }
     if ((needsGrant && !renewals.isAwaitingGrant())
         || getRenewalIntervalNanos() < scheduledIntervalNanos) {
@@ -220,15 +250,16 @@ public final class Agent {
     reconciling = false;
     if (!tasks.hasStartedTasks()) {
       sendReports();
+      links.sendOnPrimary(WorkerMessage.newBuilder().setLeave(Leave.getDefaultInstance()).build());
       close();
       callback.run();
     }
   }
 
   private void sendReports() {
-    TaskReports reports;
+    TaskReports.Builder reports;
     while ((reports = tasks.pollReports(renewals.getLastRequestId())) != null) {
-      links.sendOnPrimary(WorkerMessage.newBuilder().setReports(reports).build());
+      hedger.sendReports(reports.setPosition(history.getPosition()));
     }
   }
 
@@ -242,14 +273,20 @@ public final class Agent {
     links.sendRenewal(
         Renew.newBuilder()
             .setRequestId(requestId)
-            .setAssignmentVersion(assignmentVersion)
+            .setAssignmentVersion(needsLaunchesFromOlderGateway() ? 0 : assignments.getVersion())
             .setPosition(history.getPosition())
-            .setNeedsFullAssignment(needsFullAssignment));
+            .setNeedsFullAssignment(assignments.needsFullAssignment())
+            .setRequestsLaunches(hasJoined()));
     scheduleRenewal(0);
     if (grantTimer == null) {
       timedRequestId = requestId;
       scheduleGrantTimeout();
     }
+  }
+
+  /** A gateway of version 0.2.0 resends its assignment, with all launches, for the version 0. */
+  private boolean needsLaunchesFromOlderGateway() {
+    return !links.doesPrimarySupportRedundancy() && !tasks.getWithheldIds().isEmpty();
   }
 
   /** {@code elapsedNanos} is the part of the interval that has already passed. */
@@ -308,32 +345,76 @@ public final class Agent {
         MAX_RENEWAL_INTERVAL_NANOS, tasks.getShortestLeaseNanos() / MIN_RENEWALS_PER_LEASE);
   }
 
+  private final class AssignmentListener implements AssignmentReceiver.Listener {
+    @Override
+    public boolean acceptsDeltas() {
+      return hasJoined();
+    }
+
+    @Override
+    public void onAssignment(Assignment assignment, long baseLastTaskId) {
+      if (hasJoined()) {
+        applyAssignment(assignment, baseLastTaskId);
+      } else {
+        unconfirmedAssignment = assignment;
+      }
+      honorGrants();
+    }
+
+    @Override
+    public void onLaunches() {
+      reconcileTasks();
+    }
+  }
+
   private final class LinkListener implements GatewayLinks.Listener {
     @Override
     public void onPrimaryChanged() {
       cancelGrantTimer();
+      hedger.replaceRequests(this::resendRequests);
+    }
+
+    private void resendRequests() {
+      volumes.queueInventory();
+      sendInventory();
       sendRenewal();
       tasks.queueReportsSentBefore(Long.MAX_VALUE);
       inputs.requestAllInputs();
+      fetcher.requestFromPrimary();
       reconcileTasks();
     }
 
     @Override
-    public void onRenewalExpired() {
+    public void onRenewalNeeded() {
       sendRenewal();
     }
 
     @Override
-    public void onMessage(GatewayMessage message, Consumer<WorkerMessage> replySender) {
+    public void onClosed(GatewayLink link) {
+      assignments.recordClosedLink(link);
+    }
+
+    @Override
+    public Standby.Builder createStandby() {
+      return hasJoined()
+          ? Standby.newBuilder()
+              .setPosition(history.getPosition())
+              .setAssignmentVersion(assignments.getVersion())
+          : Standby.newBuilder();
+    }
+
+    @Override
+    public void onMessage(GatewayLink link, GatewayMessage message) {
       switch (message.getKindCase()) {
-        case ASSIGNMENT -> recordAssignment(message.getAssignment());
-        case GRANT -> recordGrant(message.getGrant());
+        case ASSIGNMENT -> assignments.recordAssignment(link, message.getAssignment());
+        case LAUNCHES -> assignments.recordLaunches(link, message.getLaunches());
+        case GRANT -> recordGrant(link, message.getGrant());
+        case REPORTS_APPLIED ->
+            hedger.recordReportsApplied(link, message.getReportsApplied().getRequestId());
         case REFUSAL -> recordRefusal(message.getRefusal());
-        case TASK_INPUTS -> {
-          inputs.recordInputs(message.getTaskInputs());
-          reconcileTasks();
-        }
-        case LOG_REQUEST -> readLog(message.getLogRequest(), replySender);
+        case TASK_INPUTS -> recordInputs(link, message.getTaskInputs());
+        case VOLUME_MANIFESTS -> volumes.writeManifests(message.getVolumeManifests());
+        case LOG_REQUEST -> readLog(link, message.getLogRequest());
         // A newer server may send kinds that this agent does not know.
         case STATUS, TAKEOVER, KIND_NOT_SET -> {}
       }
@@ -354,13 +435,32 @@ public final class Agent {
       return Agent.this.limitWaitNanos(waitNanos, floorNanos);
     }
 
-    private void recordGrant(Grant grant) {
-      if (!history.acceptPosition(grant.getPosition())) {
+    private void recordInputs(GatewayLink link, TaskInputs received) {
+      boolean isFirstAnswer = received.getTaskIdsList().stream().anyMatch(inputs::isAwaitingInputs);
+      inputs.recordInputs(received, links.isPrimary(link));
+      if (isFirstAnswer) {
+        links.recordFirstAnswer(link);
+      }
+      reconcileTasks();
+    }
+
+    private void recordGrant(GatewayLink link, Grant grant) {
+      HistoryProof proof = HistoryProof.of(grant);
+      // An assignment of a later term may have arrived first, on another connection.
+      if (!assignments.isInHistory(link, proof)
+          && !history.containsEarlierPosition(grant.getPosition())) {
+        // The gateway holds a renewal until its state contains the renewal's position.
+        if (links.isPrimary(link)) {
+          sendRenewal();
+        }
+        return;
+      }
+      if (!history.acceptPosition(proof)) {
         return;
       }
       renewals.recordGrant(grant);
       honorGrants();
-      if (links.suspectStandby(grant.getFailedServerIdsList())) {
+      if (links.suspectStandbys(grant.getFailedServerIdsList())) {
         // The pending renewal was scheduled for a worker that has a standby.
         scheduleRenewal(loop.readNanos() - leaseStartNanos);
       }
@@ -370,9 +470,10 @@ public final class Agent {
       if (history.tryMoveTo(refusal.getPosition(), loop.readNanos() - leaseStartNanos)) {
         logger.warn("worker {} moves to a newer history, as its own has ended", workerName);
         // Versions and grants of two histories cannot be compared.
-        assignmentVersion = 0;
+        assignments.recordHistoryChange();
         unconfirmedAssignment = Assignment.getDefaultInstance();
         renewals.discardGrants();
+        links.updateStandbys();
         sendRenewal();
       } else if (!refusal.getReason().equals(lastRefusal)) {
         lastRefusal = refusal.getReason();
@@ -380,11 +481,11 @@ public final class Agent {
       }
     }
 
-    private void readLog(LogRequest request, Consumer<WorkerMessage> replySender) {
+    private void readLog(GatewayLink link, LogRequest request) {
       logReader.readChunk(
           request,
           tasks.hasEnded(request.getTaskId()),
-          chunk -> replySender.accept(WorkerMessage.newBuilder().setLogChunk(chunk).build()));
+          chunk -> link.sendMessage(WorkerMessage.newBuilder().setLogChunk(chunk).build()));
     }
   }
 }

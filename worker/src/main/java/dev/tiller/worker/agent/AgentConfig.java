@@ -11,7 +11,7 @@ import java.util.List;
  *
  * @param incarnation random and not 0; a new one with each new driver
  * @param seeds the gateways to try until one has named the members
- * @param useStandby false halves the connections, and makes a paused gateway cost its workers a
+ * @param useStandby false keeps a single connection, and makes a paused gateway cost its workers a
  *     grant timeout; see journal/gateway-failover.md
  */
 public record AgentConfig(

@@ -14,6 +14,7 @@ final class ConnectAttempts {
   /** Why a new connection is needed. Each has its own delay. */
   enum Need {
     NONE,
+    FURTHER_STANDBY,
     STANDBY,
     RESPONSIVE_PRIMARY,
     PRIMARY;
@@ -28,6 +29,11 @@ final class ConnectAttempts {
     Need findNeed();
 
     boolean hasPrimary();
+
+    /**
+     * Returns whether a missing standby is one that was lost, and not one that is still to come.
+     */
+    boolean hadAllLinks();
 
     boolean isLinked(Gateway gateway);
 
@@ -53,6 +59,8 @@ final class ConnectAttempts {
   private @Nullable Timer timer;
 
   private Need scheduledNeed = Need.NONE;
+  private Need lastNeed = Need.NONE;
+  private long missingSinceNanos;
 
   ConnectAttempts(
       EventLoop loop,
@@ -77,6 +85,10 @@ final class ConnectAttempts {
     closeSlowCandidate();
   }
 
+  void setWorkerCount(int count) {
+    pacer.setWorkerCount(count);
+  }
+
   boolean hasCandidate() {
     return candidate != null;
   }
@@ -84,6 +96,10 @@ final class ConnectAttempts {
   /** Starts, reschedules or cancels the next attempt, according to the owner's need. */
   void updateAttempts() {
     Need need = owner.findNeed();
+    if (lastNeed == Need.NONE) {
+      missingSinceNanos = loop.readNanos();
+    }
+    lastNeed = need;
     if (candidate != null
         && answerDue
         && !candidate.hasAnswered()
@@ -161,14 +177,23 @@ final class ConnectAttempts {
           case NONE, PRIMARY -> pacer.choosePrimaryDelayNanos(intervalNanos);
           case RESPONSIVE_PRIMARY ->
               pacer.choosePrimaryDelayNanos(intervalNanos) + random.nextLong(intervalNanos / 4);
-          case STANDBY -> pacer.chooseStandbyDelayNanos();
+          case STANDBY, FURTHER_STANDBY ->
+              pacer.chooseStandbyDelayNanos(
+                  owner.hadAllLinks(), need != Need.STANDBY, loop.readNanos() - missingSinceNanos);
         };
     scheduledNeed = need;
     long delayNanos = Math.max(jitterNanos, gateway.getRetryDelayNanos());
     if (need.isUrgent()) {
       delayNanos = timing.limitWaitNanos(delayNanos, intervalNanos / 8);
     }
-    timer = loop.scheduleAction(delayNanos, () -> openCandidate(gateway));
+    timer =
+        loop.scheduleAction(
+            delayNanos,
+            () -> {
+              // Another server may have failed during the delay.
+              Gateway best = directory.findLeastRecentlyFailed(this::isInUse);
+              openCandidate(best == null || best.getRetryDelayNanos() > 0 ? gateway : best);
+            });
   }
 
   private boolean isInUse(Gateway gateway) {

@@ -15,8 +15,19 @@ final class ConnectPacer {
 
   private static final long MAX_FIRST_TIMEOUT_NANOS = SECONDS.toNanos(8);
   private static final int TIMEOUTS_PER_LEASE = 5;
-  private static final long MIN_STANDBY_DELAY_NANOS = MILLISECONDS.toNanos(500);
+  private static final long MAX_INITIAL_DELAY_NANOS = MILLISECONDS.toNanos(500);
+
+  /** Longer than a failover, which needs the servers' CPU. */
+  private static final long MIN_STANDBY_DELAY_NANOS = SECONDS.toNanos(1);
+
   private static final long MAX_STANDBY_DELAY_NANOS = SECONDS.toNanos(8);
+
+  /** For a worker that still has a standby. */
+  private static final long MAX_FURTHER_STANDBY_DELAY_NANOS = SECONDS.toNanos(12);
+
+  /** A smaller fleet replaces connections sooner in proportion, at the same rate of handshakes. */
+  private static final int FULL_DELAY_WORKER_COUNT = 1_000;
+
   private static final int MAX_DOUBLINGS = 3;
 
   /** An attempt that fails sooner was refused, and cost no handshake. */
@@ -24,26 +35,45 @@ final class ConnectPacer {
 
   private final RandomGenerator random;
   private int wastedAttemptCount;
+  private int workerCount = FULL_DELAY_WORKER_COUNT;
   private long lastAttemptNanos;
-  private boolean triedStandby;
   private boolean grantedSinceWastedAttempt = true;
 
   ConnectPacer(RandomGenerator random) {
     this.random = random;
   }
 
+  /** {@code count} is 0 if the gateway does not report it. */
+  void setWorkerCount(int count) {
+    workerCount = count > 0 ? Math.min(count, FULL_DELAY_WORKER_COUNT) : FULL_DELAY_WORKER_COUNT;
+  }
+
   long choosePrimaryDelayNanos(long renewalIntervalNanos) {
     return grantedSinceWastedAttempt ? 0 : random.nextLong(applyBackoff(renewalIntervalNanos));
   }
 
-  /** The duration of the last attempt shows how busy the servers are. */
-  long chooseStandbyDelayNanos() {
-    boolean first = !triedStandby && wastedAttemptCount == 0;
-    triedStandby = true;
-    long baseNanos =
-        first
-            ? random.nextLong(MIN_STANDBY_DELAY_NANOS)
-            : random.nextLong(MIN_STANDBY_DELAY_NANOS, applyBackoff(MAX_STANDBY_DELAY_NANOS));
+  /**
+   * The duration of the last attempt shows how busy the servers are.
+   *
+   * @param missingNanos for how long the worker has lacked a connection
+   */
+  long chooseStandbyDelayNanos(boolean isReplacement, boolean hasStandby, long missingNanos) {
+    long baseNanos;
+    if (!isReplacement && wastedAttemptCount <= 1) {
+      baseNanos = random.nextLong(applyBackoff(MAX_INITIAL_DELAY_NANOS));
+    } else if (hasStandby) {
+      // The delays of two lost connections do not add up.
+      long remainingNanos = applyBackoff(MAX_FURTHER_STANDBY_DELAY_NANOS) - missingNanos;
+      baseNanos =
+          random.nextLong(
+              2 * MIN_STANDBY_DELAY_NANOS, Math.max(remainingNanos, MAX_STANDBY_DELAY_NANOS / 2));
+    } else {
+      baseNanos = random.nextLong(MIN_STANDBY_DELAY_NANOS, applyBackoff(MAX_STANDBY_DELAY_NANOS));
+    }
+    if (isReplacement && wastedAttemptCount == 0) {
+      long jitterNanos = baseNanos - MIN_STANDBY_DELAY_NANOS;
+      baseNanos = MIN_STANDBY_DELAY_NANOS + jitterNanos * workerCount / FULL_DELAY_WORKER_COUNT;
+    }
     return baseNanos + random.nextLong(2 * lastAttemptNanos + 1);
   }
 

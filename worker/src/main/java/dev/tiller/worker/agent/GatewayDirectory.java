@@ -69,6 +69,7 @@ final class GatewayDirectory {
   private List<Gateway> gateways = List.of();
 
   private int memberCount;
+  private int voterCount;
   private int membersHash;
 
   GatewayDirectory(AgentConfig config, EventLoop loop, RandomGenerator random) {
@@ -96,6 +97,20 @@ final class GatewayDirectory {
     return memberCount;
   }
 
+  /** Returns how many servers the cluster can lose. */
+  int getToleratedFailureCount() {
+    return Math.max(0, voterCount - 1) / 2;
+  }
+
+  /** Makes the servers the last choice for a new connection. */
+  void avoidServers(List<Integer> serverIds) {
+    for (Gateway gateway : gateways) {
+      if (serverIds.contains(gateway.serverId)) {
+        gateway.failedAtNanos = loop.readNanos();
+      }
+    }
+  }
+
   /** Returns the index of the server in the order of preference, or a larger one if unknown. */
   int getRank(int serverId) {
     int rank = 0;
@@ -107,21 +122,18 @@ final class GatewayDirectory {
 
   /** Returns the gateway that failed least recently, so that failing ones cannot hide the rest. */
   @Nullable Gateway findLeastRecentlyFailed(Predicate<Gateway> excluded) {
-    Gateway best = null;
-    for (Gateway gateway : gateways) {
-      if (!excluded.test(gateway)
-          && (best == null || gateway.getNanosSinceFailure() > best.getNanosSinceFailure())) {
-        best = gateway;
-      }
-    }
-    return best;
+    return gateways.stream()
+        .filter(excluded.negate())
+        .min(
+            Comparator.comparingLong((Gateway gateway) -> -gateway.getNanosSinceFailure())
+                .thenComparingInt(gateway -> gateway.failureCount))
+        .orElse(null);
   }
 
   /** Returns the first member ahead of {@code rank} that has not failed recently. */
   @Nullable Gateway findPreferredTo(int rank, Predicate<Gateway> excluded) {
     for (Gateway gateway : gateways.subList(0, Math.min(rank, memberCount))) {
       if (!excluded.test(gateway) && gateway.getNanosSinceFailure() == FAILURE_MEMORY_NANOS) {
-
         return gateway;
       }
     }
@@ -154,6 +166,7 @@ final class GatewayDirectory {
     }
     ranked.sort(byWeight);
     memberCount = ranked.size();
+    voterCount = (int) members.stream().filter(Member::getVoter).count();
     ranked.addAll(
         seeds.stream()
             .distinct()

@@ -3,13 +3,16 @@ package dev.tiller.worker.agent;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.primitives.Longs;
-import dev.tiller.protocol.wire.Assignment;
 import dev.tiller.protocol.wire.GatewayMessage;
 import dev.tiller.protocol.wire.Renew;
+import dev.tiller.protocol.wire.Standby;
+import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.protocol.wire.WorkerMessage;
 import dev.tiller.worker.agent.GatewayConnector.Connection;
 import dev.tiller.worker.agent.GatewayDirectory.Gateway;
 import dev.tiller.worker.driver.EventLoop;
+import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,12 +33,12 @@ final class GatewayLink implements GatewayConnector.Listener {
   private static final long TAKEOVER_AVOIDANCE_NANOS = SECONDS.toNanos(2);
 
   final Gateway gateway;
+  final AssignmentStream assignments = new AssignmentStream();
 
   private final EventLoop loop;
   private final WorkerMessage registration;
   private final Listener listener;
   private final long openedNanos;
-  private final LaunchUnpacker unpacker = new LaunchUnpacker();
 
   /** Null unless open. */
   private @Nullable Connection connection;
@@ -43,6 +46,7 @@ final class GatewayLink implements GatewayConnector.Listener {
   private boolean serving;
   private boolean awaitingStatus;
   private boolean answered;
+  private int protocolLevel;
   private long observedSequence;
 
   /** Until then the worker returns to this connection only if its primary fails. */
@@ -76,8 +80,23 @@ final class GatewayLink implements GatewayConnector.Listener {
   }
 
   void sendRenewal(Renew.Builder renew) {
-    sendMessage(
-        WorkerMessage.newBuilder().setRenew(renew.setObservedSequence(observedSequence)).build());
+    renew
+        .setObservedSequence(observedSequence)
+        .setReceivedVersion(assignments.getVersion())
+        .setNeedsFullAssignment(renew.getNeedsFullAssignment() || assignments.needsFullAssignment);
+    sendMessage(WorkerMessage.newBuilder().setRenew(renew).build());
+  }
+
+  void sendStandby(Standby.Builder standby) {
+    standby
+        .setReceivedVersion(assignments.getVersion())
+        .setNeedsFullAssignment(assignments.needsFullAssignment);
+    sendMessage(WorkerMessage.newBuilder().setStandby(standby).build());
+  }
+
+  /** Returns false for a gateway of version 0.2.0, which serves a worker only as its primary. */
+  boolean supportsRedundancy() {
+    return protocolLevel >= 1;
   }
 
   void requestStatus() {
@@ -114,6 +133,10 @@ final class GatewayLink implements GatewayConnector.Listener {
     return loop.readNanos() - avoidedUntilNanos >= 0;
   }
 
+  boolean canTakeOver() {
+    return serving && isTrusted();
+  }
+
   void recordOverdueGrant() {
     // A gateway that reports that it is not serving owes no grant.
     if (serving) {
@@ -135,16 +158,13 @@ final class GatewayLink implements GatewayConnector.Listener {
     if (connection == null) {
       return;
     }
-    if (message.hasAssignment()) {
-      deliverAssignment(message.getAssignment());
-      return;
-    }
     observedSequence =
         Longs.max(
             observedSequence, message.getStatus().getSequence(), message.getGrant().getSequence());
     if (message.hasStatus()) {
       awaitingStatus = false;
       answered = true;
+      protocolLevel = message.getStatus().getProtocolLevel();
       serving = message.getStatus().getServing();
     } else if (message.hasGrant()
         && avoidedUntilNanos - loop.readNanos() > TAKEOVER_AVOIDANCE_NANOS) {
@@ -154,16 +174,20 @@ final class GatewayLink implements GatewayConnector.Listener {
     listener.onMessage(this, message);
   }
 
-  private void deliverAssignment(Assignment assignment) {
-    Assignment unpacked;
+  /**
+   * See {@link LaunchUnpacker#unpackLaunches}. Returns null if a launch is invalid, which closes
+   * the connection.
+   */
+  @Nullable List<TaskLaunch> unpackLaunches(List<TaskLaunch> launches, LongPredicate isNeeded) {
     try {
-      unpacked = unpacker.unpackLaunches(assignment);
+      return launches.isEmpty()
+          ? launches
+          : assignments.unpacker.unpackLaunches(launches, isNeeded);
     } catch (IllegalArgumentException | IllegalStateException exception) {
       logger.error("the gateway at {} sent an invalid launch", gateway.address, exception);
       onClosed(exception.toString());
-      return;
+      return null;
     }
-    listener.onMessage(this, GatewayMessage.newBuilder().setAssignment(unpacked).build());
   }
 
   @Override

@@ -2,6 +2,8 @@ package dev.tiller.worker.agent;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Streams;
 import dev.tiller.core.model.Registration;
 import dev.tiller.protocol.wire.GatewayMessage;
 import dev.tiller.protocol.wire.GatewayStatus;
@@ -13,26 +15,32 @@ import dev.tiller.worker.agent.GatewayDirectory.Gateway;
 import dev.tiller.worker.driver.EventLoop;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a primary and a standby connection to different gateways. A candidate from {@link
- * ConnectAttempts} replaces one of them only once it has answered. See journal/gateway-failover.md.
+ * Keeps a primary connection, and a standby connection for each server that the cluster can lose,
+ * to different gateways. A candidate from {@link ConnectAttempts} replaces one of them only once it
+ * has answered. See journal/gateway-failover.md and journal/redundant-paths.md.
  */
 final class GatewayLinks {
   interface Listener extends LeaseTiming {
     /** The next renewal makes the new connection primary at its gateway. */
     void onPrimaryChanged();
 
-    /** The primary gateway ignored a renewal as possibly delayed, and would accept a new one. */
-    void onRenewalExpired();
+    /** The primary gateway needs a new renewal at once. */
+    void onRenewalNeeded();
 
     /** Receives every message but GatewayStatus and Takeover, from any connection. */
-    void onMessage(GatewayMessage message, Consumer<WorkerMessage> replySender);
+    void onMessage(GatewayLink link, GatewayMessage message);
+
+    void onClosed(GatewayLink link);
+
+    /** Returns the worker's position and version, if it can apply a standby's assignments. */
+    Standby.Builder createStandby();
   }
 
   private static final Logger logger = LoggerFactory.getLogger(GatewayLinks.class);
@@ -51,8 +59,10 @@ final class GatewayLinks {
   private final ConnectAttempts attempts;
   private final WorkerMessage registration;
 
+  private final Standbys standbys;
+
   private @Nullable GatewayLink primary;
-  private @Nullable GatewayLink standby;
+  private int maxStandbyCount;
   private int overdueGrantCount;
   private OptionalLong lateGrantNanos = OptionalLong.empty();
 
@@ -71,6 +81,7 @@ final class GatewayLinks {
     this.connector = connector;
     this.listener = listener;
     this.directory = new GatewayDirectory(config, loop, random);
+    this.standbys = new Standbys(directory);
     this.attempts = new ConnectAttempts(loop, random, directory, listener, events);
     this.registration =
         WorkerMessage.newBuilder()
@@ -89,7 +100,7 @@ final class GatewayLinks {
 
   void close() {
     attempts.close();
-    closeLink(standby);
+    ImmutableList.copyOf(standbys).forEach(this::closeLink);
     closeLink(primary);
   }
 
@@ -100,18 +111,75 @@ final class GatewayLinks {
     }
   }
 
+  /** Skips the gateways that would not check the message against the worker's history. */
+  void sendOnStandbys(WorkerMessage message) {
+    for (GatewayLink standby : standbys) {
+      if (standby.supportsRedundancy()) {
+        standby.sendMessage(message);
+      }
+    }
+  }
+
   void sendRenewal(Renew.Builder renew) {
     if (primary != null) {
-      primary.sendRenewal(renew);
+      primary.sendRenewal(
+          renew.setStandbyCount(
+              standbys.countLinks(standby -> standby.isServing() && standby.supportsRedundancy())));
     }
+  }
+
+  /** Tells every standby gateway of a change in the worker's primary, term or history. */
+  void updateStandbys() {
+    standbys.forEach(this::updateStandby);
+  }
+
+  /** Has no effect on the primary, which renewals keep informed. */
+  void updateStandby(GatewayLink link) {
+    if (standbys.contains(link)) {
+      link.sendStandby(listener.createStandby().setPrimaryServerId(getPrimaryServerId()));
+    }
+  }
+
+  void requestFullAssignment(GatewayLink link) {
+    if (!link.assignments.needsFullAssignment) {
+      link.assignments.needsFullAssignment = true;
+      if (link == primary) {
+        listener.onRenewalNeeded();
+      } else {
+        updateStandby(link);
+      }
+    }
+  }
+
+  @Nullable GatewayLink getPrimary() {
+    return primary;
+  }
+
+  List<GatewayLink> listLinks() {
+    return Stream.concat(Stream.ofNullable(primary), Streams.stream(standbys)).toList();
+  }
+
+  boolean isPrimary(GatewayLink link) {
+    return link == primary;
+  }
+
+  boolean doesPrimarySupportRedundancy() {
+    return primary != null && primary.supportsRedundancy();
   }
 
   int getPrimaryServerId() {
     return primary == null ? 0 : primary.getServerId();
   }
 
-  int getStandbyServerId() {
-    return standby == null ? 0 : standby.getServerId();
+  /** Returns the best successor of the primary first. */
+  List<Integer> listStandbyServerIds() {
+    return standbys.listServerIds();
+  }
+
+  /** Returns whether the worker has as many connections as it keeps to the known members. */
+  boolean hasAllLinks() {
+    return primary != null
+        && standbys.size() >= Math.min(getTargetStandbyCount(), directory.getMemberCount() - 1);
   }
 
   /**
@@ -120,7 +188,11 @@ final class GatewayLinks {
   boolean isTakeoverUnavailable() {
     return useStandby
         && directory.getMemberCount() > 1
-        && (standby == null || !standby.isServing() || !standby.isTrusted());
+        && standbys.countLinks(GatewayLink::canTakeOver) == 0;
+  }
+
+  private int getTargetStandbyCount() {
+    return useStandby ? Math.max(1, directory.getToleratedFailureCount()) : 0;
   }
 
   int getOverdueGrantCount() {
@@ -130,6 +202,7 @@ final class GatewayLinks {
   void recordTimelyGrant() {
     overdueGrantCount = 0;
     lateGrantNanos = OptionalLong.empty();
+    standbys.cancelProbe();
     attempts.recordTimelyGrant();
     if (primary != null && !attempts.hasCandidate() && loop.readNanos() - rebalanceAtNanos >= 0) {
       postponeRebalance();
@@ -145,26 +218,21 @@ final class GatewayLinks {
 
   /** If grants arrive late through two gateways, handshakes would only slow the cluster further. */
   private boolean isClusterSlow() {
-    return standby != null
+    return !standbys.isEmpty()
         && lateGrantNanos.isPresent()
         && loop.readNanos() - lateGrantNanos.getAsLong()
             < listener.limitWaitNanos(2 * listener.getRenewalIntervalNanos(), 0);
   }
 
-  /**
-   * If the standby's server is in {@code failedServerIds}, counts it as not serving until it
-   * answers, so a false report costs one round trip. Returns whether it counted as serving before.
-   */
-  boolean suspectStandby(List<Integer> failedServerIds) {
-    if (standby == null
-        || !standby.isServing()
-        || !failedServerIds.contains(getStandbyServerId())) {
+  /** See {@link Standbys#suspectLinks}. */
+  boolean suspectStandbys(List<Integer> failedServerIds) {
+    if (failedServerIds.isEmpty()) {
       return false;
     }
-    standby.assumeNotServing();
-    standby.requestStatus();
+    directory.avoidServers(failedServerIds);
+    boolean suspected = standbys.suspectLinks(failedServerIds);
     updateLinks();
-    return true;
+    return suspected;
   }
 
   void recordOverdueGrant() {
@@ -174,23 +242,34 @@ final class GatewayLinks {
     if (primary != null) {
       primary.recordOverdueGrant();
     }
-    if (isStandbyServing()) {
-      promoteStandby();
-    } else if (standby != null) {
-      // If its machine has rebooted, only traffic reveals that the connection is gone.
-      standby.requestStatus();
-    }
+    probeStandbys();
     updateLinks();
   }
 
-  private boolean isStandbyServing() {
-    return standby != null && standby.isServing();
+  /** Moves to the standby that answers first, so that a silent one costs no further timeout. */
+  void probeStandbys() {
+    // A trusted standby may be silent, so it is preferred for one timeout only.
+    standbys.startProbe(/* prefersTrusted= */ overdueGrantCount % 2 == 1);
+  }
+
+  /** Makes {@code link} primary if it is a standby that has answered a request before the rest. */
+  void recordFirstAnswer(GatewayLink link) {
+    if (link != primary && primary != null && standbys.contains(link) && link.canTakeOver()) {
+      primary.avoidBriefly();
+      postponeRebalance();
+      promoteStandby(link);
+      updateLinks();
+    }
   }
 
   private void updateLinks() {
-    if (standby != null && (primary == null || (!primary.isServing() && standby.isServing()))) {
-      promoteStandby();
+    if (!standbys.isEmpty() && (primary == null || !primary.isServing())) {
+      GatewayLink best = standbys.findBest();
+      if (primary == null || best.isServing()) {
+        promoteStandby(best);
+      }
     }
+    maxStandbyCount = Math.max(maxStandbyCount, standbys.size());
     attempts.updateAttempts();
   }
 
@@ -198,24 +277,28 @@ final class GatewayLinks {
     if (primary == null) {
       return Need.PRIMARY;
     }
-    // A worker that lacks its standby needs the handshake in any case.
-    boolean lacksStandby = useStandby && standby == null;
+    // A worker that lacks every standby needs the handshake in any case.
+    boolean lacksStandby = useStandby && standbys.isEmpty();
     if (lacksStandby && !primary.isServing()) {
       return Need.RESPONSIVE_PRIMARY;
     }
-    // One overdue grant from a gateway that is not serving is most often an election.
-    boolean oneSuffices = lacksStandby || (primary.isServing() && !isStandbyServing());
+    // While the primary is not serving, the cause is most often an election.
+    int usableCount =
+        primary.isServing() ? standbys.countLinks(GatewayLink::isServing) : standbys.size();
+    boolean oneSuffices =
+        primary.isServing() ? usableCount == 0 : usableCount < getTargetStandbyCount();
     if (overdueGrantCount >= (oneSuffices ? 1 : 2) && !isClusterSlow()) {
       return Need.RESPONSIVE_PRIMARY;
     }
-    return useStandby && (standby == null || (primary.isServing() && !standby.isServing()))
-        ? Need.STANDBY
-        : Need.NONE;
+    if (usableCount >= getTargetStandbyCount()) {
+      return Need.NONE;
+    }
+    return usableCount == 0 ? Need.STANDBY : Need.FURTHER_STANDBY;
   }
 
   private boolean isLinked(Gateway gateway) {
     return (primary != null && primary.getServerId() == gateway.serverId)
-        || (standby != null && standby.getServerId() == gateway.serverId);
+        || standbys.countLinks(standby -> standby.getServerId() == gateway.serverId) > 0;
   }
 
   /** A candidate that is not serving and has no vacancy to fill stays open until its timeout. */
@@ -224,71 +307,69 @@ final class GatewayLinks {
       link.onClosed("already connected to server " + link.getServerId());
       return;
     }
-    boolean hasVacancy = primary == null || (useStandby && standby == null);
+    boolean hasVacancy = primary == null || standbys.size() < getTargetStandbyCount();
     if (!hasVacancy && !link.isServing()) {
       return;
     }
     Need need = findNeed();
     attempts.completeAttempt(link, need);
     reportedUnreachable = false;
-    if (standby != null && need != Need.NONE) {
-      standby.gateway.recordFailure();
+    if (!hasVacancy && !standbys.isEmpty()) {
+      GatewayLink worst = standbys.findWorst();
+      if (need != Need.NONE) {
+        worst.gateway.recordFailure();
+      }
+      closeLink(worst);
     }
-    closeLink(standby);
-    standby = link;
+    standbys.add(link);
     if (primary == null || !useStandby || (need == Need.RESPONSIVE_PRIMARY && link.isServing())) {
       if (primary != null && need != Need.NONE) {
         primary.gateway.recordFailure();
       }
       // The new primary gets one grant timeout before the next candidate is tried.
       overdueGrantCount = useStandby ? Math.min(overdueGrantCount, 1) : 0;
-      promoteStandby();
+      promoteStandby(link);
     } else {
-      sendStandby();
+      updateStandby(link);
     }
   }
 
-  private void promoteStandby() {
+  private void promoteStandby(GatewayLink link) {
     GatewayLink previous = primary;
-    primary = standby;
-    standby = previous;
+    primary = link;
+    standbys.remove(link);
+    standbys.cancelProbe();
     logger.debug("primary gateway is now server {}", getPrimaryServerId());
-    listener.onPrimaryChanged();
-    if (!useStandby) {
-      closeLink(previous);
-    } else if (previous != null) {
+    if (previous != null && useStandby) {
       // It counts as serving again only once it has answered. That answer must precede a Takeover.
       previous.assumeNotServing();
       previous.requestStatus();
-      sendStandby();
+      standbys.add(previous);
+    }
+    listener.onPrimaryChanged();
+    updateStandbys();
+    if (!useStandby) {
+      closeLink(previous);
     }
   }
 
-  private void sendStandby() {
-    if (standby != null) {
-      standby.sendMessage(
-          WorkerMessage.newBuilder()
-              .setStandby(Standby.newBuilder().setPrimaryServerId(getPrimaryServerId()))
-              .build());
-    }
-  }
-
-  /** Takes one step towards the preferred gateways, and detects a standby that has gone silent. */
+  /** Takes one step towards the preferred gateways, and detects standbys that have gone silent. */
   private void rebalanceLinks(GatewayLink currentPrimary) {
-    int lastRank = directory.getRank(currentPrimary.getServerId());
-    if (standby != null && standby.isAwaitingStatus()) {
-      standby.assumeNotServing();
-      return;
+    if (standbys.size() > getTargetStandbyCount()) {
+      closeLink(standbys.findWorst());
     }
-    if (standby != null) {
-      int standbyRank = directory.getRank(standby.getServerId());
-      if (standbyRank < lastRank && standby.isServing() && standby.isTrusted()) {
-        promoteStandby();
-      } else {
-        standby.requestStatus();
-        lastRank = standbyRank;
+    int primaryRank = directory.getRank(currentPrimary.getServerId());
+    int lastRank = primaryRank;
+    if (!standbys.isEmpty()) {
+      GatewayLink best = standbys.findBest();
+      if (best.canTakeOver()
+          && !best.isAwaitingStatus()
+          && directory.getRank(best.getServerId()) < primaryRank) {
+        promoteStandby(best);
       }
+      lastRank = directory.getRank(standbys.findWorst().getServerId());
     }
+    standbys.detectSilentLinks();
     attempts.openPreferredTo(lastRank);
   }
 
@@ -302,12 +383,12 @@ final class GatewayLinks {
     if (link == null) {
       return;
     }
-    if (link == standby) {
-      standby = null;
-    } else if (link == primary) {
+    standbys.remove(link);
+    if (link == primary) {
       primary = null;
     }
     link.close();
+    listener.onClosed(link);
   }
 
   private void recordStatus(GatewayLink link, GatewayStatus status) {
@@ -315,25 +396,23 @@ final class GatewayLinks {
     link.gateway.serverId = status.getServerId();
     if (link.isServing()) {
       link.gateway.recordSuccess();
+      attempts.setWorkerCount(status.getWorkerCount());
     }
     if (attempts.recordAnswer(link)) {
       adoptCandidate(link);
     }
     if (link == primary && status.getRenewalExpired()) {
-      listener.onRenewalExpired();
+      listener.onRenewalNeeded();
+    }
+    if (standbys.recordStatus(link)) {
+      promoteStandby(link);
     }
     updateLinks();
   }
 
   private void acceptTakeover(GatewayLink link, int primaryServerId) {
-    if (link == standby
-        && link.isServing()
-        && primary != null
-        && primary.getServerId() == primaryServerId
-        && link.isTrusted()) {
-      primary.avoidBriefly();
-      promoteStandby();
-      updateLinks();
+    if (primaryServerId == getPrimaryServerId()) {
+      recordFirstAnswer(link);
     }
   }
 
@@ -343,7 +422,7 @@ final class GatewayLinks {
       switch (message.getKindCase()) {
         case STATUS -> recordStatus(link, message.getStatus());
         case TAKEOVER -> acceptTakeover(link, message.getTakeover().getPrimaryServerId());
-        default -> listener.onMessage(message, link::sendMessage);
+        default -> listener.onMessage(link, message);
       }
     }
 
@@ -363,6 +442,11 @@ final class GatewayLinks {
     @Override
     public Need findNeed() {
       return GatewayLinks.this.findNeed();
+    }
+
+    @Override
+    public boolean hadAllLinks() {
+      return maxStandbyCount >= getTargetStandbyCount();
     }
 
     @Override

@@ -2,11 +2,15 @@ package dev.tiller.worker.agent;
 
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.JobSpecs;
+import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.TaskTemplate;
+import dev.tiller.protocol.inputs.FileDeltas;
 import dev.tiller.protocol.wire.InputRequest;
 import dev.tiller.protocol.wire.TaskInputs;
 import dev.tiller.protocol.wire.TaskLaunch;
+import dev.tiller.worker.agent.ContentBudget.Reservation;
 import dev.tiller.worker.driver.Driver;
+import dev.tiller.worker.driver.SharedContent;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -24,6 +28,9 @@ final class InputTable {
   private static final Logger logger = LoggerFactory.getLogger(InputTable.class);
   private static final String RESTART = "restart";
   private static final String NO_ACTION = "none";
+  private static final String BUDGET_ERROR =
+      "the commands, variables and files of this namespace's tasks exceed its share of the worker's %d MiB for them"
+          .formatted(ContentBudget.BUDGET_BYTES >> 20);
 
   private static final class Entry {
     @Nullable TaskInputs inputs;
@@ -32,11 +39,32 @@ final class InputTable {
     @Nullable Map<String, InlineFile> writtenFiles;
 
     boolean stale;
+
+    Reservation inputsReservation = Reservation.EMPTY;
+    final String namespace;
+
+    Entry(TaskLaunch launch) {
+      namespace = Namespaces.getNamespace(launch.getJobName());
+    }
   }
 
   private final Driver driver;
+  private final ContentBudget budget = new ContentBudget();
+
+  /** For the content with which each task started, which the supervisor holds until its end. */
+  private final Map<Long, Reservation> reservationsByTask = new HashMap<>();
+
   private final Map<Long, Entry> entriesByTask = new LinkedHashMap<>();
   private final Set<Long> unrequestedIds = new LinkedHashSet<>();
+
+  /** The tasks that cannot start until their inputs arrive. */
+  private final Set<Long> awaitedIds = new LinkedHashSet<>();
+
+  /**
+   * The tasks whose files are newer than those that the primary has sent. It would send no update
+   * if they changed back.
+   */
+  private final Set<Long> unconfirmedIds = new LinkedHashSet<>();
 
   InputTable(Driver driver) {
     this.driver = driver;
@@ -44,18 +72,35 @@ final class InputTable {
 
   /** If {@code started}, the launch is the one that the driver retains, with rendered files. */
   void addTask(TaskLaunch launch, boolean started) {
+    if (started) {
+      reservationsByTask.put(
+          launch.getTaskId(),
+          budget.reserveUnchecked(
+              Namespaces.getNamespace(launch.getJobName()), launch.getTemplate()));
+    }
     if (JobSpecs.hasInputs(launch.getTemplate())) {
-      var entry = new Entry();
+      var entry = new Entry(launch);
       entry.writtenFiles = started ? indexFiles(launch.getTemplate().getFilesList()) : null;
       entriesByTask.put(launch.getTaskId(), entry);
       unrequestedIds.add(launch.getTaskId());
+      if (!started) {
+        awaitedIds.add(launch.getTaskId());
+      }
     }
   }
 
   void removeTask(long taskId) {
-    if (!entriesByTask.isEmpty()) {
-      entriesByTask.remove(taskId);
+    Reservation reservation =
+        reservationsByTask.isEmpty() ? null : reservationsByTask.remove(taskId);
+    if (reservation != null) {
+      budget.releaseReservation(reservation);
+    }
+    Entry entry = entriesByTask.isEmpty() ? null : entriesByTask.remove(taskId);
+    if (entry != null) {
+      budget.releaseReservation(entry.inputsReservation);
       unrequestedIds.remove(taskId);
+      unconfirmedIds.remove(taskId);
+      awaitedIds.remove(taskId);
     }
   }
 
@@ -64,18 +109,31 @@ final class InputTable {
     unrequestedIds.addAll(entriesByTask.keySet());
   }
 
-  @Nullable InputRequest pollRequest() {
+  /** Call it after a grant, which shows that the primary has caught up. */
+  void requestUnconfirmedInputs() {
+    if (!unconfirmedIds.isEmpty()) {
+      unrequestedIds.addAll(unconfirmedIds);
+      unconfirmedIds.clear();
+    }
+  }
+
+  boolean isAwaitingInputs(long taskId) {
+    return awaitedIds.contains(taskId);
+  }
+
+  InputRequest.@Nullable Builder pollRequest() {
     if (unrequestedIds.isEmpty()) {
       return null;
     }
-    InputRequest.Builder request = InputRequest.newBuilder().addAllTaskIds(unrequestedIds);
+    InputRequest.Builder request =
+        InputRequest.newBuilder().setAcceptsDeltas(true).addAllTaskIds(unrequestedIds);
     entriesByTask.forEach((taskId, entry) -> {
       if (entry.stale && unrequestedIds.contains(taskId)) {
         request.addStaleTaskIds(taskId);
       }
     });
     unrequestedIds.clear();
-    return request.build();
+    return request;
   }
 
   /**
@@ -86,34 +144,123 @@ final class InputTable {
     return entry == null ? TaskInputs.getDefaultInstance() : entry.inputs;
   }
 
-  /** Starts the task with {@code inputs}, which must have no error. */
-  void startTask(TaskLaunch launch, TaskInputs inputs) {
-    if (inputs.getTaskIdsCount() == 0) {
-      driver.startTask(launch);
-      return;
+  /**
+   * Starts the task with {@code inputs}, which must have no error.
+   *
+   * @return why the task cannot start, or null
+   */
+  @Nullable String startTask(TaskLaunch launch, TaskInputs inputs) {
+    TaskLaunch rendered = launch;
+    Entry entry = inputs.getTaskIdsCount() == 0 ? null : entriesByTask.get(launch.getTaskId());
+    if (entry != null) {
+      Map<String, InlineFile> renderedFiles = indexFiles(inputs.getFilesList());
+      TaskTemplate.Builder template =
+          launch.getTemplate().toBuilder().addAllEnv(inputs.getEnvList());
+      for (int index = 0; index < template.getFilesCount(); index++) {
+        InlineFile file = template.getFiles(index);
+        template.setFiles(index, renderedFiles.getOrDefault(file.getPath(), file));
+      }
+      entry.writtenFiles = renderedFiles;
+      rendered = SharedContent.internLaunch(launch.toBuilder().setTemplate(template).build());
     }
-    Map<String, InlineFile> renderedFiles = indexFiles(inputs.getFilesList());
-    TaskTemplate.Builder template = launch.getTemplate().toBuilder().addAllEnv(inputs.getEnvList());
-    for (int index = 0; index < template.getFilesCount(); index++) {
-      InlineFile file = template.getFiles(index);
-      template.setFiles(index, renderedFiles.getOrDefault(file.getPath(), file));
+    if (entry != null
+        || launch.getTemplate().getSerializedSize() >= SharedContent.MIN_SHARED_BYTES) {
+      // The agent keeps the launch with its unrendered files.
+      Reservation reservation =
+          budget.tryReserve(
+              Namespaces.getNamespace(launch.getJobName()),
+              launch.getTemplate(),
+              rendered.getTemplate());
+      if (reservation == null) {
+        return BUDGET_ERROR;
+      }
+      reservationsByTask.put(launch.getTaskId(), reservation);
     }
-    entriesByTask.computeIfAbsent(launch.getTaskId(), _ -> new Entry()).writtenFiles =
-        renderedFiles;
-    driver.startTask(launch.toBuilder().setTemplate(template).build());
+    driver.addSecretValues(launch.getTaskId(), inputs.getSecretValuesList());
+    driver.startTask(rendered);
+    return null;
   }
 
-  void recordInputs(TaskInputs inputs) {
+  void recordInputs(TaskInputs received, boolean isFromPrimary) {
+    if (received.getBaseDigest().isEmpty()) {
+      recordCompleteInputs(received, isFromPrimary);
+      return;
+    }
+    for (long taskId : received.getTaskIdsList()) {
+      Entry entry = entriesByTask.get(taskId);
+      if (entry != null
+          && entry.inputs != null
+          && entry.inputs.getDigest().equals(received.getBaseDigest())) {
+        recordCompleteInputs(FileDeltas.applyDeltas(entry.inputs, received), isFromPrimary);
+        return;
+      }
+    }
+    received.getTaskIdsList().stream()
+        .filter(entriesByTask::containsKey)
+        .forEach(unrequestedIds::add);
+  }
+
+  private void recordCompleteInputs(TaskInputs received, boolean isFromPrimary) {
+    // A template is the unit in which texts are interned and charged.
+    TaskTemplate content =
+        SharedContent.internTemplate(
+            TaskTemplate.newBuilder()
+                .addAllCommand(received.getSecretValuesList())
+                .addAllEnv(received.getEnvList())
+                .addAllFiles(received.getFilesList())
+                .build());
+    TaskInputs inputs =
+        received.toBuilder()
+            .clearEnv()
+            .addAllEnv(content.getEnvList())
+            .clearSecretValues()
+            .addAllSecretValues(content.getCommandList())
+            .clearFiles()
+            .addAllFiles(content.getFilesList())
+            .build();
     for (long taskId : inputs.getTaskIdsList()) {
       Entry entry = entriesByTask.get(taskId);
-      if (entry == null
-          || (entry.inputs != null && entry.inputs.getSequence() > inputs.getSequence())) {
+      if (entry == null) {
         continue;
       }
+      if (entry.inputs != null) {
+        boolean isOlder = inputs.getSequence() < entry.inputs.getSequence();
+        if ((isFromPrimary ? isOlder : !isOlder)
+            && !entry.inputs.getFilesList().equals(inputs.getFilesList())) {
+          unconfirmedIds.add(taskId);
+        }
+        if (isOlder) {
+          continue;
+        }
+      }
+      awaitedIds.remove(taskId);
+      Reservation reservation = budget.tryReserve(entry.namespace, content);
+      if (reservation == null) {
+        rejectInputs(taskId, entry, inputs.getSequence());
+        continue;
+      }
+      budget.releaseReservation(entry.inputsReservation);
+      entry.inputsReservation = reservation;
       entry.inputs = inputs;
       if (entry.writtenFiles != null) {
         updateFiles(taskId, entry, entry.writtenFiles, inputs);
       }
+    }
+  }
+
+  /** A running task is replaced, which frees its content, so it does not stay on outdated files. */
+  private void rejectInputs(long taskId, Entry entry, long sequence) {
+    entry.inputs = TaskInputs.newBuilder().setSequence(sequence).setError(BUDGET_ERROR).build();
+    if (entry.writtenFiles != null) {
+      logger.warn("task {} must be replaced: {}", taskId, BUDGET_ERROR);
+      markStale(taskId, entry);
+    }
+  }
+
+  private void markStale(long taskId, Entry entry) {
+    if (!entry.stale) {
+      entry.stale = true;
+      unrequestedIds.add(taskId);
     }
   }
 
@@ -130,10 +277,7 @@ final class InputTable {
       }
       if (file.getOnChange().equals(RESTART)) {
         // The file stays as it is, so that the next agent notices the difference too.
-        if (!entry.stale) {
-          entry.stale = true;
-          unrequestedIds.add(taskId);
-        }
+        markStale(taskId, entry);
         continue;
       }
       writtenFiles.put(file.getPath(), file);
@@ -142,7 +286,7 @@ final class InputTable {
     }
     signals.remove(NO_ACTION);
     if (!changedFiles.isEmpty()) {
-      driver.updateFiles(taskId, changedFiles, List.copyOf(signals));
+      driver.updateFiles(taskId, changedFiles, List.copyOf(signals), inputs.getSecretValuesList());
     }
   }
 

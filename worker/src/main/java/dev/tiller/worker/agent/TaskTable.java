@@ -12,7 +12,10 @@ import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.protocol.wire.TaskReports;
 import dev.tiller.worker.driver.Driver;
 import dev.tiller.worker.driver.Driver.RetainedTask;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
+import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -45,11 +48,11 @@ final class TaskTable {
   private static final class TrackedTask {
     final long id;
 
-    /** The default instance for a task that this incarnation never started. */
-    final TaskLaunch launch;
+    /** The default instance for a task whose launch this incarnation has not received. */
+    TaskLaunch launch = TaskLaunch.getDefaultInstance();
 
     /** Lets the search for predecessors skip most tasks without loading their launch. */
-    final int slotHash;
+    int slotHash;
 
     Phase phase = Phase.WAITING;
     Listing listing = Listing.LAUNCH;
@@ -63,8 +66,11 @@ final class TaskTable {
     /** The last renewal before the report was sent. */
     long precedingRequestId;
 
-    TrackedTask(long id, TaskLaunch launch) {
+    TrackedTask(long id) {
       this.id = id;
+    }
+
+    void setLaunch(TaskLaunch launch) {
       this.launch = launch;
       this.slotHash = launch.getJobName().hashCode() * 31 + launch.getSlotIndex();
     }
@@ -98,17 +104,23 @@ final class TaskTable {
 
   private final Driver driver;
   private final InputTable inputs;
-  private final Long2ObjectOpenHashMap<TrackedTask> tasksById = new Long2ObjectOpenHashMap<>();
+  private final VolumeTable volumes;
+  private final Long2ObjectSortedMap<TrackedTask> tasksById = new Long2ObjectRBTreeMap<>();
 
   /** The values of tasksById, for iteration without allocation. */
   private final List<TrackedTask> tasks = new ArrayList<>();
 
   private final Set<TrackedTask> absentTasks = new LinkedHashSet<>();
+
+  /** The pending tasks whose launch a gateway has withheld. */
+  private final LongSortedSet withheldIds = new LongRBTreeSet();
+
   private final List<TrackedTask> waitingTasks = new ArrayList<>();
   private final List<TrackedTask> reportQueue = new ArrayList<>();
   private int shortestLeaseMs = Integer.MAX_VALUE;
 
-  TaskTable(Driver driver, InputTable inputs) {
+  TaskTable(Driver driver, InputTable inputs, VolumeTable volumes) {
+    this.volumes = volumes;
     this.inputs = inputs;
     this.driver = driver;
   }
@@ -119,7 +131,8 @@ final class TaskTable {
     recordReport(retained.report());
   }
 
-  void applyAssignment(Assignment assignment) {
+  /** A task with an id above {@code baseLastTaskId} is absent unless the assignment lists it. */
+  void applyAssignment(Assignment assignment, long baseLastTaskId) {
     long version = assignment.getVersion();
     for (int index = 0; index < assignment.getStoppingTaskIdsCount(); index++) {
       recordListing(assignment.getStoppingTaskIds(index), Listing.STOPPING, version);
@@ -136,15 +149,28 @@ final class TaskTable {
       if (known == null) {
         waitingTasks.add(addTask(launch.getTaskId(), launch));
         inputs.addTask(launch, false);
-      } else if (!known.isLaunchedBy(launch)) {
+      } else if (isLaunchWithheld(known.id)) {
+        addWithheldLaunch(launch);
+      } else if (known.launch.hasTemplate() && !known.isLaunchedBy(launch)) {
         // A history that this worker has left gave the same id to another task.
         stopTask(known, StopReason.WORKER_STOPPED);
       }
       recordListing(launch.getTaskId(), Listing.LAUNCH, version);
     }
-    if (assignment.getBaseVersion() == 0) {
-      absentTasks.clear();
-      tasks.stream().filter(task -> task.listedVersion != version).forEach(absentTasks::add);
+    for (int index = 0; index < assignment.getWithheldTaskIdsCount(); index++) {
+      long taskId = assignment.getWithheldTaskIds(index);
+      if (!tasksById.containsKey(taskId)) {
+        addTask(taskId, TaskLaunch.getDefaultInstance());
+        withheldIds.add(taskId);
+      }
+      recordListing(taskId, Listing.LAUNCH, version);
+    }
+    if (!tasksById.isEmpty() && tasksById.lastLongKey() > baseLastTaskId) {
+      for (TrackedTask task : tasksById.tailMap(baseLastTaskId + 1).values()) {
+        if (task.listedVersion != version) {
+          absentTasks.add(task);
+        }
+      }
     }
     for (int index = 0; index < assignment.getRemovedTaskIdsCount(); index++) {
       TrackedTask task = tasksById.get(assignment.getRemovedTaskIds(index));
@@ -154,7 +180,27 @@ final class TaskTable {
     }
     removeAbsentTasks();
     if (assignment.getDeletedVolumeIdsCount() > 0) {
-      driver.deleteVolumes(assignment.getDeletedVolumeIdsList());
+      volumes.deleteVolumes(assignment.getDeletedVolumeIdsList());
+    }
+  }
+
+  boolean isLaunchWithheld(long taskId) {
+    return withheldIds.contains(taskId);
+  }
+
+  /** Returns a view in ascending order. */
+  LongSortedSet getWithheldIds() {
+    return withheldIds;
+  }
+
+  /** Ignores the launch unless its task is still waiting for it. */
+  void addWithheldLaunch(TaskLaunch launch) {
+    if (withheldIds.remove(launch.getTaskId())) {
+      TrackedTask task = requireNonNull(tasksById.get(launch.getTaskId()));
+      task.setLaunch(launch);
+      includeLease(task);
+      waitingTasks.add(task);
+      inputs.addTask(launch, false);
     }
   }
 
@@ -178,9 +224,15 @@ final class TaskTable {
       TaskInputs taskInputs = inputs.findInputs(task.id);
       if (taskInputs != null && !taskInputs.getError().isEmpty()) {
         endUnstartedTask(task, StopReason.START_FAILED, taskInputs.getError());
-      } else if (taskInputs != null && leaseSuffices && !hasLivePredecessor(task)) {
+      } else if (taskInputs != null
+          && leaseSuffices
+          && !hasLivePredecessor(task)
+          && isVolumeReady(task)) {
         task.phase = Phase.STARTED;
-        inputs.startTask(task.launch, taskInputs);
+        String error = inputs.startTask(task.launch, taskInputs);
+        if (error != null) {
+          endUnstartedTask(task, StopReason.START_FAILED, error);
+        }
       } else {
         waitingTasks.set(retainedCount++, task);
       }
@@ -200,6 +252,7 @@ final class TaskTable {
     task.report = report;
     if (report.getStopReason() != StopReason.NONE) {
       task.phase = Phase.ENDED;
+      withheldIds.remove(task.id);
       inputs.removeTask(task.id);
       if (task.listing == Listing.ABSENT) {
         driver.releaseTask(task.id);
@@ -218,7 +271,7 @@ final class TaskTable {
   }
 
   /** Returns the next message of queued reports, or null if there is none. */
-  @Nullable TaskReports pollReports(long lastRequestId) {
+  TaskReports.@Nullable Builder pollReports(long lastRequestId) {
     if (reportQueue.isEmpty()) {
       return null;
     }
@@ -231,7 +284,7 @@ final class TaskTable {
       builder.addReports(requireNonNull(task.report));
     }
     batch.clear();
-    return builder.build();
+    return builder;
   }
 
   void stopAllTasks() {
@@ -268,7 +321,8 @@ final class TaskTable {
   }
 
   private TrackedTask addTask(long taskId, TaskLaunch launch) {
-    var task = new TrackedTask(taskId, launch);
+    var task = new TrackedTask(taskId);
+    task.setLaunch(launch);
     tasksById.put(taskId, task);
     task.position = tasks.size();
     tasks.add(task);
@@ -286,6 +340,10 @@ final class TaskTable {
     TrackedTask task = tasksById.get(taskId);
     if (task == null) {
       task = addTask(taskId, TaskLaunch.getDefaultInstance());
+      endUnstartedTask(task, StopReason.WORKER_STOPPED, "");
+    } else if (listing != Listing.LAUNCH
+        && listing != Listing.STOPPING
+        && isLaunchWithheld(taskId)) {
       endUnstartedTask(task, StopReason.WORKER_STOPPED, "");
     }
     boolean newlyStopping = listing == Listing.STOPPING && task.listing != Listing.STOPPING;
@@ -330,6 +388,8 @@ final class TaskTable {
         task.phase = Phase.ENDED;
         driver.releaseTask(task.id);
         tasksById.remove(task.id);
+        withheldIds.remove(task.id);
+        volumes.removeTask(task.id);
         inputs.removeTask(task.id);
         iterator.remove();
         tasks.getLast().position = task.position;
@@ -349,6 +409,15 @@ final class TaskTable {
     for (int index = 0; index < tasks.size() && shortestLeaseMs != previousLeaseMs; index++) {
       includeLease(tasks.get(index));
     }
+  }
+
+  /** Ends the task if its volume is unusable. */
+  private boolean isVolumeReady(TrackedTask task) {
+    TaskReport check = volumes.pollCheck(task.launch);
+    if (check != null && check.getStopReason() != StopReason.NONE) {
+      recordReport(check.toBuilder().setTaskId(task.id).setReportNumber(Integer.MAX_VALUE).build());
+    }
+    return check != null && task.phase == Phase.WAITING;
   }
 
   private boolean hasLivePredecessor(TrackedTask task) {

@@ -35,12 +35,17 @@ public interface Driver {
 
   /**
    * Replaces each of the task's inline files that has the path of one of {@code files}, atomically,
-   * and then sends {@code signals} to its main process. The task fails if that is impossible.
+   * and then sends {@code signals} to its main process. A failed write is retried. {@code
+   * secretValues} are those that the files may contain.
    */
-  void updateFiles(long taskId, List<InlineFile> files, List<String> signals);
+  void updateFiles(
+      long taskId, List<InlineFile> files, List<String> signals, List<String> secretValues);
 
-  /** Deletes the slot volumes with these ids, if they exist. */
-  void deleteVolumes(List<Long> volumeIds);
+  /**
+   * Names values to mask in the task's reports, beside those of its secret variables. It precedes
+   * the start or the update whose files contain them. A driver that runs no program ignores it.
+   */
+  default void addSecretValues(long taskId, List<String> values) {}
 
   /** Forgets a task that has ended. */
   void releaseTask(long taskId);

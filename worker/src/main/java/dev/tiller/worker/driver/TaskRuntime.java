@@ -46,8 +46,6 @@ public interface TaskRuntime {
 
   TaskProcess createProcess(TaskLaunch launch, ProcessListener listener);
 
-  void deleteVolumes(List<Long> volumeIds);
-
   /** Kills every task at {@code deadlineNanos}, even if the supervisor does not run by then. */
   void armWatchdog(long deadlineNanos);
 

@@ -68,6 +68,10 @@ public final class TaskSupervisor implements Driver {
     return listTasks();
   }
 
+  public boolean hasTask(long taskId) {
+    return tasks.containsKey(taskId);
+  }
+
   public List<RetainedTask> listTasks() {
     return tasks.values().stream().map(task -> new RetainedTask(task.launch, task.report)).toList();
   }
@@ -107,7 +111,8 @@ public final class TaskSupervisor implements Driver {
   }
 
   @Override
-  public void updateFiles(long taskId, List<InlineFile> files, List<String> signals) {
+  public void updateFiles(
+      long taskId, List<InlineFile> files, List<String> signals, List<String> secretValues) {
     SupervisedTask task = tasks.get(taskId);
     if (task != null && task.process != null) {
       Map<String, InlineFile> filesByPath = Maps.uniqueIndex(files, InlineFile::getPath);
@@ -121,11 +126,6 @@ public final class TaskSupervisor implements Driver {
       task.launch = launch.build();
       task.process.updateFiles(files, signals);
     }
-  }
-
-  @Override
-  public void deleteVolumes(List<Long> volumeIds) {
-    runtime.deleteVolumes(volumeIds);
   }
 
   @Override

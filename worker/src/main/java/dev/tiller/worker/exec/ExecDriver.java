@@ -11,6 +11,7 @@ import dev.tiller.protocol.wire.LogChunk;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.agent.LogReader;
 import dev.tiller.worker.driver.Driver;
+import dev.tiller.worker.supervisor.AttachedTasks;
 import dev.tiller.worker.supervisor.MessageChannel;
 import dev.tiller.worker.supervisor.SupervisorProcess;
 import dev.tiller.worker.supervisor.WorkerDirectory;
@@ -19,6 +20,7 @@ import dev.tiller.worker.wire.CgroupSettings;
 import dev.tiller.worker.wire.DeleteVolumes;
 import dev.tiller.worker.wire.EndTask;
 import dev.tiller.worker.wire.ExecSettings;
+import dev.tiller.worker.wire.SecretValues;
 import dev.tiller.worker.wire.SupervisorEvent;
 import dev.tiller.worker.wire.SupervisorRequest;
 import dev.tiller.worker.wire.UpdateFiles;
@@ -30,6 +32,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,12 +52,17 @@ public final class ExecDriver implements Driver, AutoCloseable {
   private final Map<Long, Consumer<LogChunk>> execCallbacks = new ConcurrentHashMap<>();
   private volatile long lastEventNanos = System.nanoTime();
   private Consumer<TaskReport> listener = _ -> {};
+  private List<RetainedTask> retainedTasks;
 
-  private ExecDriver(
-      MessageChannel<SupervisorEvent> channel, Attached attached, ExecSettings settings) {
+  /** Null if the supervisor masks its reports itself. */
+  private final @Nullable ReportMask mask;
+
+  ExecDriver(MessageChannel<SupervisorEvent> channel, Attached attached, ExecSettings settings) {
     this.channel = channel;
-    this.attached = attached;
+    this.retainedTasks = AttachedTasks.decodeTasks(attached);
+    this.attached = attached.toBuilder().clearTasks().clearTemplates().clearTexts().build();
     this.settings = settings;
+    this.mask = attached.getVersion().startsWith("0.2.") ? new ReportMask() : null;
   }
 
   /**
@@ -64,7 +72,7 @@ public final class ExecDriver implements Driver, AutoCloseable {
   public static ExecDriver attachToSupervisor(WorkerDirectory directory, ExecSettings settings)
       throws IOException, InterruptedException {
     ExecDriver driver = openDriver(directory, settings);
-    if (driver.attached.getTasksCount() > 0
+    if (!driver.retainedTasks.isEmpty()
         || driver.getSupervisorVersion().equals(SupervisorProcess.VERSION)) {
       return driver;
     }
@@ -82,7 +90,11 @@ public final class ExecDriver implements Driver, AutoCloseable {
             SupervisorLauncher.openConnection(directory), SupervisorEvent.parser());
     ExecSettings settings;
     try {
-      settings = baseSettings.toBuilder().setCgroups(detectCgroups(directory)).build();
+      settings =
+          baseSettings.toBuilder()
+              .setCgroups(detectCgroups(directory))
+              .setAcceptsContentTables(true)
+              .build();
     } catch (IOException e) {
       channel.close();
       throw e;
@@ -136,7 +148,7 @@ public final class ExecDriver implements Driver, AutoCloseable {
       lastEventNanos = System.nanoTime();
       if (event.hasReport()) {
         TaskReport report = event.getReport();
-        loop.execute(() -> listener.accept(report));
+        loop.execute(() -> listener.accept(mask == null ? report : mask.maskReport(report)));
       } else if (event.hasExec()) {
         LogChunk reply = event.getExec();
         Consumer<LogChunk> callback = execCallbacks.remove(reply.getRequestId());
@@ -147,6 +159,8 @@ public final class ExecDriver implements Driver, AutoCloseable {
         unansweredExtensionCount.decrementAndGet();
       }
     }
+    // Frees the agent and its content before the next agent attaches.
+    loop.execute(() -> listener = _ -> {});
   }
 
   /** Returns a reader that passes exec requests to the supervisor, and the rest to {@code logs}. */
@@ -172,8 +186,15 @@ public final class ExecDriver implements Driver, AutoCloseable {
   @Override
   public List<RetainedTask> attachListener(Consumer<TaskReport> listener) {
     this.listener = listener;
-    return attached.getTasksList().stream()
-        .map(task -> new RetainedTask(task.getLaunch(), task.getReport()))
+    List<RetainedTask> tasks = retainedTasks;
+    // The content of a task must not outlive the task.
+    retainedTasks = List.of();
+    if (mask == null) {
+      return tasks;
+    }
+    tasks.forEach(task -> mask.addRetainedTask(task.launch()));
+    return tasks.stream()
+        .map(task -> new RetainedTask(task.launch(), mask.maskReport(task.report())))
         .toList();
   }
 
@@ -184,11 +205,21 @@ public final class ExecDriver implements Driver, AutoCloseable {
       logger.error("the supervisor left {} lease extensions unanswered", unansweredExtensionCount);
       close();
     }
-    sendRequest(SupervisorRequest.newBuilder().setExtendLeasesNanos(renewalSentNanos));
+    // A burst of large starts must not delay it, but it must not cover a task that is to be killed.
+    channel.sendAhead(
+        SupervisorRequest.newBuilder().setExtendLeasesNanos(renewalSentNanos).build(),
+        queued ->
+            queued instanceof SupervisorRequest request
+                && (request.hasStartTask()
+                    || request.hasAddSecretValues()
+                    || request.hasReleaseTaskId()));
   }
 
   @Override
   public void startTask(TaskLaunch launch) {
+    if (mask != null) {
+      mask.addTask(launch);
+    }
     sendRequest(SupervisorRequest.newBuilder().setStartTask(launch));
   }
 
@@ -207,17 +238,33 @@ public final class ExecDriver implements Driver, AutoCloseable {
   }
 
   @Override
-  public void updateFiles(long taskId, List<InlineFile> files, List<String> signals) {
-    sendRequest(
-        SupervisorRequest.newBuilder()
-            .setUpdateFiles(
-                UpdateFiles.newBuilder()
-                    .setTaskId(taskId)
-                    .addAllFiles(files)
-                    .addAllSignals(signals)));
+  public void updateFiles(
+      long taskId, List<InlineFile> files, List<String> signals, List<String> secretValues) {
+    if (mask != null) {
+      mask.addValues(taskId, secretValues);
+    }
+    channel.sendUpdate(
+        UpdateFiles.newBuilder()
+            .setTaskId(taskId)
+            .addAllFiles(files)
+            .addAllSignals(signals)
+            .addAllSecretValues(secretValues)
+            .build());
   }
 
   @Override
+  public void addSecretValues(long taskId, List<String> values) {
+    if (mask != null) {
+      mask.addValues(taskId, values);
+    } else if (!values.isEmpty()) {
+      sendRequest(
+          SupervisorRequest.newBuilder()
+              .setAddSecretValues(
+                  SecretValues.newBuilder().setTaskId(taskId).addAllValues(values)));
+    }
+  }
+
+  /** Deletes the volumes' directories whose names end in these ids. Any thread may call it. */
   public void deleteVolumes(List<Long> volumeIds) {
     sendRequest(
         SupervisorRequest.newBuilder()
@@ -226,6 +273,9 @@ public final class ExecDriver implements Driver, AutoCloseable {
 
   @Override
   public void releaseTask(long taskId) {
+    if (mask != null) {
+      mask.removeTask(taskId);
+    }
     sendRequest(SupervisorRequest.newBuilder().setReleaseTaskId(taskId));
   }
 

@@ -3,22 +3,22 @@ package dev.tiller.worker.exec;
 import dev.tiller.protocol.wire.LogChunk;
 import dev.tiller.protocol.wire.LogRequest;
 import dev.tiller.worker.agent.LogReader;
+import dev.tiller.worker.supervisor.NamespacePermits;
 import dev.tiller.worker.supervisor.TaskLog;
 import dev.tiller.worker.supervisor.WorkerDirectory;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
 /** Reads the logs that the supervisor writes, off the agent's event loop. */
 public final class FileLogReader implements LogReader {
   private static final int MAX_CHUNK_BYTES = 256 << 10;
-  private static final int MAX_CONCURRENT_READS = 64;
+  private static final int MAX_CONCURRENT_READS = 80;
 
   private final WorkerDirectory directory;
   private final Executor loop;
-  private final Semaphore permits = new Semaphore(MAX_CONCURRENT_READS);
+  private final NamespacePermits permits = new NamespacePermits(MAX_CONCURRENT_READS);
 
   public FileLogReader(WorkerDirectory directory, Executor loop) {
     this.directory = directory;
@@ -28,16 +28,19 @@ public final class FileLogReader implements LogReader {
   @Override
   public void readChunk(LogRequest request, boolean taskEnded, Consumer<LogChunk> callback) {
     LogChunk.Builder response = LogChunk.newBuilder().setRequestId(request.getRequestId());
-    if (!permits.tryAcquire()) {
+    if (!permits.tryAcquire(request.getNamespace())) {
       callback.accept(
-          response.setError(MAX_CONCURRENT_READS + " log reads are in progress already").build());
+          response
+              .setError("the namespace has too many log reads in progress on the task's worker")
+              .setExceedsShare(true)
+              .build());
       return;
     }
     Thread.startVirtualThread(() -> {
       try {
         readInto(response, request, taskEnded);
       } finally {
-        permits.release();
+        permits.releasePermit(request.getNamespace());
       }
       loop.execute(() -> callback.accept(response.build()));
     });

@@ -1,7 +1,9 @@
 package dev.tiller.worker.simulated;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.net.InetAddresses;
 import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.protocol.tls.Credentials;
 import dev.tiller.protocol.tls.Identity;
@@ -14,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -28,7 +31,7 @@ public final class SimulatedFleet implements AutoCloseable {
    * The settings of every worker of a fleet.
    *
    * @param credentialsByName called once for each worker, from several threads
-   * @param useStandby true for two connections per worker, false for one
+   * @param useStandby false for a single connection per worker
    */
   public record Options(
       List<GatewayAddress> seeds,
@@ -55,6 +58,11 @@ public final class SimulatedFleet implements AutoCloseable {
                     1,
                     (sender, receiver) -> isCutOff(sender) || isCutOff(receiver)))
             .toList();
+    // Linux connects slowly beyond 14,000 connections between one pair of addresses.
+    for (Transport transport : transports) {
+      transport.setLoopbackSource(
+          InetAddresses.fromInteger(ThreadLocalRandom.current().nextInt(0x7f010000, 0x7fff0000)));
+    }
   }
 
   /** Starts a worker for each element, and returns before they have connected. */
@@ -62,24 +70,28 @@ public final class SimulatedFleet implements AutoCloseable {
     return infos.parallelStream().map(this::addWorker).toList();
   }
 
+  public SimulatedWorker getWorker(String name) {
+    return requireNonNull(workersByName.get(name), name);
+  }
+
   public List<SimulatedWorker> listWorkers() {
     return List.copyOf(workersByName.values());
   }
 
   /**
-   * Waits until every worker holds a grant and, if it uses one and {@code serverCount} allows it, a
-   * standby connection.
+   * Waits until every worker holds a grant and, if {@code serverCount} is above 1, all its
+   * connections.
    */
   public void awaitReady(int serverCount, Duration timeout)
       throws InterruptedException, TimeoutException {
-    boolean needsStandby = options.useStandby() && serverCount > 1;
+    boolean needsStandby = serverCount > 1;
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (true) {
       var statuses = listWorkers().stream().map(SimulatedWorker::readStatus).toList();
       long unreadyCount =
           statuses.stream()
               .map(CompletableFuture::join)
-              .filter(status -> !status.joined() || (needsStandby && status.standbyServerId() == 0))
+              .filter(status -> !status.joined() || (needsStandby && !status.connected()))
               .count();
       if (unreadyCount == 0) {
         return;

@@ -9,6 +9,9 @@ import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.driver.EventLoop;
 import dev.tiller.worker.driver.EventLoop.Timer;
 import dev.tiller.worker.driver.TaskRuntime;
+import dev.tiller.worker.driver.TaskRuntime.HealthListener;
+import dev.tiller.worker.driver.TaskRuntime.ProcessListener;
+import dev.tiller.worker.driver.TaskRuntime.TaskProcess;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -44,9 +47,6 @@ public final class SimulatedRuntime implements TaskRuntime {
   public TaskProcess createProcess(TaskLaunch launch, ProcessListener listener) {
     return new SimulatedProcess(launch, listener);
   }
-
-  @Override
-  public void deleteVolumes(List<Long> volumeIds) {}
 
   /** Simulated tasks run on the supervisor's own loop, so none can outlive it. */
   @Override
@@ -116,7 +116,9 @@ public final class SimulatedRuntime implements TaskRuntime {
     }
 
     @Override
-    public void updateFiles(List<InlineFile> files, List<String> signals) {}
+    public void updateFiles(List<InlineFile> files, List<String> signals) {
+      observer.onFilesUpdated(workerName, launch, files, loop.readNanos());
+    }
 
     @Override
     public void checkHealth(HealthListener healthListener) {

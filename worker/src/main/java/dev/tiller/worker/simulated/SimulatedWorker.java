@@ -5,7 +5,9 @@ import dev.tiller.protocol.tls.TlsContext;
 import dev.tiller.protocol.transport.Transport;
 import dev.tiller.worker.agent.Agent;
 import dev.tiller.worker.agent.AgentConfig;
+import dev.tiller.worker.agent.HistoryStore;
 import dev.tiller.worker.agent.LogReader;
+import dev.tiller.worker.agent.VolumeStore;
 import dev.tiller.worker.driver.TaskSupervisor;
 import dev.tiller.worker.network.ExecutorEventLoop;
 import dev.tiller.worker.network.TlsConnector;
@@ -18,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One worker of a {@link SimulatedFleet}. Methods are thread-safe and take effect in order. */
 public final class SimulatedWorker {
-  /** {@code standbyServerId} is 0 if the worker has no standby connection. */
-  public record Status(boolean joined, int standbyServerId) {}
+  /** {@code connected} is true if the worker has as many connections as it keeps. */
+  public record Status(boolean joined, boolean connected) {}
 
   private record Machine(AgentConfig config, TaskSupervisor supervisor) {}
 
@@ -30,6 +32,7 @@ public final class SimulatedWorker {
   private final Set<String> cutOffNames;
   private final EventExecutor executor;
   private final ExecutorEventLoop agentLoop;
+  private final HistoryStore historyStore = new HistoryStore.InMemory();
   private @Nullable Machine machine;
   private @Nullable Agent agent;
 
@@ -97,12 +100,17 @@ public final class SimulatedWorker {
     executor.execute(this::replaceAgent);
   }
 
+  /** Returns 0 without a primary connection. Only a {@link TaskObserver} may call it. */
+  public int getPrimaryServerId() {
+    return agent == null ? 0 : agent.getPrimaryServerId();
+  }
+
   public CompletableFuture<Status> readStatus() {
     return CompletableFuture.supplyAsync(
         () ->
             agent == null
-                ? new Status(false, 0)
-                : new Status(agent.hasJoined(), agent.getStandbyServerId()),
+                ? new Status(false, false)
+                : new Status(agent.hasJoined(), agent.hasAllConnections()),
         executor);
   }
 
@@ -128,7 +136,9 @@ public final class SimulatedWorker {
               new SplittableRandom(),
               new TlsConnector(transport, tls, agentLoop),
               machine.supervisor(),
-              LogReader.EMPTY);
+              VolumeStore.NONE,
+              LogReader.EMPTY,
+              historyStore);
       agent.start();
     }
   }

@@ -1,7 +1,9 @@
 package dev.tiller.worker.simulated;
 
+import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.protocol.wire.TaskLaunch;
+import java.util.List;
 
 /**
  * Sees each simulated task start and stop, on its worker's event loop. {@code launch} holds the
@@ -28,4 +30,8 @@ public interface TaskObserver {
    * the worker was killed.
    */
   void onTaskStopped(String workerName, TaskLaunch launch, StopReason reason, long nanos);
+
+  /** {@code files} are the rendered files that have changed. */
+  default void onFilesUpdated(
+      String workerName, TaskLaunch launch, List<InlineFile> files, long nanos) {}
 }

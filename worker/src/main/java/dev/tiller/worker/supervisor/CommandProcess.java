@@ -3,13 +3,11 @@ package dev.tiller.worker.supervisor;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.io.Resources;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +24,12 @@ import org.slf4j.LoggerFactory;
 
 /** One command in its own namespaces, whose PID 1 is task-init.sh. Thread-safe. */
 final class CommandProcess {
+  private interface OutputCopier {
+    void copyFrom(InputStream input) throws IOException;
+  }
+
   private static final Logger logger = LoggerFactory.getLogger(CommandProcess.class);
-  private static final String INIT_SCRIPT = readInitScript();
+  private static final String INIT_SCRIPT = Programs.readScript("task-init.sh");
   private static final Pattern PID_LINE = Pattern.compile("(\\d+) (\\d+)");
   private static final int THREAD_STACK_BYTES = 256 << 10;
   private static final int MAX_ERROR_BYTES = 300;
@@ -44,6 +47,7 @@ final class CommandProcess {
   private final @Nullable Path startFile;
   private final CompletableFuture<Boolean> started = new CompletableFuture<>();
   private final CompletableFuture<Integer> exited = new CompletableFuture<>();
+  private volatile String startError = "";
 
   private CommandProcess(
       Process process, ProcessHandle init, long mainPid, @Nullable Path startFile) {
@@ -58,9 +62,14 @@ final class CommandProcess {
    * calling thread, even if PID 1 of the supervisor's namespace is stopped.
    *
    * @param network the process whose network namespace to join, or null for the worker's
+   * @param startErrorMask is called if the command ends before its program starts
    */
   static CommandProcess createProcess(
-      Sandbox.Launch launch, TaskLogs logs, @Nullable CommandProcess network) throws IOException {
+      Sandbox.Launch launch,
+      TaskLogs logs,
+      @Nullable CommandProcess network,
+      Supplier<TextMask> startErrorMask)
+      throws IOException {
     List<String> command = new ArrayList<>();
     if (network != null) {
       Collections.addAll(command, "nsenter", "--net", "--target=" + network.mainPid);
@@ -86,7 +95,7 @@ final class CommandProcess {
     }
     var created =
         new CommandProcess(process, init, Long.parseLong(pids.group(2)), launch.startFile());
-    startThread(() -> created.copyOutputUntilExit(logs));
+    startThread(() -> created.copyOutputUntilExit(logs, startErrorMask));
     return created;
   }
 
@@ -115,6 +124,12 @@ final class CommandProcess {
     return exited;
   }
 
+  /** Waits for the exit, and returns the masked reason why the program did not start. */
+  String waitForStartError() {
+    exited.join();
+    return startError;
+  }
+
   void allowStart() {
     try (OutputStream control = process.getOutputStream()) {
       control.write('\n');
@@ -138,30 +153,50 @@ final class CommandProcess {
   }
 
   private void waitForStartFile(Path file) {
-    while (!exited.isDone() && !Files.exists(file)) {
-      Uninterruptibles.sleepUninterruptibly(START_POLL_INTERVAL);
+    while (!started.isDone()) {
+      if (Files.exists(file)) {
+        started.complete(true);
+      } else {
+        Uninterruptibles.sleepUninterruptibly(START_POLL_INTERVAL);
+      }
     }
-    started.complete(Files.exists(file));
   }
 
-  private void copyOutputUntilExit(TaskLogs logs) {
-    Thread stderrCopier = startThread(() -> copyOutput(process.getErrorStream(), logs.stderr));
+  private void copyOutputUntilExit(TaskLogs logs, Supplier<TextMask> startErrorMask) {
+    var stderr = new StderrGate(logs.stderr);
+    CompletableFuture<Void> opening =
+        started.thenAccept(hasStarted -> {
+          if (hasStarted) {
+            stderr.open();
+          }
+        });
+    Thread stderrCopier = startThread(() -> copyOutput(process.getErrorStream(), stderr::copyFrom));
     try {
       if (startFile == null) {
-        started.complete(process.getInputStream().read() >= 0);
+        boolean isStarting = process.getInputStream().read() >= 0;
+        if (isStarting) {
+          LaunchShell.waitForExec(mainPid);
+        }
+        started.complete(isStarting);
       }
     } catch (IOException e) {
       logger.warn("cannot read the output of pid={}: {}", mainPid, e.toString());
       started.complete(false);
     }
-    copyOutput(process.getInputStream(), logs.stdout);
+    copyOutput(process.getInputStream(), logs.stdout::copyFrom);
     Uninterruptibles.joinUninterruptibly(stderrCopier);
-    exited.complete(process.onExit().join().exitValue());
+    int exitCode = process.onExit().join().exitValue();
+    started.complete(startFile != null && Files.exists(startFile));
+    opening.join();
+    if (!started.join()) {
+      startError = stderr.logStartError(startErrorMask.get());
+    }
+    exited.complete(exitCode);
   }
 
-  private void copyOutput(InputStream input, TaskLog.Writer writer) {
+  private void copyOutput(InputStream input, OutputCopier copier) {
     try (input) {
-      writer.copyFrom(input);
+      copier.copyFrom(input);
     } catch (IOException e) {
       logger.warn("cannot read the output of pid={}: {}", mainPid, e.toString());
     }
@@ -181,15 +216,5 @@ final class CommandProcess {
       line.write(next);
     }
     return line.toString(US_ASCII);
-  }
-
-  private static String readInitScript() {
-    try {
-      // The script is an argument, so its comments would fill process lists.
-      return Resources.toString(Resources.getResource(CommandProcess.class, "task-init.sh"), UTF_8)
-          .replaceAll("(?m)^#.*\\n", "");
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

@@ -6,6 +6,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
@@ -23,7 +24,7 @@ final class DiskLimit implements AutoCloseable {
   private static final int INTERVAL_PER_MEASUREMENT_TIME = 20;
 
   /** du also fails for a file that is deleted while it runs, and still prints the total. */
-  private static final String SCRIPT = "du -s -x -m -- \"$0\" 2>/dev/null | cut -f1";
+  private static final String SCRIPT = "du -s -x -k -- \"$0\" 2>/dev/null | cut -f1";
 
   private final TaskContext task;
   private final Executor executor;
@@ -68,12 +69,16 @@ final class DiskLimit implements AutoCloseable {
     closed = true;
   }
 
+  /** Returns the disk usage of {@code path}, or 0 if it does not exist. */
+  static long measureKib(String path) throws IOException {
+    return Objects.requireNonNullElse(
+        Longs.tryParse(Programs.runProgram(List.of("/bin/sh", "-c", SCRIPT, path))), 0L);
+  }
+
   private void measureUsage() {
     try {
-      Long usedMib =
-          Longs.tryParse(
-              Programs.runProgram(List.of("/bin/sh", "-c", SCRIPT, "" + task.getTaskDirectory())));
-      if (usedMib != null && usedMib > limitMib) {
+      long usedMib = Math.ceilDiv(measureKib(task.getTaskDirectory().toString()), 1024);
+      if (usedMib > limitMib) {
         violation.complete(
             "exceeded its disk limit of %s MiB, with %s MiB".formatted(limitMib, usedMib));
       }

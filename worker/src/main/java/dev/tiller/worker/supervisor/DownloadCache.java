@@ -50,9 +50,7 @@ final class DownloadCache {
   private static final Logger logger = LoggerFactory.getLogger(DownloadCache.class);
   private static final String TEMPORARY_PREFIX = "temporary-";
 
-  /** With less free space than this, an entry is kept only briefly, for a restart of its task. */
-  private static final double MIN_FREE_FRACTION = 0.1;
-
+  /** While the disk fills, an entry is kept only briefly, for a restart of its task. */
   private static final Duration MAX_UNUSED_AGE_ON_FULL_DISK = Duration.ofMinutes(2);
 
   private final Path directory;
@@ -90,8 +88,11 @@ final class DownloadCache {
     };
   }
 
-  /** Deletes unused entries by age and by count, and what a killed supervisor left incomplete. */
-  void deleteOldEntries(Instant now) throws IOException {
+  /**
+   * Deletes unused entries by age, count and free space, and what a killed supervisor left
+   * incomplete.
+   */
+  void deleteOldEntries(Instant now, DiskSpace.Reader disk) throws IOException {
     List<UnusedEntry> unused = new ArrayList<>();
     try (Stream<Path> paths = Files.list(directory)) {
       for (Path path : paths.toList()) {
@@ -103,13 +104,13 @@ final class DownloadCache {
         }
       }
     }
-    unused.sort(Comparator.comparing(UnusedEntry::usedAt).reversed());
-    boolean isDiskFull =
-        directory.toFile().getUsableSpace()
-            < MIN_FREE_FRACTION * directory.toFile().getTotalSpace();
-    Instant oldest = now.minus(isDiskFull ? MAX_UNUSED_AGE_ON_FULL_DISK : MAX_UNUSED_AGE);
+    unused.sort(Comparator.comparing(UnusedEntry::usedAt));
     for (int index = 0; index < unused.size(); index++) {
-      if (index >= MAX_UNUSED_COUNT || unused.get(index).usedAt().isBefore(oldest)) {
+      DiskSpace space = disk.readDiskSpace();
+      Duration maxAge = space.needsCollection() ? MAX_UNUSED_AGE_ON_FULL_DISK : MAX_UNUSED_AGE;
+      if (unused.size() - index > MAX_UNUSED_COUNT
+          || space.isUnderPressure(/* wasUnderPressure= */ true)
+          || unused.get(index).usedAt().plus(maxAge).isBefore(now)) {
         Path renamed = createTemporaryPath();
         renameIfUnused(unused.get(index).directory(), renamed);
         Directories.deleteTree(renamed);

@@ -1,31 +1,43 @@
 package dev.tiller.worker.supervisor;
 
 import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.tiller.core.model.BudgetShares;
+import dev.tiller.core.model.Namespaces;
 import dev.tiller.protocol.wire.ExecInput;
 import dev.tiller.protocol.wire.LogChunk;
 import dev.tiller.protocol.wire.LogRequest;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
 /** The commands that users run in this supervisor's tasks. Thread-safe. */
 final class ExecSessions {
-  private static final int MAX_RUNNING_SESSIONS = 32;
+  /** One namespace can have 32 of them. */
+  private static final int MAX_RUNNING_SESSIONS = 40;
 
   /** An ended session keeps its last output until newer ones replace it. */
   private static final int MAX_SESSIONS = 2 * MAX_RUNNING_SESSIONS;
 
-  private static final int MAX_CONCURRENT_REQUESTS = 256;
+  private static final int MAX_CONCURRENT_REQUESTS = 320;
 
   private record SessionKey(long taskId, String sessionId) {}
 
+  @SuppressWarnings("serial")
+  private static final class ShareExceededException extends IOException {
+    ShareExceededException(String message) {
+      super(message);
+    }
+  }
+
   private final Executor blockingExecutor;
-  private final Semaphore permits = new Semaphore(MAX_CONCURRENT_REQUESTS);
+  private final NamespacePermits permits = new NamespacePermits(MAX_CONCURRENT_REQUESTS);
   private final Map<Long, TaskEntrance> entrancesByTaskId = new ConcurrentHashMap<>();
   private final Map<SessionKey, ExecSession> sessions = new LinkedHashMap<>();
   // A delayed copy of a start must not run its command again.
@@ -46,10 +58,11 @@ final class ExecSessions {
   /** Returns at once, and calls {@code callback} once, on any thread. */
   void handleRequest(LogRequest request, Consumer<LogChunk> callback) {
     LogChunk.Builder reply = LogChunk.newBuilder().setRequestId(request.getRequestId());
-    if (!permits.tryAcquire()) {
+    if (!permits.tryAcquire(request.getNamespace())) {
       callback.accept(
           reply
-              .setError(MAX_CONCURRENT_REQUESTS + " exec requests are in progress already")
+              .setError("the namespace has too many exec requests in progress on the task's worker")
+              .setExceedsShare(true)
               .build());
       return;
     }
@@ -58,10 +71,12 @@ final class ExecSessions {
         reply.setExec(
             findOrStartSession(request.getTaskId(), request.getExec())
                 .handleInput(request.getExec()));
+      } catch (ShareExceededException refusal) {
+        reply.setError(String.valueOf(refusal.getMessage())).setExceedsShare(true);
       } catch (IOException | InterruptedException | RuntimeException failure) {
         reply.setError(TaskExecution.describeError(failure));
       } finally {
-        permits.release();
+        permits.releasePermit(request.getNamespace());
       }
       callback.accept(reply.build());
     });
@@ -79,22 +94,49 @@ final class ExecSessions {
       throw new IOException("the session does not exist, or ended too long ago");
     } else if (entrance == null) {
       throw new IOException("task %d is not running".formatted(taskId));
-    } else if (sessions.values().stream().filter(ExecSession::isRunning).count()
-        >= MAX_RUNNING_SESSIONS) {
-      throw new IOException(
-          MAX_RUNNING_SESSIONS + " commands are running on the task's worker already");
     }
-    for (var iterator = sessions.values().iterator(); sessions.size() >= MAX_SESSIONS; ) {
-      ExecSession old = iterator.next();
-      if (!old.isRunning()) {
-        old.killProcesses();
-        iterator.remove();
-      }
+    checkShare(getNamespace(key));
+    if (sessions.size() >= MAX_SESSIONS) {
+      removeEndedSession();
     }
     session = new ExecSession(entrance.startCommand(input.getCommandList()));
     session.startThreads(blockingExecutor);
     sessions.put(key, session);
     startedKeys.add(key);
     return session;
+  }
+
+  private void checkShare(String namespace) throws IOException {
+    int runningCount = 0;
+    int namespaceCount = 0;
+    for (Map.Entry<SessionKey, ExecSession> entry : sessions.entrySet()) {
+      if (entry.getValue().isRunning()) {
+        runningCount++;
+        namespaceCount += getNamespace(entry.getKey()).equals(namespace) ? 1 : 0;
+      }
+    }
+    if (!BudgetShares.mayTakePermit(namespaceCount, MAX_RUNNING_SESSIONS - runningCount)) {
+      throw new ShareExceededException(
+          runningCount + " commands are running on the task's worker already");
+    }
+  }
+
+  /** Removes the oldest ended session of the namespace that has the most sessions. */
+  private void removeEndedSession() {
+    Multiset<String> namespaces = HashMultiset.create();
+    sessions.keySet().forEach(key -> namespaces.add(getNamespace(key)));
+    var oldest =
+        sessions.entrySet().stream()
+            .filter(entry -> !entry.getValue().isRunning())
+            .max(Comparator.comparingInt(entry -> namespaces.count(getNamespace(entry.getKey()))))
+            .orElseThrow();
+    oldest.getValue().killProcesses();
+    sessions.remove(oldest.getKey());
+  }
+
+  /** Returns "" once the session's task has ended. */
+  private String getNamespace(SessionKey key) {
+    TaskEntrance entrance = entrancesByTaskId.get(key.taskId());
+    return entrance == null ? "" : Namespaces.getNamespace(entrance.task().launch().getJobName());
   }
 }

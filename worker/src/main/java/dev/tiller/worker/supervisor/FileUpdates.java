@@ -2,55 +2,61 @@ package dev.tiller.worker.supervisor;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tiller.core.model.InlineFile;
+import dev.tiller.worker.wire.UpdateFiles;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Applies changes of a running task's files, off the event loop. Only the latest content is kept.
+ * Applies changes of a running task's files, off the event loop. Only the latest content is kept. A
+ * failed write is retried, and the task keeps running with the previous content.
  */
 final class FileUpdates {
-  private record Batch(List<InlineFile> files, List<String> signals) {}
+  private static final Logger logger = LoggerFactory.getLogger(FileUpdates.class);
 
   /** A program that has not yet installed its handler would die of the signal. */
   private static final Duration MIN_AGE_FOR_SIGNALS = Duration.ofSeconds(1);
 
-  private final Executor executor;
-  private final CompletableFuture<IOException> failure = new CompletableFuture<>();
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+  private static final UpdateFiles NO_UPDATE = UpdateFiles.getDefaultInstance();
+
+  private final Executor writeExecutor;
+  private final Consumer<String> errorListener;
+
+  /** Held while files are written, so that the event loop never waits for the disk. */
+  private final Object writeLock = new Object();
+
+  // Guarded by writeLock.
+  private boolean closed;
 
   // Guarded by this.
-  private final Map<String, InlineFile> pendingFiles = new LinkedHashMap<>();
-  private final Set<String> pendingSignals = new LinkedHashSet<>();
+  private UpdateFiles pending = NO_UPDATE;
   private @Nullable TaskFiles taskFiles;
   private @Nullable CommandProcess main;
   private long mainStartNanos;
   private boolean applying;
 
-  FileUpdates(Executor executor) {
-    this.executor = executor;
-  }
-
-  /**
-   * Completes if a file cannot be replaced. The task must then end, or it would run on old data.
-   */
-  CompletableFuture<IOException> whenFailed() {
-    return failure;
+  /** {@code errorListener} gets the first of each series of failed writes. */
+  FileUpdates(Executor writeExecutor, Consumer<String> errorListener) {
+    this.writeExecutor = writeExecutor;
+    this.errorListener = errorListener;
   }
 
   synchronized void addUpdate(List<InlineFile> files, List<String> signals) {
-    files.forEach(file -> pendingFiles.put(file.getPath(), file));
-    pendingSignals.addAll(signals);
+    pending =
+        PendingFiles.mergeUpdates(
+            pending, UpdateFiles.newBuilder().addAllFiles(files).addAllSignals(signals).build());
     if (main != null && !applying) {
       applying = true;
       // The caller is the event loop, which must not wait for a platform thread to start.
-      Thread.startVirtualThread(() -> executor.execute(this::applyUpdates));
+      Thread.startVirtualThread(this::applyUpdates);
     }
   }
 
@@ -58,12 +64,12 @@ final class FileUpdates {
    * Writes the updates so far, which need no signal. Called just before the main command starts.
    */
   void applyEarlyUpdates(TaskFiles files) throws IOException {
-    Batch batch;
+    UpdateFiles update;
     synchronized (this) {
       taskFiles = files;
-      batch = takeBatch();
+      update = takeUpdate();
     }
-    for (InlineFile file : batch.files()) {
+    for (InlineFile file : update.getFilesList()) {
       files.replaceFile(file);
     }
   }
@@ -71,46 +77,77 @@ final class FileUpdates {
   synchronized void recordStart(CommandProcess process) {
     main = process;
     mainStartNanos = System.nanoTime();
-    if (!pendingFiles.isEmpty()) {
+    if (pending.getFilesCount() > 0) {
       addUpdate(List.of(), List.of());
     }
   }
 
-  private synchronized Batch takeBatch() {
-    var batch = new Batch(List.copyOf(pendingFiles.values()), List.copyOf(pendingSignals));
-    pendingFiles.clear();
-    pendingSignals.clear();
-    return batch;
+  /** No file is written once this has returned. */
+  void close() {
+    synchronized (writeLock) {
+      closed = true;
+    }
+  }
+
+  private synchronized UpdateFiles takeUpdate() {
+    UpdateFiles update = pending;
+    pending = NO_UPDATE;
+    return update;
   }
 
   private void applyUpdates() {
+    boolean failing = false;
     while (true) {
-      Batch batch;
       TaskFiles files;
       CommandProcess process;
       Duration signalDelay;
       synchronized (this) {
-        batch = takeBatch();
         files = taskFiles;
         process = main;
         signalDelay = MIN_AGE_FOR_SIGNALS.minusNanos(System.nanoTime() - mainStartNanos);
         if (files == null
             || process == null
-            || (batch.files().isEmpty() && batch.signals().isEmpty())) {
+            || process.whenExited().isDone()
+            || pending.equals(NO_UPDATE)) {
           applying = false;
           return;
         }
       }
       try {
-        for (InlineFile file : batch.files()) {
-          files.replaceFile(file);
+        List<String> signals =
+            CompletableFuture.supplyAsync(() -> writeFiles(files), writeExecutor).join();
+        failing = false;
+        Uninterruptibles.sleepUninterruptibly(signalDelay);
+        signals.forEach(process::sendSignal);
+      } catch (CompletionException e) {
+        if (!failing) {
+          String message = "cannot update a file, and will retry: " + e.getCause();
+          logger.warn("task {}: {}", files.task().getId(), message);
+          errorListener.accept(message);
         }
-      } catch (IOException e) {
-        failure.complete(e);
-        return;
+        failing = true;
+        Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
       }
-      Uninterruptibles.sleepUninterruptibly(signalDelay);
-      batch.signals().forEach(process::sendSignal);
+    }
+  }
+
+  /** Returns the signals that are due. After a failure the update is pending again. */
+  private List<String> writeFiles(TaskFiles files) {
+    UpdateFiles update = takeUpdate();
+    try {
+      for (InlineFile file : update.getFilesList()) {
+        synchronized (writeLock) {
+          if (!closed) {
+            files.replaceFile(file);
+          }
+        }
+      }
+      return update.getSignalsList();
+    } catch (IOException e) {
+      synchronized (this) {
+        pending = PendingFiles.mergeUpdates(update, pending);
+      }
+      throw new CompletionException(e);
     }
   }
 }

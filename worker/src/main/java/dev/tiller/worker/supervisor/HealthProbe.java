@@ -1,7 +1,5 @@
 package dev.tiller.worker.supervisor;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Bytes;
 import dev.tiller.core.model.HealthCheck;
@@ -20,24 +18,21 @@ import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the health check of one task, in the sandbox of its main command. */
-record HealthProbe(TaskContext task, TaskEntrance entrance) {
+record HealthProbe(TaskContext task, TaskEntrance entrance, TaskSecrets secrets) {
   private static final int MAX_OUTPUT_BYTES = 200;
   private static final Duration OUTPUT_POLL_INTERVAL = Duration.ofMillis(20);
 
   /** Runs the check once, and returns why it failed or null. Blocks for at most its timeout. */
   @Nullable String findFailure() {
-    var check =
-        new FutureTask<Boolean>(() -> {
-          runCheck();
-          return true;
-        });
+    var check = new FutureTask<@Nullable String>(this::runCheck);
     Thread.startVirtualThread(check);
     int timeoutMs = task.getTemplate().getHealthCheck().getTimeoutMs();
     try {
-      check.get(timeoutMs, TimeUnit.MILLISECONDS);
-      return null;
+      return check.get(timeoutMs, TimeUnit.MILLISECONDS);
     } catch (ExecutionException e) {
-      return TaskExecution.describeError(e.getCause() == null ? e : e.getCause());
+      return secrets
+          .createMask(task.launch())
+          .maskText(TaskExecution.describeError(e.getCause() == null ? e : e.getCause()));
     } catch (TimeoutException | InterruptedException e) {
       // An interrupt closes the socket of a virtual thread.
       check.cancel(true);
@@ -45,14 +40,18 @@ record HealthProbe(TaskContext task, TaskEntrance entrance) {
     }
   }
 
-  private void runCheck() throws IOException, InterruptedException {
+  /** Returns why a command failed. The other kinds of check throw. */
+  private @Nullable String runCheck() throws IOException, InterruptedException {
     HealthCheck check = task.getTemplate().getHealthCheck();
     switch (check.getKind()) {
       case HTTP -> checkHttp(check);
       case TCP -> checkTcp(check);
-      case COMMAND -> checkCommand(check);
+      case COMMAND -> {
+        return checkCommand(check);
+      }
       case UNRECOGNIZED -> throw new IOException("unknown check kind " + check.getKindValue());
     }
+    return null;
   }
 
   private void checkTcp(HealthCheck check) throws IOException {
@@ -89,7 +88,8 @@ record HealthProbe(TaskContext task, TaskEntrance entrance) {
     }
   }
 
-  private void checkCommand(HealthCheck check) throws IOException, InterruptedException {
+  private @Nullable String checkCommand(HealthCheck check)
+      throws IOException, InterruptedException {
     Process process =
         entrance.startCheck(BigDecimal.valueOf(check.getTimeoutMs(), 3).toPlainString());
     process.getOutputStream().close();
@@ -100,15 +100,16 @@ record HealthProbe(TaskContext task, TaskEntrance entrance) {
       do {
         exited = process.waitFor(OUTPUT_POLL_INTERVAL);
         byte[] more = output.readNBytes(output.available());
-        if (head.length < MAX_OUTPUT_BYTES) {
+        if (head.length < MAX_OUTPUT_BYTES + TextMask.MARGIN_BYTES) {
           head = Bytes.concat(head, more);
         }
       } while (!exited);
     }
-    if (process.exitValue() != 0) {
-      String text = new String(head, 0, Math.min(head.length, MAX_OUTPUT_BYTES), UTF_8).strip();
-      throw new IOException("exit code %s %s".formatted(process.exitValue(), text).strip());
+    if (process.exitValue() == 0) {
+      return null;
     }
+    String text = secrets.createMask(task.launch()).maskHead(head, MAX_OUTPUT_BYTES);
+    return "exit code %s %s".formatted(process.exitValue(), text).strip();
   }
 
   private int getPortIndex(HealthCheck check) throws IOException {

@@ -190,7 +190,8 @@ final class HostSandbox implements Sandbox {
       Collections.addAll(shell, "--reuid=" + userId, "--regid=" + groupId, "--clear-groups");
       Collections.addAll(shell, "--inh-caps=-all", "--bounding-set=-all");
     }
-    Collections.addAll(shell, "env", "--ignore-environment", "--default-signal", "/bin/sh", "-s");
+    Collections.addAll(shell, "env", "--ignore-environment", "--default-signal");
+    shell.addAll(LaunchShell.COMMAND);
     return shell;
   }
 }

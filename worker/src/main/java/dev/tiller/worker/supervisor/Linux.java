@@ -29,6 +29,14 @@ public final class Linux {
   private static final int FLOCK_BYTES = 32;
   private static final int FLOCK_PID_OFFSET = 24;
   private static final int RLIMIT_NPROC = 6;
+
+  // The size of struct statvfs and the indexes of its fields, in longs.
+  private static final int STATVFS_LENGTH = 14;
+  private static final int F_FRSIZE = 1;
+  private static final int F_BLOCKS = 2;
+  private static final int F_BAVAIL = 4;
+  private static final int F_FILES = 5;
+  private static final int F_FAVAIL = 7;
   private static final Map<String, Integer> SIGNAL_NUMBERS =
       Map.of(
           "SIGHUP", 1, "SIGINT", 2, "SIGQUIT", 3, "SIGKILL", SIGKILL, "SIGUSR1", 10, "SIGUSR2", 12,
@@ -51,6 +59,8 @@ public final class Linux {
   private static final MethodHandle FCNTL = linkFunction("fcntl", JAVA_INT, JAVA_INT, ADDRESS);
   private static final MethodHandle KILL = linkFunction("kill", JAVA_INT, JAVA_INT);
   private static final MethodHandle GETRLIMIT = linkFunction("getrlimit", JAVA_INT, ADDRESS);
+
+  private static final MethodHandle STATVFS = linkFunction("statvfs", ADDRESS, ADDRESS);
 
   private Linux() {}
 
@@ -134,6 +144,22 @@ public final class Linux {
       requireSuccess("getrlimit", callFunction(GETRLIMIT, RLIMIT_NPROC, rlimit));
       long limit = rlimit.getAtIndex(JAVA_LONG, 1);
       return limit < 0 ? Long.MAX_VALUE : limit;
+    }
+  }
+
+  /** Unlike a FileStore, this also counts inodes. */
+  static DiskSpace readDiskSpace(Path path) throws IOException {
+    try (var arena = Arena.ofConfined()) {
+      MemorySegment statvfs = arena.allocate(JAVA_LONG, STATVFS_LENGTH);
+      if (callFunction(STATVFS, arena.allocateFrom(path.toString()), statvfs) != 0) {
+        throw new IOException("statvfs failed for path=" + path);
+      }
+      long[] fields = statvfs.toArray(JAVA_LONG);
+      return new DiskSpace(
+          fields[F_BLOCKS] * fields[F_FRSIZE],
+          fields[F_BAVAIL] * fields[F_FRSIZE],
+          fields[F_FILES],
+          fields[F_FAVAIL]);
     }
   }
 

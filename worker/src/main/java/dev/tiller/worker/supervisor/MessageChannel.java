@@ -2,14 +2,19 @@ package dev.tiller.worker.supervisor;
 
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import dev.tiller.worker.wire.SupervisorRequest;
+import dev.tiller.worker.wire.UpdateFiles;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,8 +27,8 @@ public final class MessageChannel<I> implements AutoCloseable {
   private final SocketChannel socket;
   private final Parser<I> parser;
   private final InputStream input;
-  private final BlockingQueue<MessageLite> outbound =
-      new LinkedBlockingQueue<>(MAX_QUEUED_MESSAGES);
+  private final Deque<MessageLite> outbound = new ArrayDeque<>();
+  private final SequencedMap<Long, UpdateFiles> pendingUpdates = new LinkedHashMap<>();
   private final Thread writer;
 
   public MessageChannel(SocketChannel socket, Parser<I> parser) {
@@ -36,10 +41,32 @@ public final class MessageChannel<I> implements AutoCloseable {
   /**
    * Never blocks, so that a paused peer cannot stall the caller. A full queue closes the channel.
    */
-  public void sendMessage(MessageLite message) {
-    if (!outbound.offer(message)) {
+  public synchronized void sendMessage(MessageLite message) {
+    if (outbound.size() < MAX_QUEUED_MESSAGES) {
+      outbound.add(message);
+      notifyAll();
+    } else {
       close();
     }
+  }
+
+  /** Sends {@code message} ahead of the last queued messages, while they pass the predicate. */
+  public synchronized void sendAhead(MessageLite message, Predicate<MessageLite> mayOvertake) {
+    Deque<MessageLite> overtaken = new ArrayDeque<>();
+    while (!outbound.isEmpty() && mayOvertake.test(outbound.getLast())) {
+      overtaken.addFirst(outbound.removeLast());
+    }
+    sendMessage(message);
+    outbound.addAll(overtaken);
+  }
+
+  /**
+   * Sends {@code update} once no other message waits, so that no volume of files delays a lease
+   * extension. It supersedes the unsent content of the same files.
+   */
+  public synchronized void sendUpdate(UpdateFiles update) {
+    pendingUpdates.merge(update.getTaskId(), update, PendingFiles::mergeUpdates);
+    notifyAll();
   }
 
   /** Blocks, and returns null once either end has closed. */
@@ -62,10 +89,21 @@ public final class MessageChannel<I> implements AutoCloseable {
     }
   }
 
+  private synchronized MessageLite takeMessage() throws InterruptedException {
+    while (outbound.isEmpty() && pendingUpdates.isEmpty()) {
+      wait();
+    }
+    return outbound.isEmpty()
+        ? SupervisorRequest.newBuilder()
+            .setUpdateFiles(pendingUpdates.pollFirstEntry().getValue())
+            .build()
+        : outbound.remove();
+  }
+
   private void writeMessages() {
     try (OutputStream output = Channels.newOutputStream(socket)) {
       while (true) {
-        outbound.take().writeDelimitedTo(output);
+        takeMessage().writeDelimitedTo(output);
       }
     } catch (IOException | InterruptedException e) {
       logger.debug("channel writer ended", e);

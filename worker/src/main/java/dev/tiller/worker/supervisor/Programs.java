@@ -3,10 +3,12 @@ package dev.tiller.worker.supervisor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import com.google.common.io.Resources;
 import dev.tiller.worker.wire.ExecSettings;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,6 +25,18 @@ public final class Programs {
 
   public static String runProgram(List<String> command) throws IOException {
     return runProgram(new ProcessBuilder(command), new CompletableFuture<>());
+  }
+
+  /**
+   * Returns a shell script of this package. It becomes an argument, so its comments are removed.
+   */
+  static String readScript(String name) {
+    try {
+      return Resources.toString(Resources.getResource(Programs.class, name), UTF_8)
+          .replaceAll("(?m)^ *#.*\\n", "");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Looks in the agent's PATH, and then in the system's. */

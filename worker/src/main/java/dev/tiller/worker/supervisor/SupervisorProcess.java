@@ -6,12 +6,13 @@ import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.driver.Driver.RetainedTask;
+import dev.tiller.worker.driver.SharedContent;
 import dev.tiller.worker.driver.TaskRuntime;
 import dev.tiller.worker.driver.TaskSupervisor;
 import dev.tiller.worker.network.ExecutorEventLoop;
 import dev.tiller.worker.wire.Attached;
-import dev.tiller.worker.wire.AttachedTask;
 import dev.tiller.worker.wire.ExecSettings;
+import dev.tiller.worker.wire.SecretValues;
 import dev.tiller.worker.wire.SupervisorEvent;
 import dev.tiller.worker.wire.SupervisorRequest;
 import dev.tiller.worker.wire.UpdateFiles;
@@ -50,6 +51,8 @@ public final class SupervisorProcess implements TaskRuntime {
   private static final Logger logger = LoggerFactory.getLogger(SupervisorProcess.class);
   private static final Duration IDLE_CHECK_INTERVAL = Duration.ofSeconds(15);
   private static final Duration COLLECTION_INTERVAL = Duration.ofSeconds(30);
+  private static final Duration DISK_CHECK_INTERVAL = Duration.ofMillis(250);
+  private static final int MAX_QUEUED_REQUESTS = 32;
 
   private final WorkerDirectory directory;
   private final TaskServices services;
@@ -60,6 +63,7 @@ public final class SupervisorProcess implements TaskRuntime {
   private final TaskSupervisor tasks = new TaskSupervisor(loop, this);
   private final Set<Long> volumeIdsToDelete = ConcurrentHashMap.newKeySet();
   private final Semaphore collectionRequests = new Semaphore(0);
+  private final Semaphore queuedRequestPermits = new Semaphore(MAX_QUEUED_REQUESTS);
 
   // Confined to the loop.
   private ExecSettings settings = ExecSettings.getDefaultInstance();
@@ -97,8 +101,7 @@ public final class SupervisorProcess implements TaskRuntime {
     return new TaskExecution(new TaskContext(launch, settings, directory), services, listener);
   }
 
-  @Override
-  public void deleteVolumes(List<Long> volumeIds) {
+  private void deleteVolumes(List<Long> volumeIds) {
     volumeIdsToDelete.addAll(volumeIds);
     collectionRequests.release();
   }
@@ -115,6 +118,7 @@ public final class SupervisorProcess implements TaskRuntime {
 
   private void serveAgents() throws IOException {
     Thread.ofPlatform().daemon().name("collector").start(this::collectDirectories);
+    Thread.ofPlatform().daemon().name("disk-reclaimer").start(this::reclaimDiskSpace);
     loop.execute(this::exitIfIdle);
     try (var handle = new Linux.DirectoryHandle(directory.getRunDirectory());
         var server = ServerSocketChannel.open(StandardProtocolFamily.UNIX)) {
@@ -138,8 +142,26 @@ public final class SupervisorProcess implements TaskRuntime {
       if (request == null) {
         return;
       }
-      loop.execute(() -> handleRequest(channel, request));
+      SupervisorRequest interned = internContent(request);
+      queuedRequestPermits.acquireUninterruptibly();
+      loop.execute(() -> {
+        queuedRequestPermits.release();
+        handleRequest(channel, interned);
+      });
     }
+  }
+
+  private static SupervisorRequest internContent(SupervisorRequest request) {
+    SupervisorRequest.Builder interned = request.toBuilder();
+    if (request.hasStartTask()) {
+      interned.setStartTask(SharedContent.internLaunch(request.getStartTask()));
+    } else if (request.hasUpdateFiles()) {
+      interned
+          .getUpdateFilesBuilder()
+          .clearFiles()
+          .addAllFiles(SharedContent.internFiles(request.getUpdateFiles().getFilesList()));
+    }
+    return interned.build();
   }
 
   private void handleRequest(MessageChannel<SupervisorRequest> channel, SupervisorRequest request) {
@@ -156,10 +178,27 @@ public final class SupervisorProcess implements TaskRuntime {
           tasks.killTask(request.getKillTask().getTaskId(), request.getKillTask().getReason());
       case UPDATE_FILES -> {
         UpdateFiles update = request.getUpdateFiles();
-        tasks.updateFiles(update.getTaskId(), update.getFilesList(), update.getSignalsList());
+        if (update.getSecretValuesCount() > 0 && tasks.hasTask(update.getTaskId())) {
+          services
+              .secrets()
+              .addValues(
+                  SecretValues.newBuilder()
+                      .setTaskId(update.getTaskId())
+                      .addAllValues(update.getSecretValuesList())
+                      .build());
+        }
+        tasks.updateFiles(
+            update.getTaskId(),
+            update.getFilesList(),
+            update.getSignalsList(),
+            update.getSecretValuesList());
       }
-      case DELETE_VOLUMES -> tasks.deleteVolumes(request.getDeleteVolumes().getVolumeIdsList());
-      case RELEASE_TASK_ID -> tasks.releaseTask(request.getReleaseTaskId());
+      case DELETE_VOLUMES -> deleteVolumes(request.getDeleteVolumes().getVolumeIdsList());
+      case ADD_SECRET_VALUES -> services.secrets().addValues(request.getAddSecretValues());
+      case RELEASE_TASK_ID -> {
+        tasks.releaseTask(request.getReleaseTaskId());
+        services.secrets().removeTask(request.getReleaseTaskId());
+      }
       case EXEC ->
           services
               .execSessions()
@@ -179,17 +218,14 @@ public final class SupervisorProcess implements TaskRuntime {
     settings = newSettings;
     agent = channel;
     idleAtLastCheck = false;
+    List<RetainedTask> retainedTasks =
+        tasks.attachListener(report -> sendEvent(SupervisorEvent.newBuilder().setReport(report)));
     Attached.Builder attached =
-        Attached.newBuilder()
+        AttachedTasks.encodeTasks(retainedTasks, newSettings.getAcceptsContentTables())
             .setProtocolVersion(PROTOCOL_VERSION)
             .setIncarnation(incarnation)
             .setVersion(VERSION)
             .addAllFeatures(Capabilities.FEATURES);
-    for (RetainedTask task :
-        tasks.attachListener(report -> sendEvent(SupervisorEvent.newBuilder().setReport(report)))) {
-      attached.addTasks(
-          AttachedTask.newBuilder().setLaunch(task.launch()).setReport(task.report()));
-    }
     sendEvent(SupervisorEvent.newBuilder().setAttached(attached));
   }
 
@@ -223,6 +259,18 @@ public final class SupervisorProcess implements TaskRuntime {
         && task.report().getStopReason() != StopReason.LEASE_EXPIRED;
   }
 
+  private void reclaimDiskSpace() {
+    while (true) {
+      try {
+        services.collector().reclaimSpace(directory::readDiskSpace);
+      } catch (IOException | RuntimeException e) {
+        logger.warn("cannot reclaim disk space: {}", e.toString());
+        Uninterruptibles.sleepUninterruptibly(COLLECTION_INTERVAL);
+      }
+      Uninterruptibles.sleepUninterruptibly(DISK_CHECK_INTERVAL);
+    }
+  }
+
   /** An Error ends the supervisor, through the handler of uncaught exceptions. */
   private void collectDirectories() {
     while (true) {
@@ -232,7 +280,8 @@ public final class SupervisorProcess implements TaskRuntime {
           directory.deleteSlotVolumes(volumeId);
         }
         services.collector().deleteOldDirectories(Instant.now());
-        services.downloadCache().deleteOldEntries(Instant.now());
+        services.downloadCache().deleteOldEntries(Instant.now(), directory::readDiskSpace);
+        directory.rotateSupervisorLog();
       } catch (IOException | RuntimeException e) {
         logger.warn("cannot delete old directories: {}", e.toString());
       }

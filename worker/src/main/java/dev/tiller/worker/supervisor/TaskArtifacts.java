@@ -1,46 +1,76 @@
 package dev.tiller.worker.supervisor;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import dev.tiller.core.model.Artifact;
+import dev.tiller.core.model.JobSpecs;
+import dev.tiller.core.model.VolumeMount;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.regex.Pattern;
 
 /**
- * Builds the commands that put artifacts in a task's directory. They run in a sandbox as the task's
+ * Builds the command that puts artifacts in a task's directory. It runs in a sandbox as the task's
  * user, so an archive can do nothing that the task itself could not.
  */
 final class TaskArtifacts {
   private static final Pattern TAR_NAME = Pattern.compile(".*\\.(tar(\\.\\w+)?|tgz|tbz2?|txz)");
-
-  // $0 is the downloaded file, and $1 the target. An existing file, such as an inline one, is kept.
-  private static final String TAR_SCRIPT =
-      "mkdir -p -- \"$1\" && exec tar --extract --skip-old-files --no-same-owner --file \"$0\" --directory \"$1\"";
-  private static final String ZIP_SCRIPT =
-      "mkdir -p -- \"$1\" && exec unzip -q -n \"$0\" -d \"$1\"";
-  private static final String FILE_SCRIPT =
-      "[ -e \"$1\" ] || exec install -D -T -m 755 \"$0\" \"$1\"";
+  private static final String SCRIPT = Programs.readScript("task-artifacts.sh");
 
   private TaskArtifacts() {}
 
-  static TaskCommand createCommand(int index, Artifact artifact, Path downloadedFile) {
-    String fileName = TaskDownloads.getFileName(artifact);
-    String lowerCaseName = fileName.toLowerCase(Locale.ROOT);
-    String target = "./" + artifact.getPath();
-    String script = FILE_SCRIPT;
-    if (TAR_NAME.matcher(lowerCaseName).matches()) {
-      script = TAR_SCRIPT;
-    } else if (lowerCaseName.endsWith(".zip")) {
-      script = ZIP_SCRIPT;
-    } else if (target.endsWith("/")) {
-      target += fileName;
+  /** {@code files} are the downloads, in the order of the task's artifacts. */
+  static TaskCommand createCommand(TaskContext task, List<Path> files) {
+    List<Artifact> artifacts = task.getTemplate().getArtifactsList();
+    List<VolumeMount> volumes =
+        task.getTemplate().getVolumesList().stream()
+            .filter(volume -> isUnpackedInto(volume, artifacts))
+            .toList();
+    List<String> arguments = new ArrayList<>(List.of("/bin/sh", "-c", SCRIPT, "tiller-artifacts"));
+    String jobName = task.launch().getJobName();
+    arguments.add(
+        hashName(Objects.requireNonNullElse(JobSpecs.findTemplateName(jobName), jobName)));
+    // The job's tasks on this worker share a host volume, and the cached download.
+    arguments.add(
+        volumes.stream().anyMatch(VolumeMount::hasHostVolume) ? "" + files.getFirst() : "");
+    volumes.forEach(volume -> arguments.add("./" + volume.getPath()));
+    arguments.add("--");
+    for (int index = 0; index < artifacts.size(); index++) {
+      Artifact artifact = artifacts.get(index);
+      String fileName = TaskDownloads.getFileName(artifact);
+      String kind = getKind(fileName.toLowerCase(Locale.ROOT));
+      String target = "./" + artifact.getPath();
+      if (kind.equals("file") && target.endsWith("/")) {
+        target += fileName;
+      }
+      String id = hashName(Path.of(target).toString()) + "." + artifact.getSha256();
+      Collections.addAll(arguments, id, kind, files.get(index).toString(), target);
     }
-    return new TaskCommand(
-        TaskCommand.Role.ARTIFACT,
-        Integer.toString(index),
-        "",
-        "",
-        List.of("/bin/sh", "-c", "umask 022; " + script, downloadedFile.toString(), target),
-        List.of());
+    return new TaskCommand(TaskCommand.Role.ARTIFACT, "all", "", "", arguments, List.of());
+  }
+
+  private static boolean isUnpackedInto(VolumeMount volume, List<Artifact> artifacts) {
+    Path mountPoint = Path.of(".", volume.getPath());
+    return !volume.getPath().startsWith("/")
+        && !volume.getReadOnly()
+        && artifacts.stream()
+            .map(artifact -> Path.of(".", artifact.getPath()))
+            .anyMatch(target -> target.startsWith(mountPoint) || mountPoint.startsWith(target));
+  }
+
+  private static String getKind(String lowerCaseName) {
+    if (TAR_NAME.matcher(lowerCaseName).matches()) {
+      return "tar";
+    }
+    return lowerCaseName.endsWith(".zip") ? "zip" : "file";
+  }
+
+  private static String hashName(String name) {
+    return Hashing.farmHashFingerprint64().hashString(name, UTF_8).toString();
   }
 }

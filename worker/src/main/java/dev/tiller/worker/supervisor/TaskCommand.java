@@ -45,7 +45,7 @@ record TaskCommand(
   /** Returns the prefix of a message about this command. */
   String getMessagePrefix() {
     return switch (role) {
-      case ARTIFACT -> "artifact %s: ".formatted(name);
+      case ARTIFACT -> "artifacts: ";
       case INIT -> "init command %s: ".formatted(name);
       case SIDECAR -> "sidecar %s: ".formatted(name);
       case MAIN -> "";

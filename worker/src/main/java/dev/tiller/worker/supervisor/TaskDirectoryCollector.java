@@ -1,5 +1,7 @@
 package dev.tiller.worker.supervisor;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,24 +12,36 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Deletes the directories of ended tasks, by age and by count. Thread-safe. */
+/**
+ * Deletes the directories of ended tasks, by age, by count, and when the disk fills. Thread-safe.
+ */
 final class TaskDirectoryCollector {
   static final int MAX_ENDED_TASK_COUNT = 200;
   static final Duration MAX_AGE = Duration.ofDays(3);
 
+  private static final long MAX_SMALL_LOG_KIB = 1024;
+
   private record EndedTask(long id, Instant endedAt) {}
+
+  private record Usage(long fileKib, long logKib) {}
 
   private static final Logger logger = LoggerFactory.getLogger(TaskDirectoryCollector.class);
 
   private final WorkerDirectory directory;
   private final Set<Long> runningTaskIds = ConcurrentHashMap.newKeySet();
+
+  /** Of ended tasks, which are measured once. Guarded by this. */
+  private Map<Long, Usage> usagesByTask = Map.of();
 
   TaskDirectoryCollector(WorkerDirectory directory) {
     this.directory = directory;
@@ -53,7 +67,70 @@ final class TaskDirectoryCollector {
     runningTaskIds.remove(taskId);
   }
 
-  void deleteOldDirectories(Instant now) throws IOException {
+  /**
+   * Frees disk space as far as needed: first the files of ended tasks, then their large logs, and
+   * only under pressure the other logs. The task that holds the most loses it first.
+   */
+  synchronized void reclaimSpace(DiskSpace.Reader disk) throws IOException {
+    if (!disk.readDiskSpace().needsCollection()) {
+      return;
+    }
+    Map<Long, Usage> previousUsages = usagesByTask;
+    usagesByTask = new HashMap<>();
+    for (EndedTask task : listEndedTasks()) {
+      Usage known = previousUsages.get(task.id());
+      usagesByTask.put(task.id(), known != null ? known : measureUsage(task.id()));
+    }
+    for (long taskId : sortByUsage(Usage::fileKib)) {
+      Usage usage = requireNonNull(usagesByTask.get(taskId));
+      if (usage.fileKib() > 0 && disk.readDiskSpace().needsCollection()) {
+        usagesByTask.put(taskId, new Usage(0, usage.logKib()));
+        deleteQuietly(taskId, /* keepLogs= */ true);
+      }
+    }
+    for (long taskId : sortByUsage(Usage::logKib)) {
+      DiskSpace space = disk.readDiskSpace();
+      if (requireNonNull(usagesByTask.get(taskId)).logKib() > MAX_SMALL_LOG_KIB
+          ? space.needsCollection()
+          : space.isUnderPressure(/* wasUnderPressure= */ true)) {
+        deleteQuietly(taskId, /* keepLogs= */ false);
+      }
+    }
+  }
+
+  private List<Long> sortByUsage(ToLongFunction<Usage> getKib) {
+    return usagesByTask.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue(Comparator.comparingLong(getKib).reversed()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private Usage measureUsage(long taskId) throws IOException {
+    // The final slash makes du follow the link to the logs.
+    Path taskDirectory = directory.getTaskDirectory(taskId);
+    return new Usage(
+        Math.max(1, DiskLimit.measureKib(taskDirectory.toString())),
+        DiskLimit.measureKib(taskDirectory + "/logs/"));
+  }
+
+  private void deleteQuietly(long taskId, boolean keepLogs) {
+    try {
+      if (!keepLogs) {
+        directory.deleteTaskDirectory(taskId);
+        return;
+      }
+      Path taskDirectory = directory.getTaskDirectory(taskId);
+      FileTime endedAt = Files.getLastModifiedTime(taskDirectory);
+      for (Path path : directory.listTaskSubdirectories(taskId)) {
+        Directories.deleteTree(path);
+      }
+      Files.setLastModifiedTime(taskDirectory, endedAt);
+    } catch (IOException e) {
+      logger.warn("cannot delete the directory of task {}: {}", taskId, e.toString());
+    }
+  }
+
+  private List<EndedTask> listEndedTasks() throws IOException {
     List<EndedTask> endedTasks = new ArrayList<>();
     try (Stream<Path> paths = Files.list(directory.getTasksDirectory())) {
       for (Path path : paths.toList()) {
@@ -63,6 +140,11 @@ final class TaskDirectoryCollector {
         }
       }
     }
+    return endedTasks;
+  }
+
+  synchronized void deleteOldDirectories(Instant now) throws IOException {
+    List<EndedTask> endedTasks = listEndedTasks();
     endedTasks.sort(Comparator.comparing(EndedTask::endedAt).reversed());
     for (int index = 0; index < endedTasks.size(); index++) {
       EndedTask task = endedTasks.get(index);
@@ -71,6 +153,7 @@ final class TaskDirectoryCollector {
           directory.deleteTaskDirectory(task.id());
         } else {
           // A killed supervisor leaves them behind.
+          RenderedFiles.deleteFiles(directory, task.id());
           Directories.deleteTree(directory.getSandboxesDirectory(task.id()));
         }
       } catch (IOException e) {

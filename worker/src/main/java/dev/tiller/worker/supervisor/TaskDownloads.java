@@ -6,6 +6,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import dev.tiller.core.model.Artifact;
 import dev.tiller.core.model.ImageReference;
+import dev.tiller.core.model.Namespaces;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -107,15 +108,26 @@ final class TaskDownloads implements AutoCloseable {
 
   /** The files of an unpacked image have the ids of the task user. */
   private String getImageKey(String image) {
-    return "image-%s-%s-%s"
+    return "image-%s-%s-%s-%s"
         .formatted(
+            getNamespaceKey(),
             ImageReference.parse(image).sha256(),
             task.settings().getUserId(),
             task.settings().getGroupId());
   }
 
-  private static String getArtifactKey(Artifact artifact) {
-    return "artifact-" + artifact.getSha256();
+  private String getArtifactKey(Artifact artifact) {
+    return "artifact-%s-%s".formatted(getNamespaceKey(), artifact.getSha256());
+  }
+
+  /**
+   * A hash proves no access to its content, so namespaces share no entry, and no wait for one. That
+   * includes the successor of a deleted namespace.
+   */
+  private String getNamespaceKey() {
+    return Namespaces.getNamespace(task.launch().getJobName())
+        + "+"
+        + task.launch().getNamespaceCreationId();
   }
 
   /** skopeo verifies the manifest against the digest, and each layer against the manifest. */

@@ -2,6 +2,7 @@ package dev.tiller.worker.supervisor;
 
 import com.google.common.collect.Iterables;
 import dev.tiller.core.model.Namespaces;
+import dev.tiller.core.model.Variable;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.wire.ExecSettings;
 import java.io.IOException;
@@ -15,11 +16,15 @@ import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** A task's environment variables, and the scripts that run a command with them. */
 final class TaskEnvironment {
   private static final Pattern NAME = Pattern.compile("[A-Za-z_][A-Za-z0-9_]*");
   private static final Pattern REFERENCE = Pattern.compile("(\\$?)\\$\\{(" + NAME + ")}");
+
+  /** The kernel's usual limit for the arguments of a program. */
+  private static final int MAX_EXPANSION_LENGTH = 2 << 20;
 
   private final Map<String, String> variables = new LinkedHashMap<>();
 
@@ -49,6 +54,20 @@ final class TaskEnvironment {
       variables.put("TILLER_PORT_" + name, Integer.toString(task.getListeningPort(index)));
       variables.put("TILLER_HOST_PORT_" + name, Integer.toString(launch.getPorts(index)));
     }
+  }
+
+  /** Returns the values of the job's variables to which the name of the program refers. */
+  static List<String> listProgramValues(TaskContext task, TaskCommand command) {
+    List<String> names =
+        REFERENCE
+            .matcher(Iterables.getFirst(command.arguments(), ""))
+            .results()
+            .map(match -> match.group(2))
+            .toList();
+    return Stream.concat(task.getTemplate().getEnvList().stream(), command.env().stream())
+        .filter(variable -> names.contains(variable.getName()))
+        .map(Variable::getValue)
+        .toList();
   }
 
   Map<String, String> getVariables() {
@@ -102,8 +121,24 @@ final class TaskEnvironment {
    */
   List<String> expandCommand(List<String> command) {
     List<String> expanded = new ArrayList<>();
+    int[] remainingLength = {MAX_EXPANSION_LENGTH};
     for (String argument : command) {
-      expanded.add(REFERENCE.matcher(argument).replaceAll(this::getReplacement));
+      expanded.add(
+          REFERENCE
+              .matcher(argument)
+              .replaceAll(reference -> {
+                if (remainingLength[0] < 0) {
+                  return "";
+                }
+                String replacement = getReplacement(reference);
+                remainingLength[0] -= replacement.length();
+                return replacement;
+              }));
+    }
+    if (remainingLength[0] < 0) {
+      throw new IllegalArgumentException(
+          "the variables in the command expand to more than %d characters"
+              .formatted(MAX_EXPANSION_LENGTH));
     }
     ShellScripts.findScripts(command, expanded).stream()
         .forEach(index -> expanded.set(index, command.get(index)));

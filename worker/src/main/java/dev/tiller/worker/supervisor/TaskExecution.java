@@ -1,6 +1,7 @@
 package dev.tiller.worker.supervisor;
 
 import dev.tiller.core.model.InlineFile;
+import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.worker.driver.TaskRuntime.HealthListener;
 import dev.tiller.worker.driver.TaskRuntime.ProcessListener;
@@ -49,6 +50,9 @@ final class TaskExecution implements TaskProcess {
 
   private volatile @Nullable HealthProbe healthProbe;
 
+  /** What the task holds of the {@link ProcessBudget}. Confined to the task's thread. */
+  private int reservedProcessCount;
+
   TaskExecution(TaskContext task, TaskServices services, ProcessListener listener) {
     this.task = task;
     this.services = services;
@@ -56,9 +60,9 @@ final class TaskExecution implements TaskProcess {
     this.cgroup = new TaskCgroup(task.settings().getCgroups(), task.getId());
     this.logs = new TaskLogs(task);
     this.downloads = new TaskDownloads(task, services.downloadCache());
-    this.processes = new TaskProcesses(task, cgroup, logs);
+    this.processes = new TaskProcesses(task, cgroup, logs, services.secrets());
     this.diskLimit = new DiskLimit(task, services.blockingExecutor());
-    this.fileUpdates = new FileUpdates(services.blockingExecutor());
+    this.fileUpdates = new FileUpdates(services.fileWriteExecutor(), logs::appendError);
   }
 
   @Override
@@ -102,12 +106,13 @@ final class TaskExecution implements TaskProcess {
     } catch (CancellationException e) {
       exit = new Exit(StopReason.START_FAILED, 0, "stopped before its start");
     } catch (IOException | RuntimeException e) {
-      exit = new Exit(StopReason.START_FAILED, 0, describeError(e));
+      exit = new Exit(StopReason.START_FAILED, 0, describeMaskedError(e));
     }
     services.execSessions().removeTask(task.getId());
     killProcess(exit.reason());
     processes.waitForExits();
     CompletableFuture.runAsync(this::releaseResources, services.blockingExecutor()).join();
+    releaseProcesses(reservedProcessCount);
     Exit result = exit;
     runOnLoop(() -> listener.onExited(result.reason(), result.exitCode(), result.detail()));
     // A container may have written many files, and its successor need not wait for their deletion.
@@ -116,14 +121,21 @@ final class TaskExecution implements TaskProcess {
 
   private Prepared prepareSteps() throws IOException {
     List<TaskCommand> commands = TaskCommand.listCommands(task.getTemplate());
+    int commandCount = commands.size() + (task.hasOwnNetwork() ? 1 : 0);
+    // The pull of an image counts as the command that needs it.
+    int downloadCount = task.getTemplate().getArtifactsCount();
+    services.processBudget().reserveProcesses(getNamespace(), commandCount + downloadCount);
+    reservedProcessCount = commandCount + downloadCount;
     downloads.waitForDownloads(
         commands, activity -> runOnLoop(() -> listener.onPreparing(activity)), cancellation);
+    // Artifacts are unpacked by one further command.
+    releaseProcesses(Math.max(0, downloadCount - 1));
     Prepared prepared =
         services
             .startQueue()
             .submitStart(() -> processes.createProcesses(commands, downloads), cancellation)
             .join();
-    healthProbe = new HealthProbe(task, prepared.entrance());
+    healthProbe = new HealthProbe(task, prepared.entrance(), services.secrets());
     diskLimit.startMeasuring();
     var _ =
         diskLimit
@@ -132,14 +144,20 @@ final class TaskExecution implements TaskProcess {
               recordFailure(0, detail);
               processes.killProcesses();
             });
-    var _ =
-        fileUpdates
-            .whenFailed()
-            .thenAccept(e -> recordFailure(0, "cannot update a file: " + describeError(e)));
+
     if (prepared.network() != null) {
       var _ = prepared.network().whenExited().thenRun(() -> recordFailure(0, "pasta exited"));
     }
     return prepared;
+  }
+
+  private void releaseProcesses(int count) {
+    services.processBudget().releaseProcesses(getNamespace(), count);
+    reservedProcessCount -= count;
+  }
+
+  private String getNamespace() {
+    return Namespaces.getNamespace(task.launch().getJobName());
   }
 
   private Exit runSteps(Prepared prepared) throws IOException {
@@ -208,7 +226,7 @@ final class TaskExecution implements TaskProcess {
         failure.complete(exit);
       }
     } catch (IOException e) {
-      recordFailure(0, sidecar.command().getMessagePrefix() + describeError(e));
+      recordFailure(0, sidecar.command().getMessagePrefix() + describeMaskedError(e));
     }
   }
 
@@ -239,7 +257,11 @@ final class TaskExecution implements TaskProcess {
       return new Exit(StopReason.OUT_OF_MEMORY, exitCode, prefix + detail);
     }
     if (!started || step.command().role() == Role.ARTIFACT) {
-      return new Exit(StopReason.START_FAILED, exitCode, prefix + logs.readLastError());
+      String error =
+          started
+              ? logs.readLastError(services.secrets().createMask(task.launch()))
+              : step.process().waitForStartError();
+      return new Exit(StopReason.START_FAILED, exitCode, prefix + error);
     }
     int signal = exitCode - SIGNAL_EXIT_CODE_BASE;
     String detail = prefix.isEmpty() ? "" : "exit code " + exitCode;
@@ -258,6 +280,8 @@ final class TaskExecution implements TaskProcess {
     } catch (IOException e) {
       logger.warn("cannot close the logs of task {}: {}", task.getId(), e.toString());
     }
+    fileUpdates.close();
+    RenderedFiles.deleteFiles(task.directory(), task.getId());
     diskLimit.close();
     downloads.close();
     cgroup.deleteDirectories();
@@ -265,6 +289,10 @@ final class TaskExecution implements TaskProcess {
 
   private void runOnLoop(Runnable action) {
     services.loop().execute(action);
+  }
+
+  private String describeMaskedError(Throwable error) {
+    return services.secrets().createMask(task.launch()).maskText(describeError(error));
   }
 
   /** The message of a subclass, such as NoSuchFileException, is often a bare path. */

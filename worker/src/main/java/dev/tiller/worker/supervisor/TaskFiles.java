@@ -17,6 +17,7 @@ record TaskFiles(TaskContext task, UserIds owner) {
   /** Must precede the task's first command. */
   void createWorkDirectory() throws IOException {
     Path workDirectory = Directories.createPublic(task.getWorkDirectory());
+    RenderedFiles.recordFiles(task);
     for (InlineFile file : task.getTemplate().getFilesList()) {
       Path path = resolvePath(file);
       Directories.createBelow(workDirectory, Objects.requireNonNull(path.getParent()));
@@ -36,12 +37,14 @@ record TaskFiles(TaskContext task, UserIds owner) {
   /** Replaces a file atomically, and follows no link that the running task may have made. */
   void replaceFile(InlineFile file) throws IOException {
     Path path = task.getTaskDirectory().relativize(resolvePath(file));
-    Path staged = task.getTaskDirectory().resolve("staged-file");
-    writeFile(staged, file);
-    owner.changeOwner(task.settings(), staged);
+    Path staged = task.getTaskDirectory().resolve(RenderedFiles.STAGED_FILE);
     try (DirectoryStream<Path> stream = Files.newDirectoryStream(task.getTaskDirectory())) {
+      writeFile(staged, file);
+      owner.changeOwner(task.settings(), staged);
       var source = (SecureDirectoryStream<Path>) stream;
       moveFile(source, Objects.requireNonNull(staged.getFileName()), source, path);
+    } finally {
+      Files.deleteIfExists(staged);
     }
   }
 

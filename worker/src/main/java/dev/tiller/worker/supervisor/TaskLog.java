@@ -109,7 +109,7 @@ public record TaskLog(Path directory, String streamName) {
       }
     }
 
-    private synchronized void appendOrDropBytes(ByteBuffer data) {
+    synchronized void appendOrDropBytes(ByteBuffer data) {
       try {
         appendBytes(data);
       } catch (IOException e) {

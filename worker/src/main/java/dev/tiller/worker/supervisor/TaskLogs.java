@@ -1,10 +1,12 @@
 package dev.tiller.worker.supervisor;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 
 /** A task's two output streams, which all of its commands share. */
 final class TaskLogs implements AutoCloseable {
-  private static final int MAX_ERROR_BYTES = 400;
+  static final int MAX_ERROR_BYTES = 400;
 
   private final TaskLog errorLog;
   final TaskLog.Writer stdout;
@@ -19,9 +21,15 @@ final class TaskLogs implements AutoCloseable {
     stderr = errorLog.createWriter(segmentBytes, segmentCount);
   }
 
+  /** Appends a line from the supervisor to standard error. */
+  void appendError(String message) {
+    stderr.appendOrDropBytes(UTF_8.encode("tiller: " + message + "\n"));
+  }
+
   /** Returns the end of standard error. */
-  String readLastError() throws IOException {
-    return errorLog.readChunk(-MAX_ERROR_BYTES, MAX_ERROR_BYTES).data().toStringUtf8().strip();
+  String readLastError(TextMask mask) throws IOException {
+    int length = MAX_ERROR_BYTES + TextMask.MARGIN_BYTES;
+    return mask.maskTail(errorLog.readChunk(-length, length).data().toByteArray(), MAX_ERROR_BYTES);
   }
 
   @Override

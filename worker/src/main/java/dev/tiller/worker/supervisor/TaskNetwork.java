@@ -11,33 +11,14 @@ import java.util.stream.Stream;
  * The network namespace of a task that listens on fixed ports. pasta connects it to the worker's
  * network from user space, so it needs no privileges and leaves no rule or interface behind.
  */
-final class TaskNetwork {
-  /**
-   * Arguments: pasta and its options. pasta detaches when it is ready. The script's process then
-   * enters the namespace, and ends when pasta does.
-   */
-  private static final String SCRIPT =
-      """
-      set -e
-      mkdir /run/netns
-      : >/run/netns/task
-      unshare --net=/run/netns/task /bin/sh -c 'echo 0 >/proc/sys/net/ipv4/ip_unprivileged_port_start'
-      "$@" --pid /run/pid --netns /run/netns/task >/run/log 2>&1 || { grep -v syslog /run/log >&2; exit 1; }
-      exec nsenter --net=/run/netns/task /bin/sh -c 'echo; exec tail --pid="$(cat /run/pid)" -f /dev/null'
-      """;
+public final class TaskNetwork {
+  /** The programs that task-network.sh takes as its first arguments. */
+  public static final List<String> PROGRAMS = List.of("ip", "nft", "pasta");
 
-  /** With the worker's own address, as by default, the task could not reach the worker's ports. */
+  private static final String SCRIPT = Programs.readScript("task-network.sh");
+
   private static final List<String> PASTA_OPTIONS =
-      List.of(
-          "--quiet",
-          "--runas=0",
-          "--config-net",
-          "--ipv4-only",
-          "--address=169.254.77.2",
-          "--netmask=24",
-          "--gateway=169.254.77.1",
-          "--tcp-ns=none",
-          "--udp-ns=none");
+      List.of("--quiet", "--runas=0", "--ipv4-only", "--tcp-ns=none", "--udp-ns=none");
 
   private static final Path UPSTREAM_RESOLVERS = Path.of("/run/systemd/resolve/resolv.conf");
 
@@ -51,7 +32,9 @@ final class TaskNetwork {
     table.addFileSystem("tmpfs", Path.of("/run"), "mode=755");
     table.writeFile(directory);
     List<String> command = new ArrayList<>(List.of("/bin/sh", "-c", SCRIPT, "tiller-network"));
-    command.add(Programs.requireProgram(task.settings(), "pasta"));
+    for (String program : PROGRAMS) {
+      command.add(Programs.requireProgram(task.settings(), program));
+    }
     command.addAll(PASTA_OPTIONS);
     for (int index = 0; index < task.launch().getPortsCount(); index++) {
       String ports = task.launch().getPorts(index) + ":" + task.getListeningPort(index);
@@ -68,9 +51,13 @@ final class TaskNetwork {
         : file;
   }
 
-  /** Returns whether a TCP socket listens on {@code port} in the namespace of {@code pid}. */
+  /**
+   * Returns whether a TCP socket listens on {@code port} in the namespace of {@code pid}, at an
+   * IPv4 address that the worker can reach.
+   */
   static boolean isListening(long pid, int port) throws IOException {
-    String pattern = "\\s*\\d+: \\w+:%04X \\w+:0000 0A .*".formatted(port);
+    // The wildcard address, or 169.254.77.2 in little-endian hexadecimal.
+    String pattern = "\\s*\\d+: (0+|(0{16}FFFF0000)?024DFEA9):%04X \\w+:0000 0A .*".formatted(port);
     for (String name : List.of("tcp", "tcp6")) {
       Path table = Path.of("/proc", "" + pid, "net", name);
       try (Stream<String> lines = Files.exists(table) ? Files.lines(table) : Stream.empty()) {

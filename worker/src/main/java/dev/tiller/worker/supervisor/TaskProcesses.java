@@ -1,6 +1,5 @@
 package dev.tiller.worker.supervisor;
 
-import dev.tiller.core.model.Artifact;
 import dev.tiller.worker.supervisor.TaskCommand.Role;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,9 +26,11 @@ final class TaskProcesses {
   private final TaskContext task;
   private final TaskCgroup cgroup;
   private final TaskLogs logs;
+  private final TaskSecrets secrets;
   private final List<CommandProcess> processes = new CopyOnWriteArrayList<>();
 
-  TaskProcesses(TaskContext task, TaskCgroup cgroup, TaskLogs logs) {
+  TaskProcesses(TaskContext task, TaskCgroup cgroup, TaskLogs logs, TaskSecrets secrets) {
+    this.secrets = secrets;
     this.task = task;
     this.cgroup = cgroup;
     this.logs = logs;
@@ -48,10 +49,12 @@ final class TaskProcesses {
     CommandProcess network = task.hasOwnNetwork() ? startNetwork() : null;
 
     List<Step> steps = new ArrayList<>();
-    for (Artifact artifact : task.getTemplate().getArtifactsList()) {
-      Path file = downloads.getArtifactFile(artifact);
-      TaskCommand command = TaskArtifacts.createCommand(steps.size(), artifact, file);
-      var sandbox = new HostSandbox(task, command, files.owner(), List.of(file));
+    if (task.getTemplate().getArtifactsCount() > 0) {
+      List<Path> artifactFiles =
+          task.getTemplate().getArtifactsList().stream().map(downloads::getArtifactFile).toList();
+      TaskCommand command = TaskArtifacts.createCommand(task, artifactFiles);
+      var sandbox =
+          new HostSandbox(task, command, files.owner(), artifactFiles.stream().distinct().toList());
       steps.add(createStep(command, sandbox, null));
     }
     for (Map.Entry<TaskCommand, Sandbox> entry : sandboxes.entrySet()) {
@@ -87,19 +90,28 @@ final class TaskProcesses {
 
   private CommandProcess startNetwork() throws IOException {
     CommandProcess network =
-        CommandProcess.createProcess(TaskNetwork.prepareLaunch(task), logs, null);
+        CommandProcess.createProcess(
+            TaskNetwork.prepareLaunch(task), logs, null, () -> secrets.createMask(task.launch()));
     processes.add(network);
     network.allowStart();
     if (!network.whenStarted().join()) {
-      network.whenExited().join();
-      throw new IOException("cannot create the task's network: " + logs.readLastError());
+      throw new IOException("cannot create the task's network: " + network.waitForStartError());
     }
     return network;
   }
 
   private Step createStep(TaskCommand command, Sandbox sandbox, @Nullable CommandProcess network)
       throws IOException {
-    CommandProcess process = CommandProcess.createProcess(sandbox.prepareLaunch(), logs, network);
+    // A read token sees the task's log, but not the values of its variables.
+    CommandProcess process =
+        CommandProcess.createProcess(
+            sandbox.prepareLaunch(),
+            logs,
+            network,
+            () ->
+                secrets
+                    .createMask(task.launch())
+                    .withValues(TaskEnvironment.listProgramValues(task, command)));
     processes.add(process);
     CommandProcess.shareOutputPipes(process.getMainPid());
     // PID 1 stays outside: the task ends when it acts on SIGKILL, which throttling would delay.

@@ -11,19 +11,29 @@ import java.util.concurrent.Executors;
 record TaskServices(
     Executor loop,
     Executor blockingExecutor,
+    Executor fileWriteExecutor,
     StartQueue startQueue,
+    ProcessBudget processBudget,
     TaskDirectoryCollector collector,
     DownloadCache downloadCache,
-    ExecSessions execSessions) {
+    ExecSessions execSessions,
+    TaskSecrets secrets) {
+  /** Each holds an encoded copy of the file that it writes. */
+  private static final int FILE_WRITER_COUNT = 4;
+
   static TaskServices create(Executor loop, WorkerDirectory directory) {
     Executor blockingExecutor =
         Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("task-io").factory());
     return new TaskServices(
         loop,
         blockingExecutor,
+        Executors.newFixedThreadPool(
+            FILE_WRITER_COUNT, Thread.ofPlatform().daemon().name("file-writer").factory()),
         new StartQueue(),
+        new ProcessBudget(),
         new TaskDirectoryCollector(directory),
         new DownloadCache(directory.getCacheDirectory(), blockingExecutor),
-        new ExecSessions(blockingExecutor));
+        new ExecSessions(blockingExecutor),
+        new TaskSecrets());
   }
 }

@@ -1,5 +1,7 @@
 package dev.tiller.worker.supervisor;
 
+import dev.tiller.core.model.HostVolumes;
+import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.VolumeMount;
 import dev.tiller.worker.wire.HostPath;
 import java.io.IOException;
@@ -24,6 +26,12 @@ final class TaskVolumes {
         if (declared == null) {
           throw new IOException("the worker has no host volume " + mount.getHostVolume());
         }
+        String namespace = Namespaces.getNamespace(task.launch().getJobName());
+        if (!HostVolumes.isOffered(declared.getNamespacesList(), namespace)) {
+          throw new IOException(
+              "the worker does not offer host volume %s to namespace %s; see --host-volume-namespaces"
+                  .formatted(mount.getHostVolume(), namespace));
+        }
         boolean readOnly = declared.getReadOnly() || mount.getReadOnly();
         volumes.add(new Volume(Path.of(declared.getPath()), path, readOnly));
       } else {
@@ -35,6 +43,10 @@ final class TaskVolumes {
 
   /** Creates the slot's volumes that do not exist yet, for {@code owner}. */
   static void createSlotVolumes(TaskContext task, UserIds owner) throws IOException {
+    // The agent has checked it, but a download may have taken long since.
+    if (task.launch().getVolumeCreated() && !Files.isDirectory(getSlotDirectory(task))) {
+      throw new IOException("the directory of the slot's volume has disappeared");
+    }
     for (VolumeMount mount : task.getTemplate().getVolumesList()) {
       if (mount.hasName() && !Files.exists(getSlotVolume(task, mount))) {
         owner.changeOwner(task.settings(), Directories.createPublic(getSlotVolume(task, mount)));
@@ -43,6 +55,11 @@ final class TaskVolumes {
   }
 
   private static Path getSlotVolume(TaskContext task, VolumeMount mount) {
-    return task.directory().getSlotVolumesDirectory(task.launch()).resolve(mount.getName());
+    return getSlotDirectory(task).resolve(mount.getName());
+  }
+
+  private static Path getSlotDirectory(TaskContext task) {
+    return task.directory()
+        .getSlotVolumesDirectory(task.launch().getJobName(), task.launch().getVolumeId());
   }
 }

@@ -7,7 +7,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The layout of a worker's data directory, whose {@code root} is a real, absolute path. */
@@ -15,6 +18,7 @@ public record WorkerDirectory(Path root) {
   public static final String SOCKET_NAME = "supervisor.sock";
 
   private static final String LOGS = "logs";
+  private static final long MAX_SUPERVISOR_LOG_BYTES = 10 << 20;
 
   /** Creates {@code path} and its private subdirectories, unless they exist. */
   public static WorkerDirectory create(Path path) throws IOException {
@@ -41,6 +45,20 @@ public record WorkerDirectory(Path root) {
     return root.resolve("supervisor.log");
   }
 
+  /** Copies and truncates a large log, since the supervisor's output stays open for appending. */
+  void rotateSupervisorLog() throws IOException {
+    Path log = getSupervisorLog();
+    if (log.toFile().length() > MAX_SUPERVISOR_LOG_BYTES) {
+      Files.copy(log, Path.of(log + ".previous"), StandardCopyOption.REPLACE_EXISTING);
+      Files.write(log, new byte[0]);
+    }
+  }
+
+  /** Reads the file system that holds the directories of tasks. */
+  public DiskSpace readDiskSpace() throws IOException {
+    return Linux.readDiskSpace(getTasksDirectory());
+  }
+
   Path getTasksDirectory() {
     return root.resolve("tasks");
   }
@@ -65,8 +83,8 @@ public record WorkerDirectory(Path root) {
   }
 
   /** The job's name keeps apart the volumes of two clusters, whose ids may be equal. */
-  Path getSlotVolumesDirectory(TaskLaunch launch) {
-    return getVolumesDirectory().resolve(formatJobName(launch) + "." + launch.getVolumeId());
+  public Path getSlotVolumesDirectory(String jobName, long volumeId) {
+    return getVolumesDirectory().resolve(formatJobName(jobName) + "." + volumeId);
   }
 
   void deleteSlotVolumes(long volumeId) throws IOException {
@@ -81,7 +99,9 @@ public record WorkerDirectory(Path root) {
   Path getLogDirectory(TaskLaunch launch) {
     return getLogsDirectory()
         .resolve(
-            "%s.%s.%s".formatted(formatJobName(launch), launch.getSlotIndex(), launch.getTaskId()));
+            "%s.%s.%s"
+                .formatted(
+                    formatJobName(launch.getJobName()), launch.getSlotIndex(), launch.getTaskId()));
   }
 
   void createLogDirectory(TaskLaunch launch) throws IOException {
@@ -94,6 +114,13 @@ public record WorkerDirectory(Path root) {
   public TaskLog getTaskLog(long taskId, boolean stderr) {
     Path link = getTaskDirectory(taskId).resolve(LOGS);
     return TaskLog.forStream(Files.isSymbolicLink(link) ? link : getTaskDirectory(taskId), stderr);
+  }
+
+  /** Returns the task's subdirectories, except that of its logs. */
+  List<Path> listTaskSubdirectories(long taskId) throws IOException {
+    try (Stream<Path> paths = Files.list(getTaskDirectory(taskId))) {
+      return paths.filter(Files::isDirectory).filter(path -> !path.endsWith(LOGS)).toList();
+    }
   }
 
   void deleteTaskDirectory(long taskId) throws IOException {
@@ -109,12 +136,17 @@ public record WorkerDirectory(Path root) {
     return getTasksDirectory().resolve(LOGS);
   }
 
-  private Path getVolumesDirectory() {
+  public Path getVolumesDirectory() {
     return root.resolve("volumes");
   }
 
-  private static String formatJobName(TaskLaunch launch) {
-    return launch.getJobName().replace('/', '+');
+  private static String formatJobName(String jobName) {
+    return jobName.replace('/', '+');
+  }
+
+  /** Returns the job that {@code text}, a part of a directory's name, stands for. */
+  public static String parseJobName(String text) {
+    return text.replace('+', '/');
   }
 
   /** Returns the supervisor's JVM. It must be called from another process. */

@@ -65,6 +65,21 @@ final class AgentTest {
   }
 
   @Test
+  void expeditedTaskIsKilledAfterThirtySeconds() {
+    var slow = addVariable(createLaunch(1), SimulatedRuntime.STOP_MS, 3_600_000);
+    slow.getTemplateBuilder().setStopTimeoutMs(3_600_000);
+    sendAssignment(createAssignment(1).addLaunches(slow));
+    sendAssignment(createAssignment(2).addStoppingTaskIds(1));
+    loop.advanceMillis(60_000);
+    sendAssignment(createAssignment(3).addStoppingTaskIds(1).addExpeditedTaskIds(1));
+
+    loop.advanceMillis(29_999);
+    assertThat(observer.events).containsExactly("start 1");
+    loop.advanceMillis(1);
+    assertThat(observer.events).containsExactly("start 1", "stop 1 JOB_STOPPED");
+  }
+
+  @Test
   void endedTaskIsNotStartedAgainWhileItIsStillListedAsALaunch() {
     var batch = addVariable(createLaunch(1), SimulatedRuntime.RUN_MS, 10);
     sendAssignment(createAssignment(1).addLaunches(batch));
@@ -184,7 +199,7 @@ final class AgentTest {
     loop.advanceMillis(500);
     sendAssignment(createAssignment(1).addLaunches(createLaunch(1)));
     sendAssignment(createAssignment(2).addHealthyTaskIds(1).addLaunches(createLaunch(2)));
-    Session standby = gateways.getSession(agent.getStandbyServerId());
+    Session standby = gateways.getSession(agent.listStandbyServerIds().getFirst());
     standby.received.clear();
 
     gateways.killServer(agent.getPrimaryServerId());
@@ -274,6 +289,17 @@ final class AgentTest {
                         .setAssignmentVersion(3)
                         .setPosition(createPosition(7))));
     assertThat(observer.events).containsExactly("start 1", "stop 1 LOST");
+  }
+
+  @Test
+  void restartedAgentStaysInTheHistoryOfItsPredecessor() {
+    sendAssignment(createAssignment(9).setPosition(createPosition(7)));
+
+    restartAgent();
+    gateways.droppingServerIds.addAll(InMemoryGateways.SERVER_IDS);
+    loop.advanceMillis(6_000);
+
+    assertThat(refuseWorker(5)).isEqualTo(7);
   }
 
   private static HistoryPosition.Builder createPosition(long generation) {

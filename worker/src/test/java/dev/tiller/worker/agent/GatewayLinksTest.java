@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import dev.tiller.protocol.wire.Assignment;
 import dev.tiller.protocol.wire.GatewayMessage;
 import dev.tiller.worker.ManualEventLoop;
@@ -14,10 +15,12 @@ import dev.tiller.worker.agent.GatewayConnector.GatewayAddress;
 import dev.tiller.worker.driver.TaskSupervisor;
 import dev.tiller.worker.simulated.SimulatedRuntime;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class GatewayLinksTest {
@@ -31,7 +34,7 @@ final class GatewayLinksTest {
   void takeoverSwitchesAtOnceOnlyIfItNamesThePrimary() {
     Agent agent = startFleet(1, true).getFirst();
     int primaryId = agent.getPrimaryServerId();
-    int standbyId = agent.getStandbyServerId();
+    int standbyId = getStandbyId(agent);
 
     gateways.getSession(standbyId).sendTakeover(99);
     assertThat(agent.getPrimaryServerId()).isEqualTo(primaryId);
@@ -44,7 +47,7 @@ final class GatewayLinksTest {
   void gatewaysCannotTakeAWorkerOverFromEachOtherInALoop() {
     Agent agent = startFleet(1, true).getFirst();
     int firstId = agent.getPrimaryServerId();
-    int secondId = agent.getStandbyServerId();
+    int secondId = getStandbyId(agent);
     gateways.getSession(secondId).sendTakeover(firstId);
 
     loop.advanceMillis(1999);
@@ -63,7 +66,7 @@ final class GatewayLinksTest {
     loop.advanceMillis(1300 + stallSeconds * 1000L);
     gateways.grantDelayNanos = 0;
     loop.advanceMillis(3000 + stallSeconds * 1000L);
-    int standbyId = agent.getStandbyServerId();
+    int standbyId = getStandbyId(agent);
 
     gateways.getSession(standbyId).sendTakeover(agent.getPrimaryServerId());
 
@@ -74,7 +77,7 @@ final class GatewayLinksTest {
   void serverThatDroppedRenewalsCannotTakeOverForAMinute() {
     Agent agent = startFleet(1, true).getFirst();
     int droppingId = agent.getPrimaryServerId();
-    int honestId = agent.getStandbyServerId();
+    int honestId = getStandbyId(agent);
     gateways.droppingServerIds.add(droppingId);
     loop.advanceMillis(3000);
     assertThat(agent.getPrimaryServerId()).isEqualTo(honestId);
@@ -92,7 +95,7 @@ final class GatewayLinksTest {
   @Test
   void primaryThatIsNotServingIsLeftAtOnce() {
     Agent agent = startFleet(1, true).getFirst();
-    int standbyId = agent.getStandbyServerId();
+    int standbyId = getStandbyId(agent);
 
     gateways.stopServing(List.of(agent.getPrimaryServerId()));
 
@@ -115,7 +118,7 @@ final class GatewayLinksTest {
     gateways.stopServing(InMemoryGateways.SERVER_IDS);
     loop.advanceMillis(60_000);
 
-    assertThat(agents).allMatch(agent -> agent.getStandbyServerId() != 0);
+    assertThat(agents).allMatch(agent -> getStandbyId(agent) != 0);
     assertThat(gateways.handshakeNanos).hasSizeLessThan(10 * FLEET_SIZE);
   }
 
@@ -132,8 +135,7 @@ final class GatewayLinksTest {
           .deliverMessage(GatewayMessage.newBuilder().setAssignment(assignment));
       loop.advanceMillis(3000 + index * 7);
 
-      gateways.pausedServerIds.addAll(
-          List.of(agent.getPrimaryServerId(), agent.getStandbyServerId()));
+      gateways.pausedServerIds.addAll(List.of(agent.getPrimaryServerId(), getStandbyId(agent)));
       loop.advanceMillis(60_000);
 
       assertThat(observer.events).as("worker %s", index).containsExactly("start 1");
@@ -158,7 +160,7 @@ final class GatewayLinksTest {
       loop.advanceMillis(12_000);
 
       // The quorum returns without this worker's two gateways.
-      var lostIds = List.of(agent.getPrimaryServerId(), agent.getStandbyServerId());
+      var lostIds = List.of(agent.getPrimaryServerId(), getStandbyId(agent));
       gateways.droppingServerIds.retainAll(lostIds);
       if (gatewaysDie) {
         lostIds.forEach(gateways::killServer);
@@ -180,10 +182,10 @@ final class GatewayLinksTest {
     for (int index = 0; index < 200; index++) {
       Agent agent = startAgent("w-" + index, true);
       loop.advanceMillis(5000);
-      gateways.killServer(agent.getStandbyServerId());
+      gateways.killServer(getStandbyId(agent));
       loop.advanceMillis(2200 + index * 5);
       int failedId = agent.getPrimaryServerId();
-      boolean lacksStandby = agent.getStandbyServerId() == 0;
+      boolean lacksStandby = getStandbyId(agent) == 0;
 
       if (paused) {
         gateways.pausedServerIds.add(failedId);
@@ -208,10 +210,10 @@ final class GatewayLinksTest {
     for (int index = 0; index < 200; index++) {
       Agent agent = startAgent("w-" + index, true);
       loop.advanceMillis(5000);
-      gateways.killServer(agent.getStandbyServerId());
+      gateways.killServer(getStandbyId(agent));
       loop.advanceMillis(index * 10L);
       int failedId = agent.getPrimaryServerId();
-      boolean lacksStandby = agent.getStandbyServerId() == 0;
+      boolean lacksStandby = getStandbyId(agent) == 0;
 
       gateways.stopServing(List.of(failedId));
       loop.advanceMillis(1100);
@@ -232,11 +234,11 @@ final class GatewayLinksTest {
     for (int index = 0; index < 200; index++) {
       Agent agent = startAgent("w-" + index, true);
       loop.advanceMillis(5000);
-      gateways.pausedServerIds.add(agent.getStandbyServerId());
-      gateways.reportedFailedServerIds.add(agent.getStandbyServerId());
+      gateways.pausedServerIds.add(getStandbyId(agent));
+      gateways.reportedFailedServerIds.add(getStandbyId(agent));
       loop.advanceMillis(2200 + index * 5);
       // A new standby would take over at once, which these gateways do not model.
-      boolean hasSilentStandby = gateways.pausedServerIds.contains(agent.getStandbyServerId());
+      boolean hasSilentStandby = gateways.pausedServerIds.contains(getStandbyId(agent));
 
       gateways.pausedServerIds.add(agent.getPrimaryServerId());
       loop.advanceMillis(3100);
@@ -256,13 +258,13 @@ final class GatewayLinksTest {
   void falseReportOfAFailedStandbyCausesNoHandshakeAndFewRenewals() {
     Agent agent = startAgent("w", true);
     loop.advanceMillis(5000);
-    int standbyId = agent.getStandbyServerId();
+    int standbyId = getStandbyId(agent);
     int handshakeCount = gateways.handshakeNanos.size();
 
     gateways.reportedFailedServerIds.add(standbyId);
     loop.advanceMillis(10_000);
 
-    assertThat(agent.getStandbyServerId()).isEqualTo(standbyId);
+    assertThat(getStandbyId(agent)).isEqualTo(standbyId);
     assertThat(gateways.handshakeNanos).hasSize(handshakeCount);
     assertThat(gateways.sessions).allMatch(session -> session.received.size() < 30);
   }
@@ -275,11 +277,11 @@ final class GatewayLinksTest {
       loop.advanceMillis(5000);
       gateways.droppingServerIds.addAll(InMemoryGateways.SERVER_IDS);
       loop.advanceMillis(12_000);
-      gateways.killServer(agent.getStandbyServerId());
+      gateways.killServer(getStandbyId(agent));
       gateways.droppingServerIds.clear();
       loop.advanceMillis(5000 + index * 5);
       int pausedId = agent.getPrimaryServerId();
-      boolean lacksStandby = agent.getStandbyServerId() == 0;
+      boolean lacksStandby = getStandbyId(agent) == 0;
 
       gateways.pausedServerIds.add(pausedId);
       loop.advanceMillis(3100);
@@ -302,7 +304,7 @@ final class GatewayLinksTest {
       Agent agent = startAgent("w-" + index, true);
       loop.advanceMillis(5000);
       // The worker loses its standby, which then accepts connections without answering.
-      int silentId = agent.getStandbyServerId();
+      int silentId = getStandbyId(agent);
       gateways.killServer(silentId);
       gateways.downServerIds.clear();
       gateways.pausedServerIds.add(index % 2 == 0 ? silentId : 1 + index % 5);
@@ -331,11 +333,8 @@ final class GatewayLinksTest {
 
     loop.advanceMillis(8000);
 
-    assertThat(agents).allMatch(agent -> agent.getStandbyServerId() > 1);
-    var countBySecond =
-        gateways.handshakeNanos.stream()
-            .collect(groupingBy(nanos -> nanos / 1_000_000_000, counting()));
-    assertThat(countBySecond.values()).allMatch(count -> count < FLEET_SIZE / 12);
+    assertThat(agents).allMatch(agent -> getStandbyId(agent) > 1);
+    assertThat(findPeakHandshakesPerSecond()).isLessThan(FLEET_SIZE / 12);
   }
 
   @ParameterizedTest
@@ -355,6 +354,82 @@ final class GatewayLinksTest {
     assertThat(gateways.sessions).hasSize(FLEET_SIZE * (useStandby ? 2 : 1));
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 2", "3, 2", "4, 2", "5, 3"})
+  void workerKeepsOneConnectionMoreThanTheClusterCanLoseServers(int voterCount, int expectedCount) {
+    gateways.voterCount = voterCount;
+    startFleet(1, true);
+    loop.advanceMillis(200_000);
+
+    assertThat(gateways.sessions).hasSize(expectedCount);
+  }
+
+  @Test
+  void lossOfTwoServersOpensNoConnectionForASecondAndThenFewAtATime() {
+    gateways.voterCount = 5;
+    List<Agent> agents = startFleet(FLEET_SIZE, true);
+    gateways.killServer(1);
+    gateways.killServer(2);
+
+    loop.advanceMillis(999);
+    assertThat(agents).allMatch(agent -> agent.getPrimaryServerId() > 2);
+    assertThat(gateways.handshakeNanos).isEmpty();
+    loop.advanceMillis(90_000);
+    assertThat(agents).allMatch(Agent::hasAllConnections);
+    assertThat(findPeakHandshakesPerSecond()).isLessThan(FLEET_SIZE / 6);
+  }
+
+  @Test
+  void smallFleetReplacesItsConnectionsSoonerAtTheSameRate() {
+    gateways.voterCount = 5;
+    gateways.reportedWorkerCount = 100;
+    List<Agent> agents = startFleet(100, true);
+    gateways.killServer(1);
+
+    loop.advanceMillis(999);
+    assertThat(gateways.handshakeNanos).isEmpty();
+    loop.advanceMillis(1200);
+    assertThat(agents).allMatch(Agent::hasAllConnections);
+    assertThat(findPeakHandshakesPerSecond()).isLessThan(FLEET_SIZE / 6);
+  }
+
+  @Test
+  void returningServerGetsItsConnectionsBackGradually() {
+    gateways.voterCount = 5;
+    List<Agent> agents = startFleet(FLEET_SIZE, true);
+    List<Integer> preferredIds = agents.stream().map(Agent::getPrimaryServerId).toList();
+    gateways.killServer(1);
+    loop.advanceMillis(60_000);
+    gateways.downServerIds.clear();
+    gateways.handshakeNanos.clear();
+
+    loop.advanceMillis(180_000);
+
+    assertThat(agents).map(Agent::getPrimaryServerId).isEqualTo(preferredIds);
+    assertThat(gateways.sessions).hasSize(3 * FLEET_SIZE);
+    assertThat(findPeakHandshakesPerSecond()).isLessThan(FLEET_SIZE / 30);
+  }
+
+  @Test
+  void oneOverdueGrantLeadsPastASilentStandby() {
+    gateways.voterCount = 5;
+    List<Agent> agents = startFleet(FLEET_SIZE, true);
+    gateways.pausedServerIds.addAll(List.of(1, 2));
+    // No new connection succeeds.
+    gateways.downServerIds.addAll(InMemoryGateways.SERVER_IDS);
+
+    loop.advanceMillis(3700);
+
+    assertThat(agents).allMatch(agent -> agent.getPrimaryServerId() > 2);
+  }
+
+  private long findPeakHandshakesPerSecond() {
+    return Collections.max(
+        gateways.handshakeNanos.stream()
+            .collect(groupingBy(nanos -> nanos / 1_000_000_000, counting()))
+            .values());
+  }
+
   @Test
   void oneSeedUnderAnotherNameLeadsToAllMembers() {
     gateways.seeds = List.of(new GatewayAddress("alias", 3));
@@ -363,8 +438,8 @@ final class GatewayLinksTest {
 
     assertEvenLoad(agents);
     assertThat(agents)
-        .allMatch(agent -> agent.getStandbyServerId() != 0)
-        .allMatch(agent -> agent.getStandbyServerId() != agent.getPrimaryServerId());
+        .allMatch(agent -> getStandbyId(agent) != 0)
+        .allMatch(agent -> getStandbyId(agent) != agent.getPrimaryServerId());
   }
 
   @ParameterizedTest
@@ -388,7 +463,7 @@ final class GatewayLinksTest {
     int idealSeconds = 2 * FLEET_SIZE * handshakeMillis / 1000;
 
     int seconds = 0;
-    while (seconds < 600 && agents.stream().anyMatch(agent -> agent.getStandbyServerId() == 0)) {
+    while (seconds < 600 && agents.stream().anyMatch(agent -> getStandbyId(agent) == 0)) {
       loop.advanceMillis(1000);
       seconds++;
     }
@@ -403,6 +478,10 @@ final class GatewayLinksTest {
     loop.advanceMillis(60_000);
 
     assertThat(gateways.handshakeNanos).hasSizeLessThan(2 * FLEET_SIZE);
+  }
+
+  private static int getStandbyId(Agent agent) {
+    return Iterables.getFirst(agent.listStandbyServerIds(), 0);
   }
 
   private static void assertEvenLoad(List<Agent> agents) {

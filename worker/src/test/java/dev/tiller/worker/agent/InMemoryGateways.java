@@ -1,17 +1,21 @@
 package dev.tiller.worker.agent;
 
+import dev.tiller.core.model.HistoryPosition;
 import dev.tiller.core.model.Member;
 import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.protocol.wire.GatewayMessage;
 import dev.tiller.protocol.wire.GatewayStatus;
 import dev.tiller.protocol.wire.Grant;
+import dev.tiller.protocol.wire.ReportsApplied;
 import dev.tiller.protocol.wire.Takeover;
 import dev.tiller.protocol.wire.WorkerMessage;
 import dev.tiller.worker.ManualEventLoop;
 import dev.tiller.worker.driver.Driver;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -36,12 +40,21 @@ final class InMemoryGateways implements GatewayConnector {
   final List<Session> sessions = new ArrayList<>();
   final List<Long> handshakeNanos = new ArrayList<>();
   List<GatewayAddress> seeds = SERVER_IDS.stream().map(id -> new GatewayAddress("s", id)).toList();
+  int voterCount = 3;
+  int reportedWorkerCount;
+
+  /** 0 stands for gateways of version 0.2.0. */
+  int protocolLevel = 1;
+
+  HistoryPosition grantPosition = HistoryPosition.getDefaultInstance();
+  long reportDelayNanos;
   long grantVersion;
   long grantDelayNanos;
 
   /** Handshakes share one queue, and an abandoned one costs as much as any other. */
   long handshakeCostNanos;
 
+  private final Map<String, HistoryStore> historyStores = new HashMap<>();
   private long handshakeQueueEndNanos;
 
   final class Session implements Connection {
@@ -62,6 +75,11 @@ final class InMemoryGateways implements GatewayConnector {
       }
       if (message.hasRegistration()) {
         loop.scheduleAction(0, this::sendStatus);
+      } else if (message.hasReports() && protocolLevel > 0) {
+        var applied = ReportsApplied.newBuilder().setRequestId(message.getReports().getRequestId());
+        loop.scheduleAction(
+            reportDelayNanos,
+            () -> deliverMessage(GatewayMessage.newBuilder().setReportsApplied(applied)));
       } else if (message.hasRenew()
           && !droppingServerIds.contains(serverId)
           && !notServingServerIds.contains(serverId)) {
@@ -87,6 +105,7 @@ final class InMemoryGateways implements GatewayConnector {
                   Grant.newBuilder()
                       .setRequestId(requestId)
                       .setAssignmentVersion(version)
+                      .setPosition(grantPosition)
                       .addAllFailedServerIds(reportedFailedServerIds)));
     }
 
@@ -100,9 +119,16 @@ final class InMemoryGateways implements GatewayConnector {
       var status =
           GatewayStatus.newBuilder()
               .setServerId(serverId)
+              .setProtocolLevel(protocolLevel)
+              .setWorkerCount(reportedWorkerCount)
               .setServing(!notServingServerIds.contains(serverId));
-      SERVER_IDS.forEach(
-          id -> status.addMembers(Member.newBuilder().setId(id).setHost("s").setWorkerPort(id)));
+      SERVER_IDS.forEach(id ->
+          status.addMembers(
+              Member.newBuilder()
+                  .setId(id)
+                  .setHost("s")
+                  .setWorkerPort(id)
+                  .setVoter(id <= voterCount)));
       deliverMessage(GatewayMessage.newBuilder().setStatus(status));
     }
 
@@ -142,7 +168,14 @@ final class InMemoryGateways implements GatewayConnector {
         new AgentConfig(WorkerInfo.newBuilder().setName(name).build(), 1, seeds, useStandby);
     var agent =
         new Agent(
-            config, loop, new SplittableRandom(name.hashCode()), this, driver, LogReader.EMPTY);
+            config,
+            loop,
+            new SplittableRandom(name.hashCode()),
+            this,
+            driver,
+            VolumeStore.NONE,
+            LogReader.EMPTY,
+            historyStores.computeIfAbsent(name, _ -> new HistoryStore.InMemory()));
     agent.start();
     return agent;
   }

@@ -7,12 +7,31 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 final class DownloadCacheTest {
+  private static final DiskSpace EMPTY_DISK = new DiskSpace(1000, 1000, 0, 0);
+
   @TempDir Path directory;
+
+  @Test
+  void leastRecentlyUsedEntriesAreDeletedUntilThePressureEnds() throws IOException {
+    Instant now = Instant.now();
+    for (int index = 0; index < 10; index++) {
+      Files.setLastModifiedTime(
+          Files.createDirectory(directory.resolve("entry-" + index)),
+          FileTime.from(now.minusSeconds(index)));
+    }
+
+    new DownloadCache(directory, Runnable::run)
+        .deleteOldEntries(
+            now, () -> new DiskSpace(1000, 1000 - 100L * directory.toFile().list().length, 0, 0));
+
+    assertThat(directory.toFile().list()).hasSize(8).doesNotContain("entry-8", "entry-9");
+  }
 
   @Test
   void unusedEntriesAreDeletedByCountAndAge() throws IOException {
@@ -23,10 +42,10 @@ final class DownloadCacheTest {
     }
     var _ = cache.openEntry("entry-0", (_, _) -> {});
 
-    cache.deleteOldEntries(Instant.now());
+    cache.deleteOldEntries(Instant.now(), () -> EMPTY_DISK);
     assertThat(directory.toFile().list()).hasSize(MAX_UNUSED_COUNT + 1);
 
-    cache.deleteOldEntries(Instant.now().plus(MAX_UNUSED_AGE).plusSeconds(1));
+    cache.deleteOldEntries(Instant.now().plus(MAX_UNUSED_AGE).plusSeconds(1), () -> EMPTY_DISK);
     assertThat(directory.toFile().list()).containsExactly("entry-0");
   }
 

@@ -10,10 +10,37 @@ import dev.tiller.worker.wire.ExecSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 final class TaskFilesTest {
+  @Test
+  void collectorDeletesTheRenderedFilesThatAKilledSupervisorLeft(@TempDir Path root)
+      throws IOException {
+    TaskLaunch.Builder launch = createLaunch(1);
+    launch
+        .getTemplateBuilder()
+        .addFiles(InlineFile.newBuilder().setPath("plain"))
+        .addFiles(InlineFile.newBuilder().setPath("linked/key").setTemplate(true))
+        .addFiles(InlineFile.newBuilder().setPath("rendered").setTemplate(true));
+    var task =
+        new TaskContext(
+            launch.build(),
+            ExecSettings.newBuilder().setRootless(true).build(),
+            WorkerDirectory.create(root));
+    new TaskFiles(task, new UserIds(0, 0)).createWorkDirectory();
+    Path outside = Files.writeString(root.resolve("key"), "outside");
+    Directories.deleteTree(task.getWorkDirectory().resolve("linked"));
+    Files.createSymbolicLink(task.getWorkDirectory().resolve("linked"), root);
+
+    new TaskDirectoryCollector(task.directory()).deleteOldDirectories(Instant.now());
+
+    assertThat(task.getWorkDirectory().toFile().list())
+        .containsExactlyInAnyOrder("plain", "linked");
+    assertThat(outside).exists();
+  }
+
   @Test
   void replacementFollowsNoLinkOfTheTask(@TempDir Path root) throws IOException {
     InlineFile file = InlineFile.newBuilder().setPath("conf/app").setContent("new").build();

@@ -19,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The Raft files of one server. Opening them checks every checksum and the high-water mark, and
- * leaves a consistent log. No other instance may use the same {@link Disk} meanwhile.
+ * The Raft files of one server. Opening them syncs them, checks every checksum and the high-water
+ * mark, and leaves a consistent log. No other instance may use the same {@link Disk} meanwhile.
  */
 public final class DataDirectory implements Closeable {
   public static final int DEFAULT_SEGMENT_BYTES = 8 << 20;
@@ -50,6 +50,7 @@ public final class DataDirectory implements Closeable {
   private final Disk disk;
   private final HighWaterMark mark;
   private final MetadataFile metadata;
+  private final DetachedSegments detachedSegments;
   private final SnapshotStore snapshots;
   private final SegmentedLog log;
   private final long snapshotWallMillis;
@@ -60,9 +61,18 @@ public final class DataDirectory implements Closeable {
     var directory = new DurableFiles(disk, options.diskHook(), options.random());
     mark = new HighWaterMark(disk);
     metadata = new MetadataFile(directory, mark, options.serverId());
-    snapshots = new SnapshotStore(directory);
+    detachedSegments = new DetachedSegments(directory);
+    snapshots = new SnapshotStore(directory, detachedSegments);
     directory.deleteTemporaryFiles();
-    // A process that was killed may have renamed a file without syncing the directory.
+    // The files may be an unsynced copy, or a killed process may just have renamed one.
+    for (String suffix :
+        List.of(
+            MetadataFile.FILE_NAME,
+            StoredSnapshot.PART_SUFFIX,
+            StoredSnapshot.SUFFIX,
+            Segment.SUFFIX)) {
+      directory.syncFiles(suffix);
+    }
     disk.syncDirectory();
     loadToken();
     loadMetadata();
@@ -75,7 +85,7 @@ public final class DataDirectory implements Closeable {
             mark,
             options,
             snapshot,
-            SegmentScanner.openSegments(directory, snapshot, this::recordDamage));
+            SegmentScanner.openSegments(directory, snapshot, detachedSegments, this::recordDamage));
   }
 
   public static DataDirectory open(Options options) throws IOException {
@@ -98,7 +108,8 @@ public final class DataDirectory implements Closeable {
     if (!options.disk().listFiles().isEmpty()) {
       throw new IOException("the data directory already holds data; a new cluster needs it empty");
     }
-    new SnapshotStore(directory).writeSnapshot(info, body);
+    new SnapshotStore(directory, new DetachedSegments(directory))
+        .writeSnapshot(info, body::writeTo);
   }
 
   public SnapshotStore getSnapshots() {
@@ -149,6 +160,7 @@ public final class DataDirectory implements Closeable {
   }
 
   public void saveHardState(HardState state) throws IOException {
+    detachedSegments.discardFiles();
     metadata.updateMetadata(builder -> builder.setHardState(state));
   }
 
@@ -165,6 +177,7 @@ public final class DataDirectory implements Closeable {
   /** Starts a new epoch with {@code survivors}, and gives up whatever none of their disks holds. */
   public void forceMembership(List<Peer> survivors) throws IOException {
     HardState forced = RaftCore.forceMembership(readStoredState(), survivors);
+    detachedSegments.discardFiles();
     mark.delete();
     deleteToken();
     metadata.updateMetadata(builder ->

@@ -8,7 +8,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,11 +31,6 @@ public final class DirectoryLock implements Closeable {
   public static DirectoryLock acquireLock(Path directory) throws IOException {
     PrivateFiles.createDirectories(directory);
     Path realDirectory = directory.toRealPath();
-    for (Path parent = realDirectory.getParent();
-        parent != null && Files.isWritable(parent);
-        parent = parent.getParent()) {
-      LocalDisk.syncDirectory(parent);
-    }
     if (LOCKED_DIRECTORIES.add(realDirectory)) {
       boolean isLocked = false;
       try {

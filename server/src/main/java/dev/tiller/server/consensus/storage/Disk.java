@@ -16,7 +16,14 @@ public interface Disk {
     long getSize() throws IOException;
 
     /** Returns exactly {@code length} bytes in a heap buffer, or throws. */
-    ByteBuffer readBytes(long offset, int length) throws IOException;
+    default ByteBuffer readBytes(long offset, int length) throws IOException {
+      ByteBuffer buffer = ByteBuffer.allocate(length);
+      fillBuffer(offset, buffer);
+      return buffer.flip();
+    }
+
+    /** Reads exactly the remaining bytes of {@code buffer}, or throws. */
+    void fillBuffer(long offset, ByteBuffer buffer) throws IOException;
 
     /** Consumes all of {@code bytes}. */
     void writeBytes(long offset, ByteBuffer bytes) throws IOException;
@@ -39,7 +46,7 @@ public interface Disk {
 
   void deleteFile(String name) throws IOException;
 
-  /** Keeps a copy of a damaged file for inspection, outside {@link #listFiles}. */
+  /** Keeps a durable copy of a damaged file for inspection, outside {@link #listFiles}. */
   void preserveFile(String name) throws IOException;
 
   void syncDirectory() throws IOException;

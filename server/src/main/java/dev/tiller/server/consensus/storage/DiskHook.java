@@ -13,7 +13,8 @@ public interface DiskHook {
     /** An empty log segment, which is created ahead of the appends. */
     SEGMENT,
     METADATA,
-    SNAPSHOT
+    SNAPSHOT,
+    UNREVOKED_TOKENS
   }
 
   /** Runs on the writing thread. Blocking stalls the write, and throwing fails it. */

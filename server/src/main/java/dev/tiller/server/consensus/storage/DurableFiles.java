@@ -72,6 +72,29 @@ final class DurableFiles {
     }
   }
 
+  /** Syncs the files whose names end in {@code suffix}, which another program may have written. */
+  void syncFiles(String suffix) throws IOException {
+    for (String name : listFiles(suffix)) {
+      try (Disk.File file = disk.openFile(name)) {
+        syncOrMarkDirty(file);
+      }
+    }
+  }
+
+  /** After a failed sync Linux marks the pages clean, so the next attempt would not write them. */
+  private static void syncOrMarkDirty(Disk.File file) throws IOException {
+    try {
+      file.sync();
+    } catch (IOException e) {
+      long sizeBytes = file.getSize();
+      for (long offset = 0; offset < sizeBytes; offset += LARGE_WRITE_BYTES) {
+        int length = (int) Math.min(LARGE_WRITE_BYTES, sizeBytes - offset);
+        file.writeBytes(offset, file.readBytes(offset, length));
+      }
+      throw e;
+    }
+  }
+
   /** Removes a damaged file, and keeps a copy for inspection. */
   void discardFile(String name) throws IOException {
     disk.preserveFile(name);

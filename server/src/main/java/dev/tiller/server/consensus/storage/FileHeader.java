@@ -10,27 +10,38 @@ import java.util.zip.CRC32C;
  * from a damaged version field.
  */
 enum FileHeader {
-  METADATA(0x544c4d44), // TLMD
-  SEGMENT(0x544c5347), // TLSG
-  SNAPSHOT(0x544c534e); // TLSN
+  METADATA(0x544c4d44, 2), // TLMD
+  SEGMENT(0x544c5347, 2), // TLSG
+  SNAPSHOT(0x544c534e, 2), // TLSN
+  /** Also reads a snapshot without parts. */
+  SNAPSHOT_WITH_PARTS(0x544c534e, 3);
 
-  private static final int FORMAT_VERSION = 2;
   private static final int PREFIX_BYTES = 3 * Integer.BYTES;
   private static final int MAX_PAYLOAD_BYTES = 1 << 20;
 
   private final int magic;
+  private final int formatVersion;
 
-  FileHeader(int magic) {
+  FileHeader(int magic, int formatVersion) {
     this.magic = magic;
+    this.formatVersion = formatVersion;
   }
 
   static int computeSize(int payloadBytes) {
     return PREFIX_BYTES + payloadBytes + Integer.BYTES;
   }
 
+  /** Returns the size that the header of {@code file} claims, unverified, or -1 if it is short. */
+  static long readSize(Disk.File file) throws IOException {
+    return file.getSize() < PREFIX_BYTES
+        ? -1
+        : computeSize(0)
+            + Integer.toUnsignedLong(file.readBytes(2 * Integer.BYTES, Integer.BYTES).getInt());
+  }
+
   ByteBuffer encodeHeader(byte[] payload) {
     ByteBuffer header = ByteBuffer.allocate(computeSize(payload.length));
-    header.putInt(magic).putInt(FORMAT_VERSION).putInt(payload.length).put(payload);
+    header.putInt(magic).putInt(formatVersion).putInt(payload.length).put(payload);
     return header.putInt(computeChecksum(header, header.position())).flip();
   }
 
@@ -52,10 +63,10 @@ enum FileHeader {
       throw new CorruptionException("the header of %s fails its checksum".formatted(file));
     }
     int version = header.getInt(Integer.BYTES);
-    if (version < 1 || version > FORMAT_VERSION) {
+    if (version < 1 || version > formatVersion) {
       throw new IncompatibleDataException(
           "%s has format version %d, but this Tiller reads up to version %d; upgrade this server"
-              .formatted(file, version, FORMAT_VERSION));
+              .formatted(file, version, formatVersion));
     }
     byte[] payload = new byte[payloadBytes];
     header.get(PREFIX_BYTES, payload);

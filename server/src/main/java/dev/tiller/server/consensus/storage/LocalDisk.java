@@ -9,6 +9,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
+import dev.tiller.protocol.tls.FileSync;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -44,15 +45,9 @@ public final class LocalDisk implements Disk {
     return directory.resolveSibling("bootstrap-token");
   }
 
-  static void syncDirectory(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory)) {
-      channel.force(true);
-    }
-  }
-
   @Override
   public void syncDirectory() throws IOException {
-    syncDirectory(directory);
+    FileSync.syncPath(directory);
   }
 
   @Override
@@ -99,7 +94,8 @@ public final class LocalDisk implements Disk {
       MoreFiles.deleteDirectoryContents(discardedDirectory);
       hasPreservedFiles = true;
     }
-    Files.copy(directory.resolve(name), discardedDirectory.resolve(name), REPLACE_EXISTING);
+    FileSync.syncWithAncestors(
+        Files.copy(directory.resolve(name), discardedDirectory.resolve(name), REPLACE_EXISTING));
   }
 
   @Override
@@ -132,7 +128,7 @@ public final class LocalDisk implements Disk {
   @Override
   public void deleteToken() throws IOException {
     if (Files.deleteIfExists(tokenFile)) {
-      syncDirectory(tokenFile.resolveSibling("."));
+      FileSync.syncPath(tokenFile.resolveSibling("."));
     }
   }
 
@@ -143,14 +139,13 @@ public final class LocalDisk implements Disk {
     }
 
     @Override
-    public ByteBuffer readBytes(long offset, int length) throws IOException {
-      ByteBuffer buffer = ByteBuffer.allocate(length);
+    public void fillBuffer(long offset, ByteBuffer buffer) throws IOException {
+      long endOffset = offset + buffer.remaining();
       while (buffer.hasRemaining()) {
-        if (channel.read(buffer, offset + buffer.position()) < 0) {
-          throw new EOFException("the file ends before offset " + (offset + length));
+        if (channel.read(buffer, endOffset - buffer.remaining()) < 0) {
+          throw new EOFException("the file ends before offset " + endOffset);
         }
       }
-      return buffer.flip();
     }
 
     @Override

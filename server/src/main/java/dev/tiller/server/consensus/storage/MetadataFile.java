@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 
 /** The durable term, vote and recovery state. Each update replaces the file atomically. */
 final class MetadataFile {
-  private static final String FILE_NAME = "metadata";
+  static final String FILE_NAME = "metadata";
 
   private final DurableFiles directory;
   private final HighWaterMark mark;

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 
 /**
  * One file of consecutive log records. It is filled with zeros beforehand, so that a sync after an
@@ -71,12 +72,18 @@ final class Segment implements Closeable {
     return new Segment(name, directory.getDisk().openFile(name), salt, capacityBytes);
   }
 
-  /** Opens a file for reading, up to its first invalid record. */
-  static Segment scanFile(Disk disk, String name) throws IOException {
+  /**
+   * Opens a file for reading, up to its first invalid record. {@code getBuffer} lends an empty
+   * buffer whose limit is its argument.
+   */
+  static Segment scanFile(Disk disk, String name, IntFunction<ByteBuffer> getBuffer)
+      throws IOException {
     Disk.File file = disk.openFile(name);
     try {
       var segment = new Segment(name, file, FileHeader.SEGMENT.readPayload(file, name), 0);
-      segment.scanRecords(file.readBytes(0, (int) Math.min(file.getSize(), MAX_FILE_BYTES)));
+      ByteBuffer content = getBuffer.apply((int) Math.min(file.getSize(), MAX_FILE_BYTES));
+      file.fillBuffer(0, content);
+      segment.scanRecords(content.flip());
       return segment;
     } catch (IOException e) {
       file.close();

@@ -2,13 +2,14 @@ package dev.tiller.server.consensus.storage;
 
 import dev.tiller.raft.model.Position;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
 /**
- * Finds the segments that continue the snapshot, and removes all others.
+ * Finds the segments that continue the snapshot, and removes all others but the detached ones.
  *
  * <p>A crash can tear only the last batch, because a batch is synced before the next is written. So
  * an invalid record is a torn tail unless a record of a later batch follows it.
@@ -20,17 +21,25 @@ final class SegmentScanner {
   }
 
   private final long snapshotIndex;
+  private final DetachedSegments detachedSegments;
   private final List<Segment> segments = new ArrayList<>();
+  // Reused, because an array of a segment's size is allocated in the old generation.
+  private ByteBuffer buffer = ByteBuffer.allocate(0);
   private String damage = "";
 
-  private SegmentScanner(long snapshotIndex) {
+  private SegmentScanner(long snapshotIndex, DetachedSegments detachedSegments) {
+    this.detachedSegments = detachedSegments;
     this.snapshotIndex = snapshotIndex;
   }
 
   /** Returns consecutive, non-empty and durable segments. */
   static List<Segment> openSegments(
-      DurableFiles directory, Position snapshot, DamageRecorder recorder) throws IOException {
-    var scanner = new SegmentScanner(snapshot.getIndex());
+      DurableFiles directory,
+      Position snapshot,
+      DetachedSegments detachedSegments,
+      DamageRecorder recorder)
+      throws IOException {
+    var scanner = new SegmentScanner(snapshot.getIndex(), detachedSegments);
     try {
       List<String> files = directory.listFiles(Segment.SUFFIX);
       for (String file : files) {
@@ -50,10 +59,17 @@ final class SegmentScanner {
     }
   }
 
+  private ByteBuffer resetBuffer(int byteCount) {
+    if (buffer.capacity() < byteCount) {
+      buffer = ByteBuffer.allocate(byteCount);
+    }
+    return buffer.clear().limit(byteCount);
+  }
+
   private void scanFile(Disk disk, String file) throws IOException {
     Segment segment;
     try {
-      segment = Segment.scanFile(disk, file);
+      segment = Segment.scanFile(disk, file, this::resetBuffer);
     } catch (CorruptionException e) {
       noteDamage(String.valueOf(e.getMessage()));
       return;
@@ -74,6 +90,9 @@ final class SegmentScanner {
           "%s starts at index %d instead of %d"
               .formatted(file, segment.getFirstIndex(), getNextIndex()));
       segment.close();
+      if (snapshotIndex == 0 && segments.isEmpty()) {
+        detachedSegments.addFile(file);
+      }
     }
     if (segment.getLastStrandedBatchIndex() > getNextIndex()) {
       noteDamage("index %d in %s fails its checksum".formatted(getNextIndex(), file));
@@ -96,6 +115,7 @@ final class SegmentScanner {
   /** Proceeds from the newest file, so that a crash leaves a prefix of the log. */
   private void removeOtherData(DurableFiles directory, List<String> files) throws IOException {
     Set<String> keptFiles = new HashSet<>(segments.stream().map(Segment::getName).toList());
+    keptFiles.addAll(detachedSegments.listFiles());
     for (String file : files.reversed()) {
       if (keptFiles.contains(file)) {
         continue;

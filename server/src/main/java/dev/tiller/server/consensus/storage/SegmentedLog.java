@@ -50,7 +50,8 @@ public final class SegmentedLog implements Closeable {
       HighWaterMark mark,
       DataDirectory.Options options,
       Position snapshot,
-      List<Segment> segments) {
+      List<Segment> segments)
+      throws IOException {
     this.directory = directory;
     this.mark = mark;
     segmentBytes = options.segmentBytes();
@@ -60,7 +61,9 @@ public final class SegmentedLog implements Closeable {
     for (Segment segment : segments) {
       segmentsByFirstIndex.put(segment.getFirstIndex(), segment);
       lastPosition = Positions.of(segment.getTerm(segment.getLastIndex()), segment.getLastIndex());
-      lastFileNumber = Long.parseLong(segment.getName().replace(Segment.SUFFIX, ""));
+    }
+    for (String name : directory.listFiles(Segment.SUFFIX)) {
+      lastFileNumber = Long.parseLong(name.replace(Segment.SUFFIX, ""));
     }
   }
 

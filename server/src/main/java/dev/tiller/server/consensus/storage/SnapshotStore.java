@@ -4,68 +4,65 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tiller.raft.model.SnapshotInfo;
-import dev.tiller.server.consensus.model.SnapshotDescriptor;
+import dev.tiller.server.consensus.model.SnapshotPart;
 import dev.tiller.server.consensus.storage.DiskHook.Target;
 import dev.tiller.server.consensus.storage.DurableFiles.TemporaryFile;
-import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.zip.CRC32C;
-import java.util.zip.CheckedOutputStream;
 
 /**
- * Keeps the latest snapshot. Its file is a header, an opaque body and the body's CRC-32C. One
- * thread writes and reads the files; any thread may call {@link #getLatest}.
+ * Keeps the latest snapshot, whose body is opaque. One thread writes and reads the files; any
+ * thread may call {@link #getLatest}.
  */
 public final class SnapshotStore {
-  private static final String SUFFIX = ".snapshot";
-  private static final int BUFFER_BYTES = 64 << 10;
+  private static final int READ_BYTES = 256 << 10;
 
   private final DurableFiles directory;
   private final Disk disk;
-  private volatile Snapshot latest = Snapshot.NONE;
+  private final DetachedSegments detachedSegments;
+  private volatile StoredSnapshot latest = StoredSnapshot.NONE;
   private boolean isClosed;
 
-  /** A durable file whose body starts at {@code bodyOffset}. */
-  public record Snapshot(SnapshotInfo info, int bodyOffset, long bodyBytes) {
-    static final Snapshot NONE = new Snapshot(SnapshotInfo.getDefaultInstance(), 0, 0);
+  // The snapshot that was last verified for a peer, and the checksum of its whole body.
+  private StoredSnapshot verified = StoredSnapshot.NONE;
+  private int verifiedChecksum;
 
-    /** Returns 0 if there is no snapshot. */
-    public long getIndex() {
-      return info.getPosition().getIndex();
-    }
-
-    public long getFileBytes() {
-      return bodyOffset + bodyBytes + Integer.BYTES;
-    }
-
-    private String getName() {
-      return "%016d%s".formatted(getIndex(), SUFFIX);
-    }
+  private interface Publication {
+    void publishFiles() throws IOException;
   }
 
-  /** A copy of another server's file. Closing it deletes the copy unless it was published. */
+  /** A copy of another server's snapshot. Closing it deletes the copy unless it was published. */
   public final class Download implements Closeable {
     private final TemporaryFile file;
+    private long bodyEndOffset;
 
     private Download(TemporaryFile file) {
       this.file = file;
     }
 
-    public void appendChunk(ByteString chunk) throws IOException {
+    /** Returns the next bytes of the body, which are unverified until the copy is published. */
+    public ByteString appendChunk(ByteString chunk) throws IOException {
       chunk.writeTo(file);
+      long headerBytes = FileHeader.readSize(file.getFile());
+      long startOffset = Math.max(headerBytes, bodyEndOffset);
+      // The last bytes so far may be the checksum.
+      long endOffset = file.getFile().getSize() - Integer.BYTES;
+      if (headerBytes < 0 || endOffset <= startOffset) {
+        return ByteString.EMPTY;
+      }
+      bodyEndOffset = endOffset;
+      return UnsafeByteOperations.unsafeWrap(
+          file.getFile().readBytes(startOffset, (int) (endOffset - startOffset)));
     }
 
     /** Verifies the copy, and makes it the latest snapshot. */
     public SnapshotInfo publishSnapshot() throws IOException {
-      Snapshot snapshot = verifyFile(file.getFile(), "the fetched snapshot");
-      publishFile(file, snapshot);
+      StoredSnapshot snapshot =
+          StoredSnapshot.verifyFiles(disk, file.getFile(), "the fetched snapshot", new CRC32C());
+      replaceLatest(snapshot, () -> file.publishAs(snapshot.getName()));
       return snapshot.info();
     }
 
@@ -75,35 +72,24 @@ public final class SnapshotStore {
     }
   }
 
-  SnapshotStore(DurableFiles directory) {
+  SnapshotStore(DurableFiles directory, DetachedSegments detachedSegments) {
+    this.detachedSegments = detachedSegments;
     this.directory = directory;
     disk = directory.getDisk();
   }
 
-  public Snapshot getLatest() {
+  public StoredSnapshot getLatest() {
     return latest;
   }
 
-  public void writeSnapshot(SnapshotInfo info, FileContent body) throws IOException {
-    SnapshotDescriptor descriptor =
-        SnapshotDescriptor.newBuilder()
-            .setPosition(info.getPosition())
-            .setMembership(info.getMembership())
-            .build();
-    byte[] header = FileHeader.SNAPSHOT.encodeHeader(descriptor.toByteArray()).array();
-    TemporaryFile file = directory.createTemporaryFile(Target.SNAPSHOT);
+  public void writeSnapshot(SnapshotInfo info, SnapshotContent body) throws IOException {
+    var output = new SnapshotOutput(directory, info, listReusableParts());
     try {
-      file.write(header);
-      var checksum = new CRC32C();
-      try (var output =
-          new BufferedOutputStream(new CheckedOutputStream(file, checksum), BUFFER_BYTES)) {
-        body.writeTo(output);
-      }
-      long bodyBytes = file.getFile().getSize() - header.length;
-      file.write(Ints.toByteArray((int) checksum.getValue()));
-      publishFile(file, new Snapshot(info, header.length, bodyBytes));
+      body.writeTo(output);
+      StoredSnapshot snapshot = output.finishBody();
+      replaceLatest(snapshot, () -> output.publishFiles(snapshot));
     } finally {
-      file.deleteIfUnpublished();
+      output.deleteUnpublishedFiles();
     }
   }
 
@@ -111,29 +97,48 @@ public final class SnapshotStore {
     return new Download(directory.createTemporaryFile(Target.SNAPSHOT));
   }
 
-  /** A read of the result throws once {@code isCancelled} holds. */
-  public InputStream openBody(Snapshot snapshot, BooleanSupplier isCancelled) throws IOException {
-    return new BufferedInputStream(
-        new BodyStream(disk.openFile(snapshot.getName()), snapshot, isCancelled), BUFFER_BYTES);
+  /** Reads the next bytes of the body, or none at its end. */
+  public ByteString readBody(StoredSnapshot snapshot, long bodyOffset) throws IOException {
+    return bodyOffset == snapshot.getBodyBytes()
+        ? ByteString.EMPTY
+        : UnsafeByteOperations.unsafeWrap(snapshot.readBody(disk, bodyOffset, READ_BYTES));
   }
 
   /**
-   * Reads up to {@code maxBytes} of the file for another server. The read at offset 0 verifies the
-   * whole file, because only its owner can replace a corrupt one.
+   * Reads up to {@code maxBytes} of the snapshot, as a single file, for another server. The read at
+   * offset 0 verifies all files, because only their owner can replace a corrupt one.
    */
-  public ByteString readChunk(Snapshot snapshot, long offset, int maxBytes) throws IOException {
-    try (Disk.File file = disk.openFile(snapshot.getName())) {
-      if (offset == 0) {
-        verifyFile(file, snapshot.getName());
-      }
-      return UnsafeByteOperations.unsafeWrap(
-          file.readBytes(offset, Math.clamp(snapshot.getFileBytes() - offset, 0, maxBytes)));
+  public ByteString readChunk(StoredSnapshot snapshot, long offset, int maxBytes)
+      throws IOException {
+    if (offset == 0 || !snapshot.equals(verified)) {
+      var checksum = new CRC32C();
+      verifyFiles(snapshot.getName(), checksum);
+      verified = snapshot;
+      verifiedChecksum = (int) checksum.getValue();
     }
+    byte[] header = StoredSnapshot.encodeHeader(snapshot.info(), List.of());
+    long bodyBytes = snapshot.getBodyBytes();
+    ByteBuffer chunk =
+        ByteBuffer.allocate(Math.clamp(snapshot.getTransferBytes() - offset, 0, maxBytes));
+    while (chunk.hasRemaining()) {
+      long bodyOffset = offset + chunk.position() - header.length;
+      if (bodyOffset < 0) {
+        chunk.put(header[(int) bodyOffset + header.length]);
+      } else if (bodyOffset < bodyBytes) {
+        chunk.put(snapshot.readBody(disk, bodyOffset, chunk.remaining()));
+      } else {
+        chunk.put(Ints.toByteArray(verifiedChecksum)[(int) (bodyOffset - bodyBytes)]);
+      }
+    }
+    return UnsafeByteOperations.unsafeWrap(chunk.array());
   }
 
   /** Keeps a copy of the latest snapshot for inspection. */
   public void preserveLatest() throws IOException {
     disk.preserveFile(latest.getName());
+    for (String name : latest.listPartNames()) {
+      disk.preserveFile(name);
+    }
   }
 
   /** Returns when the latest snapshot was written, or 0 if there is none. */
@@ -141,21 +146,18 @@ public final class SnapshotStore {
     return latest.getIndex() == 0 ? 0 : disk.getModifiedWallMillis(latest.getName());
   }
 
-  /** Verifies the newest file and deletes older ones. */
+  /** Verifies the newest snapshot and deletes the files of all others. */
   void loadLatestSnapshot() throws IOException {
-    List<String> names = directory.listFiles(SUFFIX);
+    List<String> names = directory.listFiles(StoredSnapshot.SUFFIX);
     if (!names.isEmpty()) {
-      try (Disk.File file = disk.openFile(names.getLast())) {
-        latest = verifyFile(file, names.getLast());
-      }
-      for (String name : names.subList(0, names.size() - 1)) {
-        directory.deleteFile(name);
-      }
+      latest = verifyFiles(names.getLast(), new CRC32C());
+      deleteObsoleteFiles();
     }
   }
 
+  /** Parts stay until there is a valid snapshot, so that an operator can restore a lost file. */
   void discardFiles() throws IOException {
-    for (String name : directory.listFiles(SUFFIX)) {
+    for (String name : directory.listFiles(StoredSnapshot.SUFFIX)) {
       directory.discardFile(name);
     }
   }
@@ -165,80 +167,41 @@ public final class SnapshotStore {
     isClosed = true;
   }
 
-  private synchronized void publishFile(TemporaryFile file, Snapshot snapshot) throws IOException {
-    Snapshot previous = latest;
-    if (isClosed || snapshot.getIndex() < previous.getIndex()) {
+  /** A snapshot that reused a deleted part would be damaged from the start. */
+  private List<SnapshotPart> listReusableParts() throws IOException {
+    return disk.listFiles().containsAll(latest.listPartNames()) ? latest.parts() : List.of();
+  }
+
+  private synchronized void replaceLatest(StoredSnapshot snapshot, Publication publication)
+      throws IOException {
+    if (isClosed || snapshot.getIndex() < latest.getIndex()) {
       throw new IOException("the snapshot at index %d is obsolete".formatted(snapshot.getIndex()));
     }
-    file.publishAs(snapshot.getName());
+    detachedSegments.discardFiles();
+    publication.publishFiles();
     latest = snapshot;
-    if (previous.getIndex() != 0 && previous.getIndex() != snapshot.getIndex()) {
-      directory.deleteFile(previous.getName());
+    verified = StoredSnapshot.NONE;
+    deleteObsoleteFiles();
+  }
+
+  /** A failed publication may have left a later snapshot, which must not outlast its parts. */
+  private void deleteObsoleteFiles() throws IOException {
+    for (String name : directory.listFiles(StoredSnapshot.SUFFIX)) {
+      if (!name.equals(latest.getName())) {
+        directory.deleteFile(name);
+      }
+    }
+    List<String> partNames = latest.listPartNames();
+    for (String name : directory.listFiles(StoredSnapshot.PART_SUFFIX)) {
+      if (!partNames.contains(name)) {
+        disk.deleteFile(name);
+      }
     }
   }
 
-  private static Snapshot verifyFile(Disk.File file, String name) throws IOException {
-    byte[] payload = FileHeader.SNAPSHOT.readPayload(file, name);
-    int bodyOffset = FileHeader.computeSize(payload.length);
-    long checksumOffset = file.getSize() - Integer.BYTES;
-    var checksum = new CRC32C();
-    for (long offset = bodyOffset; offset < checksumOffset; offset += BUFFER_BYTES) {
-      checksum.update(
-          file.readBytes(offset, (int) Math.min(BUFFER_BYTES, checksumOffset - offset)));
-    }
-    if (checksumOffset < bodyOffset
-        || file.readBytes(checksumOffset, Integer.BYTES).getInt() != (int) checksum.getValue()) {
-      throw new CorruptionException("%s fails its checksum".formatted(name));
-    }
-    SnapshotDescriptor descriptor = SnapshotDescriptor.parseFrom(payload);
-    SnapshotInfo info =
-        SnapshotInfo.newBuilder()
-            .setPosition(descriptor.getPosition())
-            .setMembership(
-                descriptor.hasLegacyMembership()
-                    ? LegacyFormat.toMembership(
-                        descriptor.getLegacyMembership(), descriptor.getPosition())
-                    : descriptor.getMembership())
-            .build();
-    return new Snapshot(info, bodyOffset, checksumOffset - bodyOffset);
-  }
-
-  private static final class BodyStream extends InputStream {
-    private final Disk.File file;
-    private final BooleanSupplier isCancelled;
-    private final long endOffset;
-    private long offset;
-
-    BodyStream(Disk.File file, Snapshot snapshot, BooleanSupplier isCancelled) {
-      this.file = file;
-      this.isCancelled = isCancelled;
-      offset = snapshot.bodyOffset();
-      endOffset = offset + snapshot.bodyBytes();
-    }
-
-    @Override
-    public int read() throws IOException {
-      return offset == endOffset ? -1 : Byte.toUnsignedInt(file.readBytes(offset++, 1).get());
-    }
-
-    @Override
-    public int read(byte[] bytes, int start, int maxLength) throws IOException {
-      if (isCancelled.getAsBoolean()) {
-        throw new InterruptedIOException("the read was cancelled");
-      }
-      if (offset == endOffset) {
-        return -1;
-      }
-      int length = (int) Math.min(maxLength, endOffset - offset);
-      ByteBuffer content = file.readBytes(offset, length);
-      content.get(bytes, start, length);
-      offset += length;
-      return length;
-    }
-
-    @Override
-    public void close() throws IOException {
-      file.close();
+  private StoredSnapshot verifyFiles(String name, CRC32C bodyChecksum) throws IOException {
+    try (Disk.File file = disk.openFile(name)) {
+      return StoredSnapshot.verifyFiles(disk, file, name, bodyChecksum);
     }
   }
 }

@@ -10,6 +10,7 @@ import dev.tiller.core.model.AuditChunk;
 import dev.tiller.core.model.AuditRecord;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.state.AuditLog;
+import dev.tiller.core.state.ClusterState;
 import dev.tiller.server.http.routing.Exchange;
 import dev.tiller.server.http.routing.NamespaceScope;
 import dev.tiller.server.http.routing.Paging;
@@ -48,7 +49,7 @@ public final class AuditEndpoints {
 
   private static CompletableFuture<AuditPage> listEntries(Exchange exchange) {
     var search = new Search(exchange);
-    return exchange.scanState(state -> search.readPage(state.getAuditLog()));
+    return exchange.scanState(state -> search.readPage(state));
   }
 
   private static final class Search {
@@ -73,8 +74,9 @@ public final class AuditEndpoints {
       visitedNumber = Objects.requireNonNullElse(Paging.findLastNumber(exchange), Long.MAX_VALUE);
     }
 
-    AuditPage readPage(AuditLog log) {
-      visitRecords(log.getFirstOpenNumber(), log.openRecords().toList());
+    AuditPage readPage(ClusterState state) {
+      AuditLog log = state.getAuditLog();
+      visitRecords(state, log.getFirstOpenNumber(), log.openRecords().toList());
       int chunkCount = 0;
       for (long index = log.chunks().size() - 1;
           index >= 0 && entries.size() < limit && chunkCount < MAX_CHUNKS_PER_PAGE;
@@ -83,7 +85,8 @@ public final class AuditEndpoints {
         if (chunk.getLastRecordedAtMs() < sinceMillis) {
           visitedNumber = Math.min(visitedNumber, chunk.getFirstNumber());
         } else if (chunk.getFirstNumber() < visitedNumber) {
-          visitRecords(chunk.getFirstNumber(), AuditLog.decompressChunk(chunk).getRecordsList());
+          visitRecords(
+              state, chunk.getFirstNumber(), AuditLog.decompressChunk(chunk).getRecordsList());
           chunkCount++;
         }
       }
@@ -92,22 +95,28 @@ public final class AuditEndpoints {
       return new AuditPage(entries, complete ? null : Long.toString(visitedNumber));
     }
 
-    private void visitRecords(long firstNumber, List<AuditRecord> records) {
+    private void visitRecords(ClusterState state, long firstNumber, List<AuditRecord> records) {
       visitedNumber = Math.min(visitedNumber, firstNumber + records.size());
       while (visitedNumber > firstNumber && entries.size() < limit) {
         AuditRecord record = records.get((int) (--visitedNumber - firstNumber));
-        if (matchesRecord(record)) {
+        if (matchesRecord(state, record)) {
           entries.add(renderRecord(record));
         }
       }
     }
 
-    private boolean matchesRecord(AuditRecord record) {
+    private boolean matchesRecord(ClusterState state, AuditRecord record) {
       boolean visible =
           record.getNamespace().isEmpty()
               ? job == null && scope.isAdmin() && scope.isCovered(Namespaces.ALL)
-              : scope.isCovered(record.getNamespace());
+              : scope.isCovered(record.getNamespace())
+                  && scope.isHistoryPermitted(
+                      state,
+                      record.getNamespace(),
+                      namespace -> namespace.getCreationId() == record.getNamespaceCreationId());
+      // An evicted record has no action.
       return visible
+          && !record.getAction().isEmpty()
           && (job == null || record.getSubject().equals(job))
           && (token == null || record.getTokenName().equals(token))
           && record.getRecordedAtMs() >= sinceMillis

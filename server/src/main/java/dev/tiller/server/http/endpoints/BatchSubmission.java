@@ -4,7 +4,6 @@ import dev.tiller.client.Api;
 import dev.tiller.client.model.BatchResponse;
 import dev.tiller.client.model.BatchResponse.Item;
 import dev.tiller.client.model.Problem;
-import dev.tiller.core.model.Command;
 import dev.tiller.server.http.routing.Exchange;
 import dev.tiller.server.http.routing.ProblemException;
 import dev.tiller.server.jobspec.Fields;
@@ -13,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class BatchSubmission {
   private static final int WINDOW_SIZE = 128;
 
-  /** {@code command} fails if the item is invalid. */
-  private record PreparedItem(String name, CompletableFuture<Command.Builder> command) {}
+  /** {@code change} fails if the item is invalid. */
+  private record PreparedItem(String name, CompletableFuture<PreparedChange> change) {}
 
   private final Exchange exchange;
   private final List<PreparedItem> items;
@@ -35,21 +35,23 @@ final class BatchSubmission {
     this.items = items;
   }
 
+  /** {@code prepareChange} gets each item with its number, which counts from 1. */
   static <T> CompletableFuture<BatchResponse> submitBatch(
       Exchange exchange,
       String field,
       @Nullable List<T> items,
       Function<T, String> getName,
-      Function<T, CompletableFuture<Command.Builder>> createCommand) {
-    List<PreparedItem> prepared =
+      BiFunction<T, Integer, CompletableFuture<PreparedChange>> prepareChange) {
+    List<PreparedItem> prepared = new ArrayList<>();
+    for (T item :
         Fields.parseList(
-            field,
-            Fields.requirePresent(field, items),
-            Api.MAX_BATCH_SIZE,
-            (_, item) ->
-                new PreparedItem(
-                    getName.apply(item),
-                    CompletableFuture.completedFuture(item).thenCompose(createCommand)));
+            field, Fields.requirePresent(field, items), Api.MAX_BATCH_SIZE, (_, item) -> item)) {
+      prepared.add(
+          new PreparedItem(
+              getName.apply(item),
+              CompletableFuture.completedFuture(prepared.size() + 1)
+                  .thenCompose(itemNumber -> prepareChange.apply(item, itemNumber))));
+    }
     return exchange
         .beginBatch()
         .thenCompose(_ -> new BatchSubmission(exchange, prepared).submitNextWindow());
@@ -79,11 +81,8 @@ final class BatchSubmission {
     String name = items.get(index).name();
     return items
         .get(index)
-        .command()
-        .thenCompose(command ->
-            exchange
-                .submitItem(command, index + 1)
-                .thenApply(result -> Results.renderJobChange(command.build(), result)))
+        .change()
+        .thenCompose(change -> change.submitChange(exchange, index + 1))
         .handle((change, failure) ->
             new Item(
                 name, change, failure == null ? null : ProblemException.describeFailure(failure)));
@@ -91,10 +90,14 @@ final class BatchSubmission {
 
   /** A failure that is not the item's own fails the request, which its key makes safe to repeat. */
   private void checkResultsAreFinal() {
-    for (Item item : results) {
-      Problem problem = item.problem();
+    for (int index = 0; index < results.size(); index++) {
+      Problem problem = results.get(index).problem();
+      // An item that could not be prepared has a 503 if its registry is unavailable.
+      boolean submitted = !items.get(index).change().isCompletedExceptionally();
       if (problem != null
-          && (problem.status() == 401 || problem.status() == 429 || problem.status() > 500)) {
+          && (problem.status() == 401
+              || problem.status() == 429
+              || (submitted && problem.status() > 500))) {
         boolean allRefused =
             results.stream()
                 .map(Item::problem)

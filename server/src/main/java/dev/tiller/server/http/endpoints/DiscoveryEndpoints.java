@@ -59,14 +59,15 @@ public final class DiscoveryEndpoints {
     var paging = new Paging(exchange);
     return exchange.readState(
         state -> countSlots(state, exchange.getJobName()),
-        state ->
-            paging.selectByNumber(
-                Stream.of(JobReadEndpoints.requireJob(state, exchange.getJobName()))
-                    .filter(job -> hasTag(job, exchange.findParameter(TAG)))
-                    .<TaskEntry.Live>mapMulti(
-                        (job, action) -> Discovery.forEachTask(state, job, action)),
-                task -> task.slot().getIndex(),
-                task -> Discovery.renderAddress(state, task)));
+        state -> {
+          var discovery = new Discovery(state);
+          return paging.selectByNumber(
+              Stream.of(JobReadEndpoints.requireJob(state, exchange.getJobName()))
+                  .filter(job -> hasTag(job, exchange.findParameter(TAG)))
+                  .flatMap(job -> discovery.listTasks(job).stream()),
+              task -> task.slot().getIndex(),
+              discovery::renderAddress);
+        });
   }
 
   /** An absent job gives an empty list, because on an error Prometheus keeps its old targets. */
@@ -78,20 +79,18 @@ public final class DiscoveryEndpoints {
     String tag = exchange.findParameter(TAG);
     return exchange.readState(
         state -> jobName == null ? Long.MAX_VALUE : countSlots(state, jobName),
-        state ->
-            (jobName == null
-                    ? Streams.stream(state.getJobs())
-                    : Stream.ofNullable(state.findJob(jobName)))
-                .filter(job ->
-                    inScope.test(job.name())
-                        && job.isVisible()
-                        && hasPorts(job)
-                        && hasTag(job, tag))
-                .<TaskEntry.Live>mapMulti(
-                    (job, action) -> Discovery.forEachTask(state, job, action))
-                .mapMulti((task, action) ->
-                    forEachTargetGroup(
-                        task.jobName(), Discovery.renderAddress(state, task), portName, action)));
+        state -> {
+          var discovery = new Discovery(state);
+          return (jobName == null
+                  ? Streams.stream(state.getJobs())
+                  : Stream.ofNullable(state.findJob(jobName)))
+              .filter(job ->
+                  inScope.test(job.name()) && job.isVisible() && hasPorts(job) && hasTag(job, tag))
+              .<TaskEntry.Live>mapMulti((job, action) -> discovery.listTasks(job).forEach(action))
+              .mapMulti((task, action) ->
+                  forEachTargetGroup(
+                      task.jobName(), discovery.renderAddress(task), portName, action));
+        });
   }
 
   /** A slot is rendered once for each of its ports. */

@@ -7,23 +7,25 @@ import dev.tiller.client.Api;
 import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.client.model.Event;
 import dev.tiller.client.model.EventPage;
+import dev.tiller.core.fairness.ShareMeters.Resource;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.WorkerState;
+import dev.tiller.server.admission.PermitPool;
+import dev.tiller.server.apply.ChangeLog;
+import dev.tiller.server.apply.EncodedEntry;
 import dev.tiller.server.http.routing.Exchange;
+import dev.tiller.server.http.routing.NamespaceScope;
 import dev.tiller.server.http.routing.Paging;
 import dev.tiller.server.http.routing.Parameter;
 import dev.tiller.server.http.routing.ProblemException;
 import dev.tiller.server.http.routing.Route;
 import dev.tiller.server.http.views.EventViews;
 import dev.tiller.server.http.views.Visibility;
-import dev.tiller.server.replica.ChangeLog;
-import dev.tiller.server.replica.EncodedEntry;
 import dev.tiller.server.replica.ServerNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -53,7 +55,7 @@ public final class EventEndpoints {
   private static final Pattern CURSOR = Pattern.compile("(\\d{1,18})(?:-(\\d{1,9}))?");
   private static final long MAX_WAIT_MILLIS = 30_000;
   private static final long POLL_INTERVAL_MILLIS = 100;
-  private static final int MAX_WAITING_REQUESTS = 128;
+  private static final int MAX_WAITING_REQUESTS = 384;
 
   /** Estimates for the cost of a read. */
   private static final int BYTES_PER_EVENT = 128;
@@ -84,6 +86,7 @@ public final class EventEndpoints {
       int limit,
       long deadlineNanos,
       Visibility visibility,
+      NamespaceScope scope,
       Predicate<String> inScope) {
 
     /** Returns the matching events of {@code entry}, except for its first {@code skipCount}. */
@@ -94,8 +97,24 @@ public final class EventEndpoints {
       return EventViews.renderEvents(state, entry.parseEntry(), visibility).stream()
           .skip(skipCount)
           .filter(this::matchesJob)
+          .filter(event -> isPermitted(state, entry, event))
           .filter(event -> worker == null || worker.equals(event.worker()))
           .toList();
+    }
+
+    boolean coversNamespace(String namespace) {
+      return inScope.test(Namespaces.qualifyName(namespace, ""));
+    }
+
+    private boolean isPermitted(ClusterState state, EncodedEntry entry, Event event) {
+      Long taskId = event.taskId();
+      return event.namespace() == null
+          || scope.isHistoryPermitted(
+              state,
+              event.namespace(),
+              namespace ->
+                  entry.getSequence() > namespace.getCreationId()
+                      && (taskId == null || taskId > namespace.getPrecedingTaskId()));
     }
 
     private boolean matchesJob(Event event) {
@@ -117,11 +136,17 @@ public final class EventEndpoints {
   }
 
   private final ServerNode node;
-  private final Semaphore waitPermits = new Semaphore(MAX_WAITING_REQUESTS);
+  private final PermitPool waitPermits;
   private volatile boolean closing;
 
   public EventEndpoints(ServerNode node) {
     this.node = node;
+    this.waitPermits =
+        new PermitPool(
+            node.getShares(),
+            Resource.LONG_POLLS,
+            MAX_WAITING_REQUESTS,
+            "requests that wait for events");
   }
 
   public List<Route> createRoutes() {
@@ -152,17 +177,20 @@ public final class EventEndpoints {
             Paging.parseLimit(exchange, Api.MAX_BUFFERED_PAGE_SIZE),
             System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMillis),
             exchange.getVisibility(),
+            exchange.getScope(),
             exchange.getScope().createListFilter());
-    if (waitMillis > 0 && !waitPermits.tryAcquire()) {
-      throw new ProblemException(
-          429, "%d requests are already waiting for events".formatted(MAX_WAITING_REQUESTS));
-    }
+    PermitPool.Permit permit =
+        waitMillis > 0 ? waitPermits.takePermit(exchange.getFlow(), 1) : null;
     return exchange
         .readState(
             state -> countRecords(state, query, after),
             state -> after == null ? readLatest(state, query) : readAfter(state, query, after))
         .thenCompose(page -> waitWhileEmpty(exchange, query, page))
-        .whenComplete((_, _) -> waitPermits.release(waitMillis > 0 ? 1 : 0));
+        .whenComplete((_, _) -> {
+          if (permit != null) {
+            permit.release();
+          }
+        });
   }
 
   private CompletableFuture<EventPage> waitWhileEmpty(
@@ -198,7 +226,7 @@ public final class EventEndpoints {
   }
 
   private EventPage readLatest(ClusterState state, Query query) {
-    ChangeLog.Page changes = node.getChangeLog().readEntries(0);
+    ChangeLog.Page changes = node.getChangeLog().readEntries(0, query::coversNamespace);
     List<Event> newestFirst = new ArrayList<>();
     for (EncodedEntry entry : changes.entries().reversed()) {
       if (newestFirst.size() < query.limit()) {
@@ -214,7 +242,8 @@ public final class EventEndpoints {
     Cursor position = Cursor.parse(cursor);
     long sequence = position.sequence();
     int skipCount = position.skipCount();
-    ChangeLog.Page changes = node.getChangeLog().readEntries(position.getLastCompleteSequence());
+    ChangeLog.Page changes =
+        node.getChangeLog().readEntries(position.getLastCompleteSequence(), query::coversNamespace);
     if (!changes.complete() || sequence > node.getChangeLog().getLastSequence()) {
       throw new ProblemException(
           410,

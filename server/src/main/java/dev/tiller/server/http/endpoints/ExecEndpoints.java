@@ -30,11 +30,9 @@ public final class ExecEndpoints {
   private static final int MAX_ARGUMENT_COUNT = 1024;
 
   private final TaskEndpoints tasks;
-  private final TaskLogSource workers;
 
-  public ExecEndpoints(TaskEndpoints tasks, TaskLogSource workers) {
+  public ExecEndpoints(TaskEndpoints tasks) {
     this.tasks = tasks;
-    this.workers = workers;
   }
 
   public List<Route> createRoutes() {
@@ -54,13 +52,8 @@ public final class ExecEndpoints {
     return tasks
         .locateTask(exchange)
         .thenCompose(task -> recordStart(exchange, task, input).thenApply(_ -> task))
-        .thenCompose(task ->
-            workers.readLog(
-                LogRequest.newBuilder()
-                    .setTaskId(task.id())
-                    .setWorkerName(task.worker())
-                    .setExec(input)
-                    .build()))
+        .thenCompose(
+            task -> tasks.askWorker(exchange, task, LogRequest.newBuilder().setExec(input)))
         .thenApply(reply -> renderOutput(input, reply));
   }
 

@@ -11,14 +11,15 @@ import dev.tiller.client.model.JobStatus;
 import dev.tiller.client.model.JobSummary;
 import dev.tiller.client.model.JobType;
 import dev.tiller.client.model.Page;
+import dev.tiller.core.commands.Submissions;
 import dev.tiller.core.controller.JobPreview;
-import dev.tiller.core.controller.Submissions;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.PutJob;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
+import dev.tiller.server.http.routing.EntityTags;
 import dev.tiller.server.http.routing.Exchange;
 import dev.tiller.server.http.routing.Paging;
 import dev.tiller.server.http.routing.Parameter;
@@ -87,7 +88,10 @@ public final class JobReadEndpoints {
               .filter(job -> names.matchesName(Namespaces.getLocalName(job.name())))
               .filter(job -> type == null || JobSpecFormatter.formatType(job.getSpec()) == type)
               .filter(job -> status == null || JobViews.getStatus(state, job) == status);
-      return paging.selectByName(jobs, JobState::name, job -> JobViews.renderSummary(state, job));
+      return paging.selectByName(
+          jobs,
+          JobState::name,
+          job -> JobViews.renderSummary(state, job, exchange.getVisibility()));
     });
   }
 
@@ -96,7 +100,7 @@ public final class JobReadEndpoints {
         state -> JobViews.estimateDetailCost(requireJob(state, exchange.getJobName())),
         state -> {
           JobState job = requireJob(state, exchange.getJobName());
-          exchange.setJobVersion(job.job().getVersion());
+          exchange.setEntityTag(EntityTags.formatTag(state, job.job()));
           return JobViews.renderDetail(
               state, job, exchange.getVisibility(), System.currentTimeMillis());
         });
@@ -122,8 +126,10 @@ public final class JobReadEndpoints {
       return previewJob(exchange, command.build());
     }
     exchange.releasePermit();
-    return JobSubmissions.resolveImages(command)
-        .thenCompose(resolved -> previewJob(exchange, resolved.build()));
+    return ImageResolver.resolveImages(exchange, command.getSpec())
+        .thenCompose(resolution ->
+            previewJob(exchange, command.setSpec(resolution.spec()).build())
+                .thenApply(plan -> plan.withWarnings(resolution.warnings())));
   }
 
   private static CompletableFuture<JobPlan> previewJob(Exchange exchange, PutJob command) {

@@ -6,15 +6,18 @@ import com.google.common.collect.Iterables;
 import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.client.model.JobDefinition;
 import dev.tiller.core.model.AuxiliaryCommand;
+import dev.tiller.core.model.Command;
+import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.PutJob;
-import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.Variable;
 import dev.tiller.server.http.routing.Exchange;
 import dev.tiller.server.http.views.Visibility;
 import dev.tiller.server.jobspec.JobSpecParser;
 import dev.tiller.server.jobspec.Units;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -22,14 +25,35 @@ import org.jspecify.annotations.Nullable;
 final class JobSubmissions {
   private JobSubmissions() {}
 
-  /** Returns {@code command} with a digest for each of its images. */
-  static CompletableFuture<PutJob.Builder> resolveImages(PutJob.Builder command) {
-    TaskTemplate task = command.getSpec().getTask();
-    if (task.getImage().isEmpty() && task.getInitCommandsCount() + task.getSidecarsCount() == 0) {
-      return CompletableFuture.completedFuture(command);
+  /**
+   * Gives each image of {@code command} a digest. A repeat of a decided request gets its first
+   * result instead, whatever has become of the registry or the tag.
+   */
+  static CompletableFuture<PreparedChange> prepareChange(
+      Exchange exchange, PutJob.Builder command, int itemNumber) {
+    Command.Builder unresolved = Command.newBuilder().setPutJob(command);
+    if (!ImageResolver.needsRegistry(command.getSpec().getTask())) {
+      return CompletableFuture.completedFuture(new PreparedChange(unresolved));
     }
-    return ImageResolver.resolveImages(task)
-        .thenApply(resolved -> command.setSpec(command.getSpec().toBuilder().setTask(resolved)));
+    CommandResult known = exchange.findEarlierResult(itemNumber);
+    if (known != null) {
+      return CompletableFuture.completedFuture(new PreparedChange(unresolved, known, List.of()));
+    }
+    return ImageResolver.resolveImages(exchange, command.getSpec())
+        .thenApply(resolution ->
+            new PreparedChange(
+                Command.newBuilder().setPutJob(command.setSpec(resolution.spec())),
+                null,
+                resolution.warnings()))
+        // The local state may have lacked the first result, which one after a read barrier has.
+        .exceptionallyCompose(failure ->
+            exchange
+                .readState(_ -> Optional.ofNullable(exchange.findEarlierResult(itemNumber)))
+                .thenCompose(earlier ->
+                    earlier.isPresent()
+                        ? CompletableFuture.completedFuture(
+                            new PreparedChange(unresolved, earlier.get(), List.of()))
+                        : CompletableFuture.failedFuture(failure)));
   }
 
   /** Parses a request whose path and body describe one job. */

@@ -41,6 +41,12 @@ public final class JobWriteEndpoints {
   private static final Parameter<Boolean> PURGE =
       new Parameter<>("purge", Boolean.class, "Also removes the job and its history.");
 
+  static final Parameter<Boolean> FORCE =
+      new Parameter<>(
+          "force",
+          Boolean.class,
+          "Limits shutdown_delay to 10 s and stop_timeout to 30 s, also for tasks that are stopping already.");
+
   private JobWriteEndpoints() {}
 
   public static List<Route> createRoutes() {
@@ -50,7 +56,7 @@ public final class JobWriteEndpoints {
             .withBody(JobDefinition.class)
             .buildJson(JobChange.class, JobWriteEndpoints::putJob),
         Route.defineRoute("DELETE", "/v1/jobs/{name}", DEPLOY, "stopJob", "Stop a job's tasks")
-            .withParameters(PURGE, EXPECTED_VERSION)
+            .withParameters(PURGE, FORCE, EXPECTED_VERSION)
             .buildJson(JobChange.class, JobWriteEndpoints::stopJob),
         Route.defineRoute("POST", "/v1/jobs/{name}/scale", DEPLOY, "scaleJob", "Set a job's count")
             .withParameters(EXPECTED_VERSION)
@@ -117,15 +123,16 @@ public final class JobWriteEndpoints {
   private static CompletableFuture<JobChange> putJob(Exchange exchange) {
     PutJob.Builder command = JobSubmissions.parseRequest(exchange);
     copyExpectedVersion(exchange, command::setExpectedVersion);
-    return JobSubmissions.resolveImages(command)
-        .thenCompose(resolved -> submitChange(exchange, Command.newBuilder().setPutJob(resolved)));
+    return JobSubmissions.prepareChange(exchange, command, 0)
+        .thenCompose(change -> change.submitChange(exchange, 0));
   }
 
   private static CompletableFuture<JobChange> stopJob(Exchange exchange) {
     StopJob.Builder command =
         StopJob.newBuilder()
             .setName(exchange.getJobName())
-            .setPurge(exchange.getParameter(PURGE, false));
+            .setPurge(exchange.getParameter(PURGE, false))
+            .setForce(exchange.getParameter(FORCE, false));
     copyExpectedVersion(exchange, command::setExpectedVersion);
     return submitChange(exchange, Command.newBuilder().setStopJob(command));
   }
@@ -190,9 +197,9 @@ public final class JobWriteEndpoints {
         "jobs",
         exchange.parseBody(BatchSubmitRequest.class).jobs(),
         job -> Objects.requireNonNullElse(job.name(), ""),
-        job ->
-            JobSubmissions.resolveImages(JobSubmissions.parseSubmission(exchange, job.name(), job))
-                .thenApply(command -> Command.newBuilder().setPutJob(command)));
+        (job, itemNumber) ->
+            JobSubmissions.prepareChange(
+                exchange, JobSubmissions.parseSubmission(exchange, job.name(), job), itemNumber));
   }
 
   private static CompletableFuture<BatchResponse> stopJobs(Exchange exchange) {
@@ -203,23 +210,22 @@ public final class JobWriteEndpoints {
         "names",
         request.names(),
         name -> name,
-        name ->
+        (name, _) ->
             CompletableFuture.completedFuture(
-                Command.newBuilder()
-                    .setStopJob(
-                        StopJob.newBuilder()
-                            .setName(
-                                exchange
-                                    .getScope()
-                                    .qualifyName(Fields.parseText("name", name, 256)))
-                            .setPurge(purge))));
+                new PreparedChange(
+                    Command.newBuilder()
+                        .setStopJob(
+                            StopJob.newBuilder()
+                                .setName(
+                                    exchange
+                                        .getScope()
+                                        .qualifyName(Fields.parseText("name", name, 256)))
+                                .setPurge(purge)))));
   }
 
   private static CompletableFuture<JobChange> submitChange(
       Exchange exchange, Command.Builder command) {
-    return exchange
-        .submitCommand(command)
-        .thenApply(result -> Results.renderJobChange(command.build(), result));
+    return new PreparedChange(command).submitChange(exchange, 0);
   }
 
   private static void copyExpectedVersion(Exchange exchange, LongConsumer setter) {

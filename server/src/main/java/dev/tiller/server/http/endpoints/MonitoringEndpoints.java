@@ -13,6 +13,7 @@ import dev.tiller.server.http.routing.ProblemException;
 import dev.tiller.server.http.routing.Route;
 import dev.tiller.server.http.views.JobMetrics;
 import dev.tiller.server.jobspec.Fields;
+import dev.tiller.server.metrics.ShareMetrics;
 import dev.tiller.server.replica.ServerNode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -68,7 +69,9 @@ public final class MonitoringEndpoints {
     return exchange.runMonitoring(() -> {
       String jobMetrics =
           JobMetrics.renderMetrics(node.getLocalState(), exchange.getScope()::isCovered, jobLimit);
-      return new Content(PROMETHEUS_TEXT, (metrics.get() + jobMetrics).getBytes(UTF_8));
+      String serverMetrics =
+          ShareMetrics.filterSeries(metrics.get(), exchange.getScope()::isCovered);
+      return new Content(PROMETHEUS_TEXT, (serverMetrics + jobMetrics).getBytes(UTF_8));
     });
   }
 

@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** The routes of namespaces. */
 public final class NamespaceEndpoints {
+  private static final int MAX_WEIGHT = 1000;
   private static final long MAX_QUOTA_CORES = 1_000_000_000;
   private static final long MAX_QUOTA_TIB = 1_000_000;
 
@@ -101,7 +102,8 @@ public final class NamespaceEndpoints {
         usage.jobCount(),
         new Amounts(
             Units.formatCpu(usage.getTotalCpuMillis(workerCount)),
-            Units.formatMemory(usage.getTotalMemoryMib(workerCount))));
+            Units.formatMemory(usage.getTotalMemoryMib(workerCount))),
+        state.getNamespaces().getWeight(namespace.getName()));
   }
 
   private static CompletableFuture<Acknowledgement> putNamespace(Exchange exchange) {
@@ -119,6 +121,10 @@ public final class NamespaceEndpoints {
     if (definition.maxPriority() != null) {
       namespace.setMaxPriority(
           Fields.requireRange("max_priority", definition.maxPriority(), 0, 1000));
+    }
+    Integer weight = definition.weight();
+    if (weight != null && Fields.requireRange("weight", weight, 1, MAX_WEIGHT) > 1) {
+      namespace.setWeight(weight);
     }
     return Results.submitAndAcknowledge(exchange, Command.newBuilder().setPutNamespace(namespace));
   }

@@ -3,7 +3,7 @@ package dev.tiller.server.http.endpoints;
 import dev.tiller.client.model.Acknowledgement;
 import dev.tiller.client.model.ChangeOutcome;
 import dev.tiller.client.model.JobChange;
-import dev.tiller.core.controller.Commands;
+import dev.tiller.core.commands.Commands;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.Namespaces;

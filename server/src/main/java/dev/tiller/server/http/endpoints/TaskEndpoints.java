@@ -11,6 +11,8 @@ import dev.tiller.client.model.Acknowledgement;
 import dev.tiller.client.model.Page;
 import dev.tiller.client.model.TaskInfo;
 import dev.tiller.client.model.TaskState;
+import dev.tiller.core.fairness.Flow;
+import dev.tiller.core.fairness.ShareMeters.Resource;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.StopTask;
@@ -19,6 +21,8 @@ import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.protocol.wire.LogChunk;
 import dev.tiller.protocol.wire.LogRequest;
+import dev.tiller.server.admission.PermitPool;
+import dev.tiller.server.apply.EncodedEntry;
 import dev.tiller.server.http.routing.Content;
 import dev.tiller.server.http.routing.Exchange;
 import dev.tiller.server.http.routing.Paging;
@@ -28,7 +32,6 @@ import dev.tiller.server.http.routing.Route;
 import dev.tiller.server.http.views.TaskEntry;
 import dev.tiller.server.http.views.Visibility;
 import dev.tiller.server.network.TaskLogSource;
-import dev.tiller.server.replica.EncodedEntry;
 import dev.tiller.server.replica.ServerNode;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +42,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The routes of tasks and their output. */
 public final class TaskEndpoints {
+  private static final int MAX_WORKER_REQUEST_COUNT = 1024;
+
   private enum OutputStreamName {
     STDOUT,
     STDERR
@@ -65,6 +70,7 @@ public final class TaskEndpoints {
 
   private final ServerNode node;
   private final TaskLogSource logs;
+  private final PermitPool workerRequestPermits;
 
   /** A task never moves, so following it or its output searches the cluster only once. */
   private final Cache<Long, TaskInfo> foundTasksById =
@@ -73,6 +79,12 @@ public final class TaskEndpoints {
   public TaskEndpoints(ServerNode node, TaskLogSource logs) {
     this.node = node;
     this.logs = logs;
+    this.workerRequestPermits =
+        new PermitPool(
+            node.getShares(),
+            Resource.WORKER_REQUESTS,
+            MAX_WORKER_REQUEST_COUNT,
+            "log and exec requests in progress");
   }
 
   public List<Route> createRoutes() {
@@ -101,6 +113,7 @@ public final class TaskEndpoints {
                 DEPLOY,
                 "stopTask",
                 "Stop a task, which its job replaces")
+            .withParameters(JobWriteEndpoints.FORCE)
             .buildJson(Acknowledgement.class, this::stopTask),
         Route.defineRoute(
                 "GET", "/v1/tasks/{id}/logs", READ, "readTaskLog", "Read a part of a task's output")
@@ -127,6 +140,9 @@ public final class TaskEndpoints {
                   job,
                   task ->
                       inScope.test(task.jobName())
+                          && exchange
+                              .getScope()
+                              .isTaskPermitted(state, task.jobName(), task.getId())
                           && (worker == null || task.isOnWorker(worker))
                           && (taskState == null || task.getState() == taskState));
           return paging.selectByNumber(
@@ -147,11 +163,9 @@ public final class TaskEndpoints {
                       jobName == null ? null : state.findJob(jobName),
                       task ->
                           task.getId() == taskId
-                              && exchange.getScope().isJobPermitted(task.jobName()))
+                              && exchange.getScope().isTaskPermitted(state, task.jobName(), taskId))
                   .findAny()
-                  .orElseThrow(() ->
-                      new ProblemException(
-                          404, "task %d does not exist, or stopped too long ago".formatted(taskId)))
+                  .orElseThrow(() -> createNotFound(taskId))
                   .renderTask(state, exchange.getVisibility());
           foundTasksById.put(taskId, found);
           return found;
@@ -167,15 +181,40 @@ public final class TaskEndpoints {
   }
 
   private CompletableFuture<Content> readLog(Exchange exchange) {
-    long taskId = exchange.getPathId();
     LogRequest.Builder request =
         LogRequest.newBuilder()
-            .setTaskId(taskId)
             .setStderr(exchange.findParameter(STREAM) == OutputStreamName.STDERR)
             .setOffset(exchange.getParameter(OFFSET, 0L));
     return locateTask(exchange)
-        .thenCompose(task -> logs.readLog(request.setWorkerName(task.worker()).build()))
+        .thenCompose(task -> askWorker(exchange, task, request))
         .thenApply(TaskEndpoints::renderLog);
+  }
+
+  /** Relays a log or exec request to its worker, within the share of the exchange's flow. */
+  CompletableFuture<LogChunk> askWorker(
+      Exchange exchange, TaskInfo task, LogRequest.Builder request) {
+    LogRequest complete =
+        request
+            .setTaskId(task.id())
+            .setWorkerName(task.worker())
+            .setNamespace(task.namespace())
+            .build();
+    PermitPool.Permit permit = workerRequestPermits.takePermit(exchange.getFlow(), 1);
+    CompletableFuture<LogChunk> reply =
+        complete.hasExec()
+            ? logs.readLog(complete)
+            : exchange.runLogRead(complete.getWorkerName(), () -> logs.readLog(complete));
+    return reply
+        .whenComplete((_, _) -> permit.release())
+        .thenApply(chunk -> requireWithinShare(exchange.getFlow(), chunk));
+  }
+
+  private LogChunk requireWithinShare(Flow flow, LogChunk chunk) {
+    if (chunk.getExceedsShare()) {
+      node.getShares().meters().getMeter(Resource.WORKER_REQUESTS, flow).refusedCount.increment();
+      throw new ProblemException(429, chunk.getError());
+    }
+    return chunk;
   }
 
   private CompletableFuture<Acknowledgement> stopTask(Exchange exchange) {
@@ -188,15 +227,26 @@ public final class TaskEndpoints {
                         StopTask.newBuilder()
                             .setJobName(getJobName(task))
                             .setSlotIndex(task.slot())
-                            .setTaskId(task.id()))));
+                            .setTaskId(task.id())
+                            .setForce(exchange.getParameter(JobWriteEndpoints.FORCE, false)))));
   }
 
   /** Returns the task of the request's path. Only its job, slot and worker are current. */
   CompletableFuture<TaskInfo> locateTask(Exchange exchange) {
     TaskInfo known = foundTasksById.getIfPresent(exchange.getPathId());
     return known != null && exchange.getScope().isPermitted(known.namespace())
-        ? exchange.readState(_ -> known)
+        ? exchange.readState(state -> {
+          if (!exchange.getScope().isTaskPermitted(state, getJobName(known), known.id())) {
+            throw createNotFound(known.id());
+          }
+          return known;
+        })
         : getTask(exchange).whenComplete((_, _) -> exchange.releasePermit());
+  }
+
+  private static ProblemException createNotFound(long taskId) {
+    return new ProblemException(
+        404, "task %d does not exist, or stopped too long ago".formatted(taskId));
   }
 
   private static String getJobName(TaskInfo task) {
@@ -221,7 +271,7 @@ public final class TaskEndpoints {
   private Stream<TaskEntry> streamTasks(
       ClusterState state, @Nullable JobState onlyJob, Predicate<TaskEntry> filter) {
     Iterable<JobState> jobs = onlyJob == null ? state.getJobs() : List.of(onlyJob);
-    List<EncodedEntry> entries = node.getChangeLog().readEntries(0).entries();
+    List<EncodedEntry> entries = node.getChangeLog().listEntries();
     return Stream.concat(
         Streams.stream(jobs).mapMulti(TaskEntry::forEachOfJob).filter(filter),
         entries.stream()

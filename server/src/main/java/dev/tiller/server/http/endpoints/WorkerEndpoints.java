@@ -9,12 +9,14 @@ import dev.tiller.client.model.DrainRequest;
 import dev.tiller.client.model.DrainState;
 import dev.tiller.client.model.Page;
 import dev.tiller.client.model.WorkerDetail;
+import dev.tiller.client.model.WorkerRemoval;
 import dev.tiller.client.model.WorkerStatus;
 import dev.tiller.client.model.WorkerSummary;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.DrainWorker;
 import dev.tiller.core.model.RemoveWorker;
 import dev.tiller.core.model.RevokeWorker;
+import dev.tiller.core.model.Volumes;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.server.http.routing.Exchange;
@@ -22,8 +24,10 @@ import dev.tiller.server.http.routing.Paging;
 import dev.tiller.server.http.routing.Parameter;
 import dev.tiller.server.http.routing.ProblemException;
 import dev.tiller.server.http.routing.Route;
+import dev.tiller.server.http.views.VolumeEntry;
 import dev.tiller.server.http.views.WorkerViews;
 import dev.tiller.server.jobspec.Units;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -77,9 +81,9 @@ public final class WorkerEndpoints {
                 "/v1/workers/{name}",
                 ADMIN,
                 "removeWorker",
-                "Remove a worker that is down")
+                "Remove a worker that is down, and list the volumes that it held")
             .withParameters(FORCE)
-            .buildJson(Acknowledgement.class, WorkerEndpoints::removeWorker),
+            .buildJson(WorkerRemoval.class, WorkerEndpoints::removeWorker),
         Route.defineRoute(
                 "POST",
                 "/v1/workers/{name}/revoke",
@@ -165,17 +169,31 @@ public final class WorkerEndpoints {
                 state,
                 requireWorker(state, exchange.getPathName()),
                 exchange.getVisibility(),
-                exchange.getScope()::isJobPermitted));
+                task -> exchange.getScope().isTaskPermitted(state, task.jobName(), task.getId())));
   }
 
-  private static CompletableFuture<Acknowledgement> removeWorker(Exchange exchange) {
-    return Results.submitAndAcknowledge(
-        exchange,
-        Command.newBuilder()
-            .setRemoveWorker(
-                RemoveWorker.newBuilder()
-                    .setName(exchange.getPathName())
-                    .setForce(exchange.getParameter(FORCE, false))));
+  private static CompletableFuture<WorkerRemoval> removeWorker(Exchange exchange) {
+    String name = exchange.getPathName();
+    RemoveWorker.Builder command =
+        RemoveWorker.newBuilder().setName(name).setForce(exchange.getParameter(FORCE, false));
+    return exchange
+        .scanState(state ->
+            VolumeEntry.streamEntries(state, _ -> true, /* isAdmin= */ true)
+                .filter(entry -> entry.workerName().equals(name))
+                .sorted(Comparator.comparingLong(entry -> entry.manifest().getId()))
+                .toList())
+        .thenCompose(entries -> {
+          exchange.releasePermit();
+          entries.stream()
+              .filter(entry -> entry.slot() != null)
+              .limit(Volumes.MAX_HELD_COUNT)
+              .forEach(entry -> command.addVolumes(entry.manifest()));
+          return Results.submitAndAcknowledge(
+                  exchange, Command.newBuilder().setRemoveWorker(command))
+              .thenApply(result ->
+                  new WorkerRemoval(
+                      result.outcome(), entries.stream().map(VolumeEntry::renderInfo).toList()));
+        });
   }
 
   private static CompletableFuture<Acknowledgement> revokeWorker(Exchange exchange) {

@@ -1,7 +1,7 @@
 package dev.tiller.server.http.routing;
 
 import dev.tiller.client.json.ApiJson;
-import dev.tiller.core.controller.Commands;
+import dev.tiller.core.commands.Commands;
 import dev.tiller.core.model.AuditRecord;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.Namespace;
@@ -38,10 +38,23 @@ final class AuditRecords {
   private static String describeArguments(Command command) {
     return switch (command.getKindCase()) {
       case SCALE_JOB -> "count=" + command.getScaleJob().getCount();
-      case STOP_JOB -> command.getStopJob().getPurge() ? "purge=true" : "";
+      case STOP_JOB ->
+          ((command.getStopJob().getPurge() ? "purge=true" : "")
+                  + (command.getStopJob().getForce() ? " force=true" : ""))
+              .strip();
       case REVERT_JOB -> "version=" + command.getRevertJob().getVersion();
-      case STOP_TASK -> "task=" + command.getStopTask().getTaskId();
-      case DELETE_VOLUME -> "slot=" + command.getDeleteVolume().getSlotIndex();
+      case STOP_TASK ->
+          "task="
+              + command.getStopTask().getTaskId()
+              + (command.getStopTask().getForce() ? " force=true" : "");
+      case DELETE_VOLUME ->
+          command.getDeleteVolume().hasVolumeId()
+              ? "id=" + command.getDeleteVolume().getVolumeId()
+              : "slot=" + command.getDeleteVolume().getSlotIndex();
+      case ADOPT_VOLUME ->
+          "id=%d slot=%d"
+              .formatted(
+                  command.getAdoptVolume().getVolumeId(), command.getAdoptVolume().getSlotIndex());
       case DRAIN_WORKER -> "enable=" + command.getDrainWorker().getEnable();
       case REMOVE_WORKER -> command.getRemoveWorker().getForce() ? "force=true" : "";
       case PUT_TOKEN -> describeToken(command.getPutToken());
@@ -68,6 +81,9 @@ final class AuditRecords {
     }
     if (namespace.hasMaxPriority()) {
       limits.add("max_priority=" + namespace.getMaxPriority());
+    }
+    if (namespace.getWeight() != 0) {
+      limits.add("weight=" + namespace.getWeight());
     }
     return limits.toString();
   }

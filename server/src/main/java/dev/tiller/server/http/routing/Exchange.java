@@ -5,6 +5,7 @@ import static dev.tiller.client.json.InvalidFieldException.quoteValue;
 
 import dev.tiller.client.Api;
 import dev.tiller.client.json.InvalidFieldException;
+import dev.tiller.core.fairness.Flow;
 import dev.tiller.core.model.AuditRecord;
 import dev.tiller.core.model.BeginBatch;
 import dev.tiller.core.model.Command;
@@ -17,6 +18,7 @@ import dev.tiller.server.http.views.Visibility;
 import dev.tiller.server.replica.ServerNode;
 import io.vertx.core.MultiMap;
 import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,14 +43,17 @@ public final class Exchange {
   private final Route route;
   private final String pathVariable;
   private final MultiMap query;
+  private final HttpServerResponse response;
   private final @Nullable WriteRequest write;
   private final NamespaceScope scope;
   private final Caller caller;
+  private final Flow flow;
   private final RequestBody body;
   private final ServerNode node;
   private final Executor eventLoop;
-  private final RequestExecutors executors;
-  private @Nullable Long jobVersion;
+  private final RequestResources resources;
+  private final long startNanos = System.nanoTime();
+  private @Nullable String entityTag;
   private final AtomicReference<ReadLane.@Nullable Permit> permit = new AtomicReference<>();
 
   Exchange(
@@ -56,18 +61,21 @@ public final class Exchange {
       String pathVariable,
       HttpServerRequest request,
       Caller caller,
+      Flow flow,
       RequestBody body,
       ServerNode node,
       Executor eventLoop,
-      RequestExecutors executors) {
+      RequestResources resources) {
     this.route = route;
     this.pathVariable = pathVariable;
     this.query = parseQuery(request);
+    this.response = request.response();
     this.caller = caller;
+    this.flow = flow;
     this.body = body;
     this.node = node;
     this.eventLoop = eventLoop;
-    this.executors = executors;
+    this.resources = resources;
     if (route.role != null) {
       query.names().forEach(this::checkParameterName);
     }
@@ -122,6 +130,16 @@ public final class Exchange {
     return caller.token();
   }
 
+  /** Returns the flow that pays for this request. */
+  public Flow getFlow() {
+    return flow;
+  }
+
+  /** Returns the {@link System#nanoTime} at which the request's handler started. */
+  public long getStartNanos() {
+    return startNanos;
+  }
+
   public Visibility getVisibility() {
     return Visibility.forToken(caller.token());
   }
@@ -146,12 +164,12 @@ public final class Exchange {
   }
 
   /** Gives the response an ETag. */
-  public void setJobVersion(long version) {
-    jobVersion = version;
+  public void setEntityTag(String tag) {
+    entityTag = tag;
   }
 
   @Nullable String findEntityTag() {
-    return jobVersion == null ? null : "\"" + jobVersion + '"';
+    return entityTag;
   }
 
   /** Runs {@code reader}, which must be quick, on a state that reflects every earlier write. */
@@ -182,7 +200,19 @@ public final class Exchange {
 
   /** Runs {@code reader} on the threads that only monitoring uses. */
   public <T> CompletableFuture<T> runMonitoring(Supplier<T> reader) {
-    return runInLane(executors.monitoring, reader);
+    return runInLane(resources.monitoring, reader);
+  }
+
+  /** Runs {@code lookup}, which may block, within the token's share of {@code namespace}. */
+  public <T> CompletableFuture<T> runRegistryLookup(String namespace, Supplier<T> lookup) {
+    return resources.runRegistryLookup(
+        NamespaceScope.selectFlow(node.getLocalState(), caller.token(), namespace), lookup);
+  }
+
+  /** Starts {@code read}, which asks a worker for a task's output, in the turn of the flow. */
+  public <T> CompletableFuture<T> runLogRead(
+      String workerName, Supplier<CompletableFuture<T>> read) {
+    return resources.runLogRead(flow, workerName, read);
   }
 
   /** Lets other reads run. Call it before waiting for anything else than the client. */
@@ -202,13 +232,12 @@ public final class Exchange {
     if (!body.isLarge()) {
       return route.handler.apply(this);
     } else if (route.isWrite()) {
-      return runHandlerOn(executors.largeBodies);
+      return resources.runParser(flow, () -> route.handler.apply(this));
     }
-    return acquirePermit(executors.lookups).thenCompose(this::runHandlerOn);
-  }
-
-  private CompletableFuture<?> runHandlerOn(Executor executor) {
-    return CompletableFuture.completedFuture(this).thenComposeAsync(route.handler::apply, executor);
+    return acquirePermit(resources.lookups)
+        .thenCompose(granted ->
+            CompletableFuture.completedFuture(this)
+                .thenComposeAsync(route.handler::apply, granted));
   }
 
   private <T> CompletableFuture<T> readFrom(
@@ -222,7 +251,7 @@ public final class Exchange {
             return CompletableFuture.completedFuture(reader.apply(state));
           }
           return runInLane(
-              recordCount <= MAX_LOOKUP_RECORD_COUNT ? executors.lookups : executors.scans,
+              recordCount <= MAX_LOOKUP_RECORD_COUNT ? resources.lookups : resources.scans,
               () -> reader.apply(state));
         },
         eventLoop);
@@ -235,7 +264,7 @@ public final class Exchange {
 
   private CompletableFuture<ReadLane.Permit> acquirePermit(ReadLane lane) {
     releasePermit();
-    return lane.acquirePermit(List.of(caller.token().getHash(), route.operationId))
+    return lane.acquirePermit(flow, route.operationId)
         .thenApply(granted -> {
           permit.set(granted);
           return granted;
@@ -267,8 +296,19 @@ public final class Exchange {
         : CompletableFuture.completedFuture(true);
   }
 
+  /** Returns this server's record of the result of an earlier write with the same key, if any. */
+  public @Nullable CommandResult findEarlierResult(int itemNumber) {
+    return Objects.requireNonNull(write).findResult(node.getLocalState(), itemNumber);
+  }
+
   /** Submits an item of a batch. {@code itemNumber} counts from 1, and gives it its own key. */
   public CompletableFuture<CommandResult> submitItem(Command.Builder command, int itemNumber) {
+    // The request may have waited long for a registry, and must not overwrite its client's next
+    // one.
+    if (response.closed()) {
+      return CompletableFuture.failedFuture(
+          new ProblemException(503, "the client no longer waits for the response"));
+    }
     String namespace =
         Api.isNamespaced(route.path)
             ? Objects.requireNonNullElse(scope.findRequested(), Namespaces.DEFAULT)
@@ -277,7 +317,8 @@ public final class Exchange {
         AuditRecords.describeCommand(command.build(), namespace, pathVariable)
             .setTokenName(caller.token().getName()));
     return node.submitCommand(
-            Objects.requireNonNull(write).completeCommand(command, itemNumber).build())
+            Objects.requireNonNull(write).completeCommand(command, itemNumber).build(),
+            () -> !response.closed())
         .thenApplyAsync(ProblemException::requireSuccess, eventLoop);
   }
 
@@ -293,7 +334,7 @@ public final class Exchange {
         Command.newBuilder().setRecordAudit(RecordAudit.getDefaultInstance()).setAudit(audit), 1);
   }
 
-  private static MultiMap parseQuery(HttpServerRequest request) {
+  static MultiMap parseQuery(HttpServerRequest request) {
     try {
       return request.params();
     } catch (IllegalArgumentException invalid) {

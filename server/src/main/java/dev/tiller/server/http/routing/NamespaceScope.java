@@ -3,8 +3,11 @@ package dev.tiller.server.http.routing;
 import static dev.tiller.client.json.InvalidFieldException.quoteValue;
 
 import dev.tiller.client.json.InvalidFieldException;
+import dev.tiller.core.fairness.Flow;
+import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Token;
+import dev.tiller.core.state.ClusterState;
 import dev.tiller.server.jobspec.Fields;
 import java.util.List;
 import java.util.function.Predicate;
@@ -27,6 +30,18 @@ public final class NamespaceScope {
         (requested == null || requested.equals(Namespaces.ALL))
             ? requested
             : checkNamespace(requested);
+  }
+
+  /** A request that selects no permitted namespace counts toward the token's first. */
+  static Flow selectFlow(ClusterState state, Token token, @Nullable String requested) {
+    String namespace =
+        requested == null || requested.equals(Namespaces.ALL) ? Namespaces.DEFAULT : requested;
+    if (!Namespaces.isPermitted(token, namespace)) {
+      namespace = token.getNamespacesCount() == 0 ? Namespaces.DEFAULT : token.getNamespaces(0);
+    }
+    return new Flow(
+        state.getNamespaces().findNamespace(namespace) == null ? Flow.NO_NAMESPACE : namespace,
+        token.getName());
   }
 
   /** Returns the one namespace that the request selects. */
@@ -70,6 +85,22 @@ public final class NamespaceScope {
 
   public boolean isJobPermitted(String qualifiedName) {
     return isPermitted(Namespaces.getNamespace(qualifiedName));
+  }
+
+  /** A token that is limited to namespaces sees nothing of their deleted predecessors. */
+  public boolean isTaskPermitted(ClusterState state, String jobName, long taskId) {
+    return Namespaces.hasAllNamespaces(token)
+        || (isJobPermitted(jobName) && !state.getNamespaces().isFormerTask(jobName, taskId));
+  }
+
+  /** The same for a record of namespace {@code name}; {@code isCurrent} tests whose it is. */
+  public boolean isHistoryPermitted(
+      ClusterState state, String name, Predicate<Namespace> isCurrent) {
+    if (Namespaces.hasAllNamespaces(token)) {
+      return true;
+    }
+    Namespace namespace = state.getNamespaces().findNamespace(name);
+    return namespace != null && isPermitted(name) && isCurrent.test(namespace);
   }
 
   public boolean isAdmin() {

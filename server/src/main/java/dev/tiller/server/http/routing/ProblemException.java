@@ -3,7 +3,7 @@ package dev.tiller.server.http.routing;
 import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.client.model.Problem;
 import dev.tiller.core.model.CommandResult;
-import dev.tiller.server.replica.RefusedException;
+import dev.tiller.server.admission.RefusedException;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.RejectedExecutionException;
@@ -18,13 +18,20 @@ public final class ProblemException extends RuntimeException {
 
   private final int status;
   private final boolean outcomeUnknown;
+  private final @Nullable String field;
 
   public ProblemException(int status, String detail) {
     this(status, detail, status == OUTCOME_UNKNOWN_STATUS);
   }
 
   public ProblemException(int status, String detail, boolean outcomeUnknown) {
+    this(status, detail, outcomeUnknown, null);
+  }
+
+  private ProblemException(
+      int status, String detail, boolean outcomeUnknown, @Nullable String field) {
     super(detail, null, false, false);
+    this.field = field;
     this.status = status;
     this.outcomeUnknown = outcomeUnknown;
   }
@@ -32,6 +39,11 @@ public final class ProblemException extends RuntimeException {
   public static ProblemException createNotFound(String kind, Object name) {
     return new ProblemException(
         404, "%s %s does not exist".formatted(kind, InvalidFieldException.quoteValue(name)));
+  }
+
+  /** The field tells a client that the cause is what it names, and not this server. */
+  public static ProblemException createForField(int status, String field, String reason) {
+    return new ProblemException(status, field + ": " + reason, false, field);
   }
 
   public static ProblemException createUnauthorized() {
@@ -79,7 +91,7 @@ public final class ProblemException extends RuntimeException {
               false,
               null);
       case ProblemException known ->
-          createProblem(known.status, known.getMessage(), known.outcomeUnknown, null);
+          createProblem(known.status, known.getMessage(), known.outcomeUnknown, known.field);
       case InvalidFieldException invalid ->
           createProblem(
               400,
@@ -87,7 +99,7 @@ public final class ProblemException extends RuntimeException {
               false,
               invalid.getField().isEmpty() ? null : invalid.getField());
       case RejectedExecutionException _ ->
-          createProblem(429, "too many expensive requests are queued", false, null);
+          createProblem(503, "the server is stopping", false, null);
       default -> {
         logger.error("request failed", failure);
         yield createProblem(500, "internal error; see the server's log", true, null);

@@ -5,15 +5,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import dev.tiller.client.json.ApiJson;
+import dev.tiller.core.fairness.Flow;
+import dev.tiller.core.fairness.ShareMeters.Resource;
+import dev.tiller.server.admission.PermitPool;
+import dev.tiller.server.admission.ShareContext;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -21,6 +20,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
 
 /**
  * Admits one class of reads. A read holds a permit, and with it a thread, a state and a page, until
@@ -28,8 +28,12 @@ import java.util.concurrent.TimeoutException;
  * that gets no permit in time is refused. Thread-safe; see journal/read-admission.md.
  */
 final class ReadLane implements AutoCloseable {
-  private static final int MAX_OPEN_PERMITS = 8;
-  private static final int MAX_WAITING_READS = 1024;
+  private static final int MAX_OPEN_PERMITS = 10;
+
+  /** Beyond the lane's limit, for flows that have no read running. */
+  private static final int EXTRA_RUNNING_COUNT = 2;
+
+  private static final char OPERATION_SEPARATOR = ' ';
 
   /** A read whose client takes longer over one chunk lets another use the processor. */
   private static final long YIELD_MILLIS = 20;
@@ -41,21 +45,33 @@ final class ReadLane implements AutoCloseable {
 
   private static final long MAX_CREDIT_NANOS = 1_000_000_000;
 
-  private final String name;
   private final int maxRunningCount;
   private final Duration queueTimeout;
   private final ExecutorService threads;
-  private final Map<Object, ArrayDeque<CompletableFuture<Permit>>> waitersByFlow =
-      new LinkedHashMap<>();
-  private final Multiset<Object> openFlows = HashMultiset.create();
-  private int waitingCount;
-  private int runningCount;
+  private final PermitPool permits;
+  private final LongSupplier replicaDelay;
+  // Guarded by this lane's lock, under which the pool must not be called.
+  private final Multiset<Flow> runningFlows = HashMultiset.create();
+  private final ReadPacer pacer;
   private int resumingCount;
   private long creditNanos = MAX_CREDIT_NANOS;
   private long creditUpdatedNanos = System.nanoTime();
 
-  ReadLane(String name, int maxRunningCount, Duration queueTimeout) {
-    this.name = name;
+  /**
+   * {@code replicaDelay} returns a total in nanoseconds, for which the {@link ReadPacer} charges.
+   */
+  ReadLane(
+      ShareContext context,
+      Resource resource,
+      int maxRunningCount,
+      Duration queueTimeout,
+      LongSupplier replicaDelay) {
+    this.replicaDelay = replicaDelay;
+    this.pacer = new ReadPacer(context);
+    String name = ApiJson.formatEnum(resource);
+    this.permits =
+        new PermitPool(
+            context, resource, MAX_OPEN_PERMITS, "open reads of class=" + name, new Processors());
     this.maxRunningCount = maxRunningCount;
     this.queueTimeout = queueTimeout;
     this.threads =
@@ -66,23 +82,19 @@ final class ReadLane implements AutoCloseable {
                 .build());
   }
 
-  /**
-   * Flows take turns, so many requests of one {@code flow} do not exclude another's. The caller's
-   * continuation must be brief, because the future completes under this lane's lock.
-   */
-  synchronized CompletableFuture<Permit> acquirePermit(Object flow) {
-    if (waitingCount >= MAX_WAITING_READS) {
-      return CompletableFuture.failedFuture(createRefusal());
-    }
-    var waiter = new CompletableFuture<Permit>();
-    waitersByFlow.computeIfAbsent(flow, _ -> new ArrayDeque<>()).add(waiter);
-    waitingCount++;
-    grantPermits();
-    if (!waiter.isDone()) {
-      CompletableFuture.delayedExecutor(queueTimeout.toMillis(), MILLISECONDS, Runnable::run)
-          .execute(() -> expireWaiter(flow, waiter));
-    }
-    return waiter;
+  /** The operations of a flow share its time too, so its slow ones do not exclude its others. */
+  CompletableFuture<Permit> acquirePermit(Flow flow, String operationId) {
+    var operationFlow =
+        new Flow(flow.namespace(), flow.tokenName() + OPERATION_SEPARATOR + operationId);
+    return permits
+        .acquirePermit(operationFlow, operationId, 1, queueTimeout.toNanos())
+        .thenApply(granted -> new Permit(flow, granted));
+  }
+
+  void expireWaiters() {
+    // The pacer admits a flow again as time passes.
+    permits.grantPermits();
+    permits.expireWaiters();
   }
 
   @Override
@@ -90,64 +102,60 @@ final class ReadLane implements AutoCloseable {
     threads.shutdownNow();
   }
 
-  @SuppressWarnings("UndefinedEquals") // A waiter equals only itself.
-  private void expireWaiter(Object flow, CompletableFuture<Permit> waiter) {
-    synchronized (this) {
-      var waiters = waitersByFlow.get(flow);
-      if (waiters == null || !waiters.remove(waiter)) {
-        return;
-      }
-      waitingCount--;
-      if (waiters.isEmpty()) {
-        waitersByFlow.remove(flow);
+  /** Admits a read while a processor is free for it. */
+  private final class Processors implements PermitPool.Gate {
+    @Override
+    public boolean isOpen(Flow operationFlow) {
+      synchronized (ReadLane.this) {
+        updateCredit();
+        Flow flow = removeOperation(operationFlow);
+        return pacer.mayRead(flow)
+            && mayRun(flow, (creditNanos > 0 ? maxRunningCount : 1) - resumingCount);
       }
     }
-    waiter.completeExceptionally(createRefusal());
-  }
 
-  /** Within a flow the newest read goes first: under overload the oldest is about to expire. */
-  private void grantPermits() {
-    updateCredit();
-    while (waitingCount > 0
-        && runningCount + resumingCount < (creditNanos > 0 ? maxRunningCount : 1)
-        && openFlows.size() < MAX_OPEN_PERMITS) {
-      Object flow =
-          Collections.min(waitersByFlow.keySet(), Comparator.comparingInt(openFlows::count));
-      var waiters = Objects.requireNonNull(waitersByFlow.remove(flow));
-      CompletableFuture<Permit> waiter = waiters.removeLast();
-      if (!waiters.isEmpty()) {
-        waitersByFlow.put(flow, waiters);
+    @Override
+    public void recordGrant(Flow operationFlow) {
+      synchronized (ReadLane.this) {
+        runningFlows.add(removeOperation(operationFlow));
       }
-      waitingCount--;
-      runningCount++;
-      openFlows.add(flow);
-      waiter.complete(new Permit(flow));
+    }
+
+    @Override
+    public boolean servesNewestFirst() {
+      return true;
+    }
+
+    private static Flow removeOperation(Flow flow) {
+      String name = flow.tokenName();
+      return new Flow(flow.namespace(), name.substring(0, name.lastIndexOf(OPERATION_SEPARATOR)));
     }
   }
 
-  /** Call it before each change of {@code runningCount}. */
+  /** A read can take seconds, so a flow with none running does not wait for those of others. */
+  private boolean mayRun(Flow flow, int runningLimit) {
+    return runningFlows.size()
+        < runningLimit + (runningFlows.contains(flow) ? 0 : EXTRA_RUNNING_COUNT);
+  }
+
+  /** Call it before each change of {@code runningFlows}. */
   private void updateCredit() {
     long nowNanos = System.nanoTime();
-    double change = (nowNanos - creditUpdatedNanos) * (SUSTAINED_RUNNING_COUNT - runningCount);
+    double change =
+        (nowNanos - creditUpdatedNanos) * (SUSTAINED_RUNNING_COUNT - runningFlows.size());
     creditNanos = Math.clamp(creditNanos + (long) change, -MAX_CREDIT_NANOS, MAX_CREDIT_NANOS);
     creditUpdatedNanos = nowNanos;
   }
 
-  private synchronized boolean isPermitNeeded() {
-    return waitingCount > 0 && openFlows.size() == MAX_OPEN_PERMITS;
-  }
-
-  private ProblemException createRefusal() {
-    return new ProblemException(
-        429, "this server is busy with other reads of class=%s".formatted(name));
-  }
-
   /** The right to run one read on this lane's threads. */
   final class Permit implements Executor {
-    private final Object flow;
+    private final Flow flow;
+    private final PermitPool.Permit openPermit;
     private boolean running = true;
+    private long startDelayNanos = replicaDelay.getAsLong();
 
-    private Permit(Object flow) {
+    private Permit(Flow flow, PermitPool.Permit openPermit) {
+      this.openPermit = openPermit;
       this.flow = flow;
     }
 
@@ -158,10 +166,8 @@ final class ReadLane implements AutoCloseable {
 
     /** Call it once. */
     void release() {
-      synchronized (ReadLane.this) {
-        openFlows.remove(flow);
-        yieldProcessor();
-      }
+      openPermit.release();
+      yieldProcessor();
     }
 
     /**
@@ -178,7 +184,7 @@ final class ReadLane implements AutoCloseable {
         while (!isWrittenWithin(write, STALL_CHECK_MILLIS)) {
           long stallNanos = System.nanoTime() - startNanos;
           if (stallNanos > timeout.toNanos()
-              || (stallNanos > RequestLimits.STALL_TIMEOUT.toNanos() && isPermitNeeded())) {
+              || (stallNanos > RequestLimits.STALL_TIMEOUT.toNanos() && permits.isPermitNeeded())) {
             throw new IOException(
                 "the client received no chunk for %d ms".formatted(stallNanos / 1_000_000));
           }
@@ -195,26 +201,30 @@ final class ReadLane implements AutoCloseable {
     private void yieldProcessor() {
       synchronized (ReadLane.this) {
         updateCredit();
-        runningCount -= running ? 1 : 0;
+        if (running) {
+          runningFlows.remove(flow);
+          pacer.chargeDelay(flow, replicaDelay.getAsLong() - startDelayNanos);
+        }
         running = false;
         ReadLane.this.notifyAll();
-        grantPermits();
       }
+      permits.grantPermits();
     }
 
     private void awaitProcessor() throws InterruptedException {
       synchronized (ReadLane.this) {
         resumingCount++;
         try {
-          while (runningCount >= maxRunningCount) {
+          while (!mayRun(flow, maxRunningCount)) {
             ReadLane.this.wait();
           }
         } finally {
           resumingCount--;
         }
         updateCredit();
-        runningCount++;
+        runningFlows.add(flow);
         running = true;
+        startDelayNanos = replicaDelay.getAsLong();
       }
     }
 

@@ -2,8 +2,10 @@ package dev.tiller.server.http.routing;
 
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.json.InvalidFieldException;
+import dev.tiller.core.fairness.Flow;
+import dev.tiller.server.admission.PermitPool;
 import io.vertx.core.buffer.Buffer;
-import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.ObjectReader;
@@ -20,18 +22,15 @@ final class RequestBody {
 
   private static final byte[] EMPTY_OBJECT = {'{', '}'};
 
-  private final AtomicLong totalBytes;
-  private final long limitBytes;
-  private final boolean write;
+  private final RequestResources resources;
+  private final Flow flow;
   private Buffer content = Buffer.buffer(0);
   private int length;
-  private long reservedBytes;
+  private PermitPool.@Nullable Permit memory;
 
-  /** {@code totalBytes} is shared by all requests, and stays within {@code limitBytes}. */
-  RequestBody(AtomicLong totalBytes, long limitBytes, boolean write) {
-    this.totalBytes = totalBytes;
-    this.limitBytes = limitBytes;
-    this.write = write;
+  RequestBody(RequestResources resources, Flow flow) {
+    this.resources = resources;
+    this.flow = flow;
   }
 
   boolean isLarge() {
@@ -39,11 +38,17 @@ final class RequestBody {
   }
 
   void appendChunk(Buffer chunk) {
+    boolean wasLarge = isLarge();
     length += chunk.length();
     if (length > Router.MAX_BODY_BYTES) {
       throw new ProblemException(413, "the body exceeds %d bytes".formatted(Router.MAX_BODY_BYTES));
     }
-    reserveMemory(chunk.length());
+    if (memory != null && isLarge() == wasLarge) {
+      memory.addUnits(chunk.length());
+    } else {
+      releaseMemory();
+      memory = (isLarge() ? resources.largeBodies : resources.smallBodies).takePermit(flow, length);
+    }
     content.appendBuffer(chunk);
   }
 
@@ -56,8 +61,8 @@ final class RequestBody {
       if (value == null) {
         throw new InvalidFieldException("", "the body must be a JSON object");
       }
-      if (isLarge()) {
-        reserveMemory(parser.currentTokenCount() * BYTES_PER_TOKEN);
+      if (memory != null && isLarge()) {
+        memory.addUnits(parser.currentTokenCount() * BYTES_PER_TOKEN);
       }
       return value;
     } catch (JacksonException failure) {
@@ -66,18 +71,13 @@ final class RequestBody {
   }
 
   void release() {
-    totalBytes.addAndGet(-reservedBytes);
-    reservedBytes = 0;
+    releaseMemory();
     content = Buffer.buffer(0);
   }
 
-  /** Reads leave memory for writes, and large writes for small ones. */
-  private void reserveMemory(long byteCount) {
-    long availableBytes = !write ? limitBytes / 2 : isLarge() ? limitBytes / 4 * 3 : limitBytes;
-    reservedBytes += byteCount;
-    if (totalBytes.addAndGet(byteCount) > availableBytes) {
-      throw new ProblemException(
-          429, "the bodies of the requests in flight exceed %d bytes".formatted(availableBytes));
+  private void releaseMemory() {
+    if (memory != null) {
+      memory.release();
     }
   }
 }

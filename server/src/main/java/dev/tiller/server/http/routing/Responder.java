@@ -2,8 +2,10 @@ package dev.tiller.server.http.routing;
 
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.model.Problem;
+import dev.tiller.core.fairness.Flow;
 import io.netty.channel.ChannelHandlerContext;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
@@ -11,6 +13,8 @@ import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.http.HttpVersion;
 import io.vertx.core.http.impl.HttpServerConnection;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,14 +25,22 @@ final class Responder {
   /** A refusal would hold about as much memory as a body of this size. */
   private static final int MAX_UNREFUSABLE_BYTES = 2048;
 
+  /** No 429 is sent sooner after its request, so a client that retries at once cannot spin. */
+  private static final long MIN_REFUSAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   private final HttpServerRequest request;
   private final HttpServerResponse response;
   private final UnsentResponses unsentResponses;
+  private final long receivedNanos = System.nanoTime();
 
   Responder(HttpServerRequest request, UnsentResponses unsentResponses) {
     this.request = request;
     this.response = request.response();
     this.unsentResponses = unsentResponses;
+  }
+
+  static ScheduledExecutorService getEventLoop(HttpServerRequest request) {
+    return ((HttpServerConnection) request.connection()).channelHandlerContext().executor();
   }
 
   boolean isHead() {
@@ -44,7 +56,7 @@ final class Responder {
   }
 
   /** Sends 429 instead if the response is {@code refusable} and no memory is left for it. */
-  void sendContent(int status, Content content, boolean refusable) {
+  void sendContent(Flow flow, int status, Content content, boolean refusable) {
     if (response.closed()) {
       return;
     }
@@ -52,11 +64,14 @@ final class Responder {
     byte[] body = isHead() ? new byte[0] : content.body();
     UnsentResponses.Reservation reservation =
         unsentResponses.reserveMemory(
+            flow,
             body.length,
             refusable && body.length > MAX_UNREFUSABLE_BYTES && !response.headWritten(),
-            this::closeConnection);
+            () -> closeConnection(request.connection()));
     if (reservation == null) {
-      sendProblem(new ProblemException(429, "too many responses wait for their clients"));
+      sendProblem(
+          flow,
+          new ProblemException(429, "too many of the token's responses wait for their clients"));
       return;
     }
     if (!response.headWritten()) {
@@ -66,14 +81,14 @@ final class Responder {
         .onComplete(_ -> reservation.release());
   }
 
-  void sendProblem(Throwable failure) {
+  void sendProblem(Flow flow, Throwable failure) {
     if (response.headWritten() || response.closed()) {
       logger.debug("the response to {} is incomplete: {}", request.path(), failure.toString());
       // Ending the body would make its first part look complete.
       if (request.version() == HttpVersion.HTTP_2) {
         response.reset();
       } else {
-        closeConnection();
+        closeConnection(request.connection());
       }
       return;
     }
@@ -86,10 +101,14 @@ final class Responder {
     if (!request.isEnded()) {
       request.resume();
     }
-    sendContent(
-        problem.status(),
-        new Content(Content.PROBLEM_JSON, ApiJson.MAPPER.writeValueAsBytes(problem)),
-        /* refusable= */ false);
+    var content = new Content(Content.PROBLEM_JSON, ApiJson.MAPPER.writeValueAsBytes(problem));
+    Runnable send = () -> sendContent(flow, problem.status(), content, /* refusable= */ false);
+    long delayNanos = receivedNanos + MIN_REFUSAL_DELAY_NANOS - System.nanoTime();
+    if (problem.status() == 429 && delayNanos > 0) {
+      var _ = getEventLoop(request).schedule(send, delayNanos, TimeUnit.NANOSECONDS);
+    } else {
+      send.run();
+    }
   }
 
   private HttpServerResponse setHeaders(int status, String mediaType) {
@@ -101,12 +120,9 @@ final class Responder {
 
   /** Thread-safe. Vert.x's own close waits until the client has received what is queued. */
   @SuppressWarnings("FutureReturnValueIgnored") // A failure to close leaves nothing to do.
-  private void closeConnection() {
+  static void closeConnection(HttpConnection connection) {
     ChannelHandlerContext first =
-        ((HttpServerConnection) request.connection())
-            .channelHandlerContext()
-            .pipeline()
-            .firstContext();
+        ((HttpServerConnection) connection).channelHandlerContext().pipeline().firstContext();
     if (first != null) {
       first.executor().execute(first::close);
     }

@@ -4,21 +4,28 @@ import static dev.tiller.client.json.InvalidFieldException.quoteValue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.tiller.client.json.ApiJson;
+import dev.tiller.core.fairness.Flow;
+import dev.tiller.server.admission.PermitPool;
+import dev.tiller.server.admission.RefusedException;
 import dev.tiller.server.replica.ServerNode;
-import io.vertx.core.Context;
 import io.vertx.core.Handler;
-import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
+import java.lang.management.ManagementFactory;
 import java.net.URLDecoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -26,17 +33,20 @@ import org.jspecify.annotations.Nullable;
 public final class Router implements Handler<HttpServerRequest> {
   public static final int MAX_BODY_BYTES = 8 << 20;
 
+  private static final int MAX_CONNECTION_COUNT = 10_000;
   private static final Splitter PATH_SPLITTER = Splitter.on('/');
+
+  /** Pays for the requests that match no route, or have no valid token. */
+  private static final Flow UNIDENTIFIED = new Flow(Flow.NO_NAMESPACE, "");
 
   private final List<Route> routes;
   private final Function<String, @Nullable Content> findStaticFile;
   private final ServerNode node;
   private final RequestLimits limits;
   private final Authenticator authenticator;
-  private final RequestExecutors executors;
-  private final UnsentResponses unsentResponses;
-  private final AtomicInteger requestsInFlight = new AtomicInteger();
-  private final AtomicLong bufferedBytes = new AtomicLong();
+  private final RequestResources resources;
+  private final ConnectionShares<HttpConnection> connections;
+  private final Map<Executor, EventLoopShares> sharesByEventLoop = new ConcurrentHashMap<>();
 
   /** {@code findStaticFile} serves the paths that no route has. */
   public Router(
@@ -44,14 +54,27 @@ public final class Router implements Handler<HttpServerRequest> {
       Function<String, @Nullable Content> findStaticFile,
       ServerNode node,
       RequestLimits limits,
-      RequestExecutors executors) {
+      RequestResources resources) {
     this.routes = routes;
     this.findStaticFile = findStaticFile;
     this.node = node;
     this.limits = limits;
     this.authenticator = new Authenticator(node, limits);
-    this.executors = executors;
-    this.unsentResponses = new UnsentResponses(limits.unsentBytes());
+    this.resources = resources;
+    this.connections =
+        new ConnectionShares<>(
+            node.getShares(), getMaxConnectionCount(), Responder::closeConnection);
+  }
+
+  public void addConnection(HttpConnection connection) {
+    connection.closeHandler(_ -> connections.removeConnection(connection));
+    connections.addConnection(connection, UNIDENTIFIED);
+  }
+
+  /** Leaves most of the process's open files to the workers, the peers and the log. */
+  private static int getMaxConnectionCount() {
+    var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    return Math.clamp(system.getMaxFileDescriptorCount() / 4, 1, MAX_CONNECTION_COUNT);
   }
 
   @Override
@@ -77,18 +100,31 @@ public final class Router implements Handler<HttpServerRequest> {
   private final class Call {
     private final HttpServerRequest request;
     private final Responder responder;
-    private final Context context = Vertx.currentContext();
+    private final ScheduledExecutorService channelLoop;
+    private final EventLoopShares loopShares;
     private final Thread eventLoopThread = Thread.currentThread();
     private final Executor eventLoop = this::runOnEventLoop;
     private @Nullable RequestBody body;
     private @Nullable Exchange exchange;
-    private long bodyTimerId = -1;
-    private boolean admitted;
+    private @Nullable Future<?> bodyTimer;
+    private Flow flow = UNIDENTIFIED;
+    private PermitPool.@Nullable Permit permit;
     private boolean finished;
 
     Call(HttpServerRequest request) {
       this.request = request;
-      this.responder = new Responder(request, unsentResponses);
+      this.responder = new Responder(request, resources.unsentResponses);
+      this.channelLoop = Responder.getEventLoop(request);
+      // Netty runs a task that is scheduled, unlike one that is executed, only after the next poll.
+      this.loopShares =
+          sharesByEventLoop.computeIfAbsent(
+              channelLoop,
+              _ ->
+                  new EventLoopShares(
+                      node.getShares(),
+                      task -> {
+                        var _ = channelLoop.schedule(task, 0, TimeUnit.NANOSECONDS);
+                      }));
     }
 
     void runStep(Runnable step) {
@@ -99,6 +135,11 @@ public final class Router implements Handler<HttpServerRequest> {
       }
     }
 
+    /** Runs {@code step} in the turn of this request's flow. */
+    private void scheduleStep(Runnable step) {
+      loopShares.executeTask(flow, () -> runStep(step));
+    }
+
     void selectRoute() {
       String path = request.path() == null ? "" : request.path();
       String method = responder.isHead() ? "GET" : request.method().name();
@@ -107,7 +148,7 @@ public final class Router implements Handler<HttpServerRequest> {
       for (Route route : routes) {
         String pathVariable = route.matchPath(segments);
         if (pathVariable != null && route.method.equals(method)) {
-          admitRequest(route, pathVariable);
+          authenticateRequest(route, pathVariable);
           return;
         } else if (pathVariable != null) {
           allowedMethods.add(route.method);
@@ -122,20 +163,15 @@ public final class Router implements Handler<HttpServerRequest> {
         throw new ProblemException(
             404, "no endpoint has the path %s; see /openapi.json".formatted(quoteValue(path)));
       }
-      sendContent(file, /* refusable= */ true);
+      permit = resources.exemptRequests.takePermit(flow, 1);
+      scheduleStep(() -> sendContent(file, /* refusable= */ true));
     }
 
-    private void admitRequest(Route route, String pathVariable) {
-      var newBody = new RequestBody(bufferedBytes, limits.bufferedBytes(), route.isWrite());
-      body = newBody;
+    private void authenticateRequest(Route route, String pathVariable) {
       if (route.role == null) {
-        invokeHandler(route, pathVariable, Caller.ANONYMOUS, newBody);
+        flow = new Flow(Flow.NO_NAMESPACE, route.path);
+        admitRequest(route, pathVariable, Caller.ANONYMOUS);
         return;
-      }
-      admitted = !route.monitoring;
-      if (admitted && requestsInFlight.incrementAndGet() > limits.requestsInFlight()) {
-        throw new ProblemException(
-            429, "the server has %d requests in flight".formatted(limits.requestsInFlight()));
       }
       CompletableFuture<Caller> authenticated =
           authenticator.authenticateRequest(
@@ -150,10 +186,27 @@ public final class Router implements Handler<HttpServerRequest> {
                   sendProblem(failure);
                   return;
                 }
-                Runnable next = () -> invokeHandler(route, pathVariable, caller, newBody);
-                runStep(() -> receiveBody(route, newBody, next));
+                runStep(() -> {
+                  String requested =
+                      Exchange.parseQuery(request).get(NamespaceScope.PARAMETER.name());
+                  flow = NamespaceScope.selectFlow(node.getLocalState(), caller.token(), requested);
+                  connections.setFlow(request.connection(), flow);
+                  admitRequest(route, pathVariable, caller);
+                });
               },
-              eventLoop);
+              // Unscheduled, because a body that arrives before it has a handler is lost.
+              authenticated.isDone() ? Runnable::run : channelLoop);
+    }
+
+    private void admitRequest(Route route, String pathVariable, Caller caller) {
+      boolean exempt = route.role == null || route.monitoring;
+      permit = (exempt ? resources.exemptRequests : resources.requests).takePermit(flow, 1);
+      var newBody = new RequestBody(resources, flow);
+      body = newBody;
+      receiveBody(
+          route,
+          newBody,
+          () -> scheduleStep(() -> invokeHandler(route, pathVariable, caller, newBody)));
     }
 
     private void receiveBody(Route route, RequestBody target, Runnable next) {
@@ -168,7 +221,7 @@ public final class Router implements Handler<HttpServerRequest> {
         }
       });
       request.endHandler(_ -> {
-        context.owner().cancelTimer(bodyTimerId);
+        cancelBodyTimer();
         request.exceptionHandler(null);
         if (!finished) {
           runStep(next);
@@ -177,22 +230,22 @@ public final class Router implements Handler<HttpServerRequest> {
       request.exceptionHandler(
           _ -> sendProblem(new ProblemException(400, "the body is incomplete")));
       long timeoutMillis = limits.bodyTimeout().toMillis();
-      bodyTimerId =
-          context
-              .owner()
-              .setTimer(
-                  timeoutMillis,
-                  _ ->
-                      sendProblem(
-                          new ProblemException(
-                              408, "the body did not arrive within " + timeoutMillis + " ms")));
+      bodyTimer =
+          channelLoop.schedule(
+              () ->
+                  sendProblem(
+                      new ProblemException(
+                          408, "the body did not arrive within " + timeoutMillis + " ms")),
+              timeoutMillis,
+              TimeUnit.MILLISECONDS);
       request.resume();
     }
 
     private void invokeHandler(
         Route route, String pathVariable, Caller caller, RequestBody content) {
       var started =
-          new Exchange(route, pathVariable, request, caller, content, node, eventLoop, executors);
+          new Exchange(
+              route, pathVariable, request, caller, flow, content, node, eventLoop, resources);
       exchange = started;
       var _ =
           started
@@ -215,7 +268,7 @@ public final class Router implements Handler<HttpServerRequest> {
       if (entityTag != null) {
         eventLoop.execute(() -> request.response().putHeader(HttpHeaders.ETAG, entityTag));
       }
-      ReadLane.Permit permit = source.getPermit();
+      ReadLane.Permit readPermit = source.getPermit();
       if (result instanceof Content content) {
         return CompletableFuture.completedFuture(content);
       }
@@ -226,7 +279,7 @@ public final class Router implements Handler<HttpServerRequest> {
                   Content.JSON, output -> ApiJson.MAPPER.writeValue(output, result));
       if (responder.isHead()) {
         return CompletableFuture.completedFuture(new Content(streamed.mediaType(), new byte[0]));
-      } else if (permit == null) {
+      } else if (readPermit == null) {
         return CompletableFuture.completedFuture(streamed.encodeWhole());
       }
       Function<Buffer, CompletableFuture<?>> chunkWriter =
@@ -235,29 +288,49 @@ public final class Router implements Handler<HttpServerRequest> {
                   .thenComposeAsync(
                       _ -> responder.sendChunk(streamed.mediaType(), chunk), eventLoop);
       return CompletableFuture.supplyAsync(
-          () -> ResponseStream.writeFullChunks(streamed, chunkWriter, permit, limits.bodyTimeout()),
-          permit);
+          () ->
+              ResponseStream.writeFullChunks(
+                  streamed, chunkWriter, readPermit, limits.bodyTimeout()),
+          readPermit);
     }
 
     private void sendProblem(Throwable failure) {
       if (!finished) {
+        boolean admitted = permit != null;
         finishCall();
-        responder.sendProblem(failure);
+        if (admitted) {
+          responder.sendProblem(flow, failure);
+        } else {
+          scheduleProblem(failure);
+        }
+      }
+    }
+
+    /** A client that repeats an invalid request waits for its turn too. */
+    private void scheduleProblem(Throwable failure) {
+      try {
+        PermitPool.Permit queued = resources.exemptRequests.takePermit(flow, 1);
+        loopShares.executeTask(
+            flow,
+            () -> {
+              queued.release();
+              responder.sendProblem(flow, failure);
+            });
+      } catch (RefusedException refusal) {
+        responder.sendProblem(flow, refusal);
       }
     }
 
     private void sendContent(Content content, boolean refusable) {
       if (!finished) {
         finishCall();
-        responder.sendContent(200, content, refusable);
+        responder.sendContent(flow, 200, content, refusable);
       }
     }
 
     private void finishCall() {
       finished = true;
-      if (bodyTimerId >= 0) {
-        context.owner().cancelTimer(bodyTimerId);
-      }
+      cancelBodyTimer();
       if (body != null) {
         body.release();
       }
@@ -266,16 +339,22 @@ public final class Router implements Handler<HttpServerRequest> {
         // The request keeps this call reachable until its response is written.
         exchange = null;
       }
-      if (admitted) {
-        requestsInFlight.decrementAndGet();
+      if (permit != null) {
+        permit.release();
+      }
+    }
+
+    private void cancelBodyTimer() {
+      if (bodyTimer != null) {
+        bodyTimer.cancel(false);
       }
     }
 
     private void runOnEventLoop(Runnable task) {
       if (Thread.currentThread().equals(eventLoopThread)) {
-        task.run();
+        loopShares.executeTask(flow, task);
       } else {
-        context.runOnContext(_ -> task.run());
+        channelLoop.execute(() -> loopShares.executeTask(flow, task));
       }
     }
   }

@@ -1,62 +1,87 @@
 package dev.tiller.server.http.routing;
 
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import dev.tiller.core.fairness.CapacityShares;
+import dev.tiller.core.fairness.Flow;
+import dev.tiller.core.fairness.ShareMeters.Resource;
+import dev.tiller.server.admission.ShareContext;
 import org.jspecify.annotations.Nullable;
 
-/** Bounds the memory of complete responses that wait for their client. Thread-safe. */
+/** Bounds and shares the memory of complete responses that wait for their client. Thread-safe. */
 final class UnsentResponses {
   /** The memory of a response besides its body: its request, headers and stream. */
   private static final int OVERHEAD_BYTES = 2048;
 
+  /** Each flow's reservations are in the order of their creation. */
+  private record Budget(CapacityShares shares, SetMultimap<Flow, Reservation> reservationsByFlow) {
+    Budget(ShareContext context, long limitBytes) {
+      this(new CapacityShares(limitBytes, context.weights()), LinkedHashMultimap.create());
+    }
+  }
+
   /** The memory of one response. */
   final class Reservation {
+    private final Budget budget;
+    private final Flow flow;
     private final long byteCount;
     private final Runnable closeConnection;
-    private final long createdNanos = System.nanoTime();
+    private final long createdNanos = context.clock().getAsLong();
 
-    private Reservation(long byteCount, Runnable closeConnection) {
+    private Reservation(Budget budget, Flow flow, long byteCount, Runnable closeConnection) {
+      this.budget = budget;
+      this.flow = flow;
       this.byteCount = byteCount;
       this.closeConnection = closeConnection;
     }
 
     void release() {
       synchronized (UnsentResponses.this) {
-        totalBytes -= reservations.remove(this) ? byteCount : 0;
+        if (budget.reservationsByFlow().remove(flow, this)) {
+          budget.shares().addUnits(flow, -byteCount);
+          var meter = context.meters().getMeter(Resource.RESPONSES, flow);
+          meter.recordWait(0);
+          meter.usedNanos.add(context.clock().getAsLong() - createdNanos);
+        }
       }
     }
   }
 
-  private final long limitBytes;
-  private final SequencedSet<Reservation> reservations = new LinkedHashSet<>();
-  private long totalBytes;
+  private final ShareContext context;
+  private final Budget refusableBudget;
 
-  UnsentResponses(long limitBytes) {
-    this.limitBytes = limitBytes;
+  /** For the answers of writes and the refusals themselves, which large reads must not exclude. */
+  private final Budget unrefusableBudget;
+
+  UnsentResponses(ShareContext context, long limitBytes) {
+    this.context = context;
+    this.refusableBudget = new Budget(context, limitBytes);
+    this.unrefusableBudget = new Budget(context, limitBytes);
   }
 
   /**
-   * Reserves memory, if necessary by closing the connections of stalled responses. Returns null if
-   * that does not suffice and the response is {@code refusable}. Any other may use twice the limit,
-   * and beyond that closes the connection of the oldest response.
+   * Reserves memory, if necessary by closing the connections of the flow that is furthest over its
+   * share. For a {@code refusable} response it closes only stalled ones, and returns null if that
+   * does not suffice.
    */
   synchronized @Nullable Reservation reserveMemory(
-      int bodyBytes, boolean refusable, Runnable closeConnection) {
-    var added = new Reservation(bodyBytes + OVERHEAD_BYTES, closeConnection);
-    while (totalBytes + added.byteCount > limitBytes && !reservations.isEmpty()) {
-      Reservation oldest = reservations.getFirst();
-      if (added.createdNanos - oldest.createdNanos < RequestLimits.STALL_TIMEOUT.toNanos()) {
-        if (refusable) {
-          return null;
-        } else if (totalBytes <= 2 * limitBytes) {
-          break;
-        }
+      Flow flow, int bodyBytes, boolean refusable, Runnable closeConnection) {
+    Budget budget = refusable ? refusableBudget : unrefusableBudget;
+    var added = new Reservation(budget, flow, bodyBytes + OVERHEAD_BYTES, closeConnection);
+    while (!budget.shares().mayHold(flow, added.byteCount)
+        && !budget.reservationsByFlow().isEmpty()) {
+      Reservation oldest =
+          budget.reservationsByFlow().get(budget.shares().findLargestFlow()).iterator().next();
+      if (refusable
+          && added.createdNanos - oldest.createdNanos < RequestLimits.STALL_TIMEOUT.toNanos()) {
+        context.meters().getMeter(Resource.RESPONSES, flow).refusedCount.increment();
+        return null;
       }
       oldest.release();
       oldest.closeConnection.run();
     }
-    reservations.add(added);
-    totalBytes += added.byteCount;
+    budget.reservationsByFlow().put(flow, added);
+    budget.shares().addUnits(flow, added.byteCount);
     return added;
   }
 }

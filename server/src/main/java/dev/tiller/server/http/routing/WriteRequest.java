@@ -2,17 +2,18 @@ package dev.tiller.server.http.routing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.Splitter;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
-import com.google.common.primitives.Longs;
 import dev.tiller.client.ApiHeaders;
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.json.InvalidFieldException;
-import dev.tiller.core.controller.Commands;
+import dev.tiller.core.commands.Commands;
 import dev.tiller.core.model.Command;
+import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.IdempotencyKey;
+import dev.tiller.core.model.IdempotencyRecord;
 import dev.tiller.core.model.Precondition;
+import dev.tiller.core.state.ClusterState;
 import io.vertx.core.MultiMap;
 import io.vertx.core.http.HttpHeaders;
 import java.nio.ByteBuffer;
@@ -20,7 +21,6 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
-import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.ObjectWriter;
 import tools.jackson.databind.SerializationFeature;
@@ -28,7 +28,6 @@ import tools.jackson.databind.SerializationFeature;
 /** What a write's headers ask of its commands: at most once, in order, and on a condition. */
 final class WriteRequest {
   private static final int MAX_KEY_LENGTH = 255;
-  private static final Splitter TAG_SPLITTER = Splitter.on(',').trimResults().omitEmptyStrings();
 
   /** A repeat may differ in white space and in the order of its fields. */
   private static final ObjectWriter CANONICAL_WRITER =
@@ -70,6 +69,16 @@ final class WriteRequest {
   /** Makes {@code part} one of the values that a repeat of the request must have too. */
   void addToHash(Object part) {
     hashedParts.add(part);
+  }
+
+  /** Returns null also if the key was used for another request, which the leader refuses. */
+  @Nullable CommandResult findResult(ClusterState state, int itemNumber) {
+    long hash = getRequestHash();
+    IdempotencyRecord earlier =
+        idempotencyKey == null
+            ? null
+            : state.findIdempotencyRecord(hashKey(idempotencyKey, itemNumber));
+    return earlier != null && earlier.getCommandHash() == hash ? earlier.getResult() : null;
   }
 
   /** {@code itemNumber} is 0 for the request's own command, and counts a batch's items from 1. */
@@ -133,26 +142,13 @@ final class WriteRequest {
     }
     Precondition.Builder precondition = Precondition.newBuilder();
     if (!ifMatch.isEmpty()) {
-      precondition.setIfMatch(parseTags(String.join(",", ifMatch)));
+      precondition.setIfMatch(EntityTags.parseTags(String.join(",", ifMatch)));
     }
     if (!ifNoneMatch.isEmpty()) {
       // RFC 9110 compares these weakly, and those of If-Match strongly.
-      precondition.setIfNoneMatch(parseTags(String.join(",", ifNoneMatch).replace("W/", "")));
+      precondition.setIfNoneMatch(
+          EntityTags.parseTags(String.join(",", ifNoneMatch).replace("W/", "")));
     }
     return precondition.build();
-  }
-
-  /** A tag that is not a version matches nothing. */
-  private static Precondition.Versions.Builder parseTags(String header) {
-    Precondition.Versions.Builder versions = Precondition.Versions.newBuilder();
-    for (String tag : TAG_SPLITTER.split(header)) {
-      Long version = Longs.tryParse(StringUtils.unwrap(tag, '"'));
-      if (version != null) {
-        versions.addVersions(version);
-      } else if (tag.equals("*")) {
-        versions.setAny(true);
-      }
-    }
-    return versions;
   }
 }

@@ -4,6 +4,7 @@ import static com.google.common.base.Strings.emptyToNull;
 
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.model.ClusterStatus;
+import dev.tiller.client.model.Failover;
 import dev.tiller.client.model.Repair;
 import dev.tiller.client.model.ServerRole;
 import dev.tiller.client.model.ServerStatus;
@@ -12,6 +13,7 @@ import dev.tiller.core.model.Member;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.WorkerState;
+import dev.tiller.protocol.wire.FailoverPhases;
 import dev.tiller.protocol.wire.PeerStatus;
 import dev.tiller.server.jobspec.Units;
 import dev.tiller.server.replica.NodeStatus;
@@ -89,7 +91,21 @@ public final class ClusterViews {
         maxAppliedIndex - status.getAppliedIndex(),
         HexFormat.of().toHexDigits(status.getFingerprint()),
         status.getPlanCount(),
-        status.getPrimaryWorkerCount());
+        status.getPrimaryWorkerCount(),
+        status.hasLastFailover() ? renderFailover(status.getLastFailover()) : null);
+  }
+
+  private static Failover renderFailover(FailoverPhases phases) {
+    return new Failover(
+        phases.getTerm(),
+        phases.getLeaderId(),
+        phases.getFormerLeaderId(),
+        phases.getCause(),
+        Instant.ofEpochMilli(phases.getElectedAtMs()),
+        phases.getDetectionMs(),
+        phases.getElectionMs(),
+        phases.getFirstDecisionMs(),
+        phases.getBacklogMs());
   }
 
   private static PeerStatus getStatus(NodeStatus.Server server) {

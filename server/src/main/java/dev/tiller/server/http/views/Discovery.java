@@ -8,16 +8,32 @@ import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Which tasks may receive traffic, and where. */
+/** Which tasks of one state may receive traffic, and where. Not thread-safe. */
 public final class Discovery {
-  private Discovery() {}
+  private final ClusterState state;
+  private @Nullable Boolean majoritySilent;
 
-  public static void forEachTask(
-      ClusterState state, JobState job, Consumer<TaskEntry.Live> action) {
+  public Discovery(ClusterState state) {
+    this.state = state;
+  }
+
+  public ClusterState getState() {
+    return state;
+  }
+
+  /**
+   * Returns the job's healthy tasks in the order of slots. A task of a worker that is down runs
+   * until its lease ends, so it is listed if the job has no other, or if most workers are silent,
+   * which points to a fault between the servers and the agents.
+   */
+  public List<TaskEntry.Live> listTasks(JobState job) {
+    List<TaskEntry.Live> tasks = new ArrayList<>();
+    List<TaskEntry.Live> confirmedTasks = new ArrayList<>();
     job.slots()
         .forEach(slot -> {
           Task task = slot.getTask();
@@ -25,15 +41,23 @@ public final class Discovery {
               task.getHealthy() && !Slots.isStopping(task)
                   ? state.findWorker(task.getWorkerId())
                   : null;
-          if (worker != null
-              && worker.worker().getStatus() != Worker.Status.DOWN
-              && worker.worker().getIncarnation() == task.getIncarnation()) {
-            action.accept(new TaskEntry.Live(job.name(), slot, task));
+          if (worker == null || worker.incarnation() != task.getIncarnation()) {
+            return;
+          }
+          var entry = new TaskEntry.Live(job.name(), slot, task);
+          if (worker.status() != Worker.Status.DOWN) {
+            confirmedTasks.add(entry);
+            tasks.add(entry);
+          } else if (!worker.isRevoked() && !worker.worker().getDeclaredOff()) {
+            tasks.add(entry);
           }
         });
+    return confirmedTasks.size() == tasks.size() || confirmedTasks.isEmpty() || isMajoritySilent()
+        ? tasks
+        : confirmedTasks;
   }
 
-  public static TaskAddress renderAddress(ClusterState state, TaskEntry.Live task) {
+  public TaskAddress renderAddress(TaskEntry.Live task) {
     WorkerInfo worker = Objects.requireNonNull(state.findWorker(task.getWorkerId())).info();
     JobState job = state.findVisibleJob(task.jobName());
     return new TaskAddress(
@@ -44,5 +68,25 @@ public final class Discovery {
         worker.getAddress(),
         task.getPorts(state),
         job == null ? List.of() : job.getSpec().getTagsList());
+  }
+
+  private boolean isMajoritySilent() {
+    if (majoritySilent == null) {
+      List<WorkerState> silentWorkers = new ArrayList<>(state.getWorkers().toList());
+      silentWorkers.removeIf(worker -> worker.status() == Worker.Status.READY);
+      int readyCount = state.getWorkers().size() - silentWorkers.size();
+      // The records of machines that were switched off before this silence began do not count.
+      long silenceSequence =
+          silentWorkers.stream()
+              .filter(worker -> worker.getSlotCount() > 0)
+              .mapToLong(worker -> state.getRenewalSequence(worker.id()))
+              .min()
+              .orElse(Long.MAX_VALUE);
+      silentWorkers.removeIf(worker ->
+          worker.status() == Worker.Status.DOWN
+              && worker.worker().getStatusSequence() < silenceSequence);
+      majoritySilent = silentWorkers.size() > readyCount;
+    }
+    return majoritySilent;
   }
 }

@@ -52,6 +52,9 @@ public final class EventViews {
   }
 
   private void addTransaction(Transaction transaction) {
+    if (transaction.getWorkerChange() == Transaction.WorkerChange.VOLUMES) {
+      return;
+    }
     for (Worker worker : transaction.getPutWorkersList()) {
       switch (transaction.getWorkerChange()) {
         case STATUS -> addWorker(worker);
@@ -111,7 +114,7 @@ public final class EventViews {
   }
 
   private void addJobWrite(JobWrite write) {
-    if (write.getDeleteJob()) {
+    if (write.getDeleteJob() && !write.getDeletionUnreported()) {
       addEvent("job.deleted", write.getName(), null, null, "its records are deleted");
     } else if (write.hasJob()) {
       addJob(write);
@@ -125,12 +128,15 @@ public final class EventViews {
           write,
           end.getTaskId(),
           end.getWorkerId(),
-          "slot "
-              + ended.getSlotIndex()
-              + ": "
-              + formatEnum(end.getReason())
-              + (end.getExitCode() == 0 ? "" : ", exit code " + end.getExitCode())
-              + (end.getDetail().isEmpty() ? "" : ", " + visibility.filterDetail(end)));
+          TaskText.ofDetail(end)
+              .appendTo(
+                  "slot "
+                      + ended.getSlotIndex()
+                      + ": "
+                      + formatEnum(end.getReason())
+                      + (end.getExitCode() == 0 ? "" : ", exit code " + end.getExitCode()),
+                  ", ",
+                  visibility));
     }
     for (Slot slot : write.getPutSlotsList()) {
       // The end of a predecessor rewrites the slot without changing its waiting task.
@@ -144,6 +150,7 @@ public final class EventViews {
 
   private void addLiveTask(JobWrite write, int slotIndex, Task task) {
     boolean stopping = Slots.isStopping(task);
+    TaskText activity = TaskText.ofActivity(task);
     String type =
         stopping
             ? "task.stopping"
@@ -151,7 +158,7 @@ public final class EventViews {
                 ? "task.healthy"
                 : Slots.isStarted(task)
                     ? "task.running"
-                    : task.getActivity().isEmpty() ? "task.placed" : "task.preparing";
+                    : activity.isEmpty() ? "task.placed" : "task.preparing";
     addTaskEvent(
         type,
         write,
@@ -162,9 +169,9 @@ public final class EventViews {
             + ": "
             + (stopping
                 ? formatEnum(task.getStopReason())
-                : task.getActivity().isEmpty()
+                : activity.isEmpty()
                     ? "version " + task.getJobVersion()
-                    : task.getActivity()));
+                    : activity.formatFor(visibility)));
   }
 
   private void addJob(JobWrite write) {

@@ -13,9 +13,7 @@ import dev.tiller.client.model.JobSummary.TaskCounts;
 import dev.tiller.client.model.RebalanceProgress;
 import dev.tiller.client.model.RolloutProgress;
 import dev.tiller.client.model.RolloutStatus;
-import dev.tiller.core.controller.CrashLoops;
 import dev.tiller.core.controller.JobPreview;
-import dev.tiller.core.controller.WaitReasons;
 import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
@@ -26,12 +24,16 @@ import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Task;
-import dev.tiller.core.scheduler.CronSchedule;
+import dev.tiller.core.model.Volumes;
+import dev.tiller.core.planner.CronSchedule;
+import dev.tiller.core.reconcile.CrashLoops;
+import dev.tiller.core.reconcile.WaitReasons;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.server.jobspec.JobSpecFormatter;
 import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Renders visible jobs. */
 public final class JobViews {
@@ -68,7 +70,7 @@ public final class JobViews {
     return startedCount < getSlotCount(job) ? JobStatus.PENDING : JobStatus.RUNNING;
   }
 
-  public static JobSummary renderSummary(ClusterState state, JobState job) {
+  public static JobSummary renderSummary(ClusterState state, JobState job, Visibility visibility) {
     JobSpec spec = job.getSpec();
     JobStatus status = getStatus(state, job);
     var counts = job.getSummary();
@@ -92,7 +94,7 @@ public final class JobViews {
             : emptyToNull(job.job().getBlockedReason()),
         emptyToNull(job.job().getQuarantineReason()),
         Instant.ofEpochMilli(job.getCurrentVersion().getCreatedAtMs()),
-        CrashLoops.findReason(job),
+        explainCrashLoop(job, visibility),
         job.job().getRebalanceSequence() != 0 && !job.job().getStopped()
             ? renderRebalance(state, job)
             : null,
@@ -114,7 +116,7 @@ public final class JobViews {
                 job.getSpec().getSchedule(), Math.max(nowMillis, record.getLastLaunchAtMs()))
             : Long.MAX_VALUE;
     return new JobDetail(
-        renderSummary(state, job),
+        renderSummary(state, job, visibility),
         JobSpecFormatter.formatJob(visibility.filterSpec(state.unpackSpec(job.getSpec()))),
         zeroToNull(record.getStableVersion()),
         nextLaunchMillis == Long.MAX_VALUE ? null : Instant.ofEpochMilli(nextLaunchMillis),
@@ -139,7 +141,8 @@ public final class JobViews {
                 spec,
                 visibility::filterSpec),
         emptyToNull(version.getTokenName()),
-        spec.getRestartId() == version.getVersion());
+        spec.getRestartId() == version.getVersion(),
+        index == 0 ? 0 : version.getVersion() - job.versions().get(index - 1).getVersion() - 1);
   }
 
   public static JobPlan renderPlan(
@@ -163,7 +166,15 @@ public final class JobViews {
         preview.taskCountsByWorker().entrySet().stream()
             .map(entry -> new JobPlan.Placement(entry.getKey(), entry.getValue()))
             .toList(),
-        Namespaces.getNamespace(spec.getName()));
+        Namespaces.getNamespace(spec.getName()),
+        null);
+  }
+
+  static @Nullable String explainCrashLoop(JobState job, Visibility visibility) {
+    CrashLoops.Reason reason = CrashLoops.findReason(job);
+    return reason == null
+        ? null
+        : TaskText.ofDetail(reason.lastEnd()).appendTo(reason.summary(), ": ", visibility);
   }
 
   private static boolean isHeld(ClusterState state, JobState job) {
@@ -171,10 +182,14 @@ public final class JobViews {
         && (job.getSpec().getType() == JobType.SYSTEM || job.getSpec().getCount() > 0);
   }
 
+  /** A system job also keeps a slot for the volume on a worker that it no longer runs on. */
   static int getSlotCount(JobState job) {
-    return job.getSpec().getType() == JobType.SYSTEM
+    if (job.getSpec().getType() != JobType.SYSTEM) {
+      return job.getSpec().getCount();
+    }
+    return job.getSummary().runningCount() == job.slots().size()
         ? job.slots().size()
-        : job.getSpec().getCount();
+        : (int) job.slots().toList().stream().filter(slot -> !Volumes.hasOnlyVolume(slot)).count();
   }
 
   private static RebalanceProgress renderRebalance(ClusterState state, JobState job) {

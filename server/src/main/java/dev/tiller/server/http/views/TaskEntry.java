@@ -106,7 +106,7 @@ public sealed interface TaskEntry {
           null,
           Slots.isStopping(task) ? ApiJson.formatEnum(task.getStopReason()) : null,
           null,
-          emptyToNull(task.getActivity()),
+          emptyToNull(TaskText.ofActivity(task).formatFor(visibility)),
           slot.getFailureCount(),
           Namespaces.getNamespace(jobName));
     }
@@ -171,7 +171,7 @@ public sealed interface TaskEntry {
           toInstantOrNull(end.getEndedAtMs()),
           ApiJson.formatEnum(end.getReason()),
           hasExitCode ? end.getExitCode() : null,
-          emptyToNull(visibility.filterDetail(end)),
+          emptyToNull(TaskText.ofDetail(end).formatFor(visibility)),
           failureCount,
           Namespaces.getNamespace(jobName));
     }

@@ -5,14 +5,15 @@ import com.google.protobuf.Message;
 import dev.tiller.core.model.Artifact;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.JobSpec;
-import dev.tiller.core.model.StopReason;
-import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.model.Token;
 import dev.tiller.core.model.Variable;
 import java.util.List;
 import java.util.Set;
 
-/** Whether a token sees the values of jobs' variables, their files and their artifacts' URLs. */
+/**
+ * Whether a token sees the values of jobs' variables, their files, their artifacts' URLs and {@link
+ * TaskText}.
+ */
 public enum Visibility {
   FULL,
   REDACTED;
@@ -44,16 +45,6 @@ public enum Visibility {
    */
   public JobSpec filterPlannedSpec(JobSpec spec) {
     return this == FULL ? spec : (JobSpec) replaceValues(spec, UNEQUAL_VALUE);
-  }
-
-  /** These details can quote an expanded command, or the output of a health check. */
-  String filterDetail(TaskEnd end) {
-    return this == REDACTED
-            && !end.getDetail().isEmpty()
-            && (end.getReason() == StopReason.START_FAILED
-                || end.getReason() == StopReason.UNHEALTHY)
-        ? PLACEHOLDER
-        : end.getDetail();
   }
 
   /**

@@ -6,13 +6,12 @@ import dev.tiller.client.model.WorkerDetail.BlockingTask;
 import dev.tiller.client.model.WorkerFault;
 import dev.tiller.client.model.WorkerStatus;
 import dev.tiller.client.model.WorkerSummary;
-import dev.tiller.core.controller.CrashLoops;
-import dev.tiller.core.controller.WaitReasons;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.model.WorkerInfo;
-import dev.tiller.core.scheduler.Fit;
+import dev.tiller.core.planner.Fit;
+import dev.tiller.core.reconcile.WaitReasons;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
@@ -52,20 +51,21 @@ public final class WorkerViews {
         info.getMemoryMib(),
         worker.usage().cpuMillis(),
         worker.usage().memoryMib(),
-        worker.getSlotCount());
+        worker.getSlotCount(),
+        worker.hasDiskPressure());
   }
 
   public static WorkerDetail renderDetail(
       ClusterState state,
       WorkerState worker,
       Visibility visibility,
-      Predicate<String> isJobPermitted) {
+      Predicate<TaskEntry> isPermitted) {
     List<TaskEntry.Live> tasks =
         worker.slots().stream()
-            .filter(assigned -> isJobPermitted.test(assigned.jobName()))
             .flatMap(assigned ->
                 Slots.getLiveTasks(assigned.slot()).stream()
                     .map(task -> new TaskEntry.Live(assigned.jobName(), assigned.slot(), task)))
+            .filter(isPermitted)
             .sorted(Comparator.comparingLong(TaskEntry::getId))
             .toList();
     Map<String, String> reasonsByJob = new HashMap<>();
@@ -77,7 +77,7 @@ public final class WorkerViews {
                         task.getId(),
                         Namespaces.getLocalName(task.jobName()),
                         task.slot().getIndex(),
-                        explainBlocking(state, worker, task, reasonsByJob)))
+                        explainBlocking(state, worker, task, visibility, reasonsByJob)))
                 .toList()
             : List.of();
     return new WorkerDetail(
@@ -104,6 +104,7 @@ public final class WorkerViews {
       ClusterState state,
       WorkerState worker,
       TaskEntry.Live task,
+      Visibility visibility,
       Map<String, String> reasonsByJob) {
     JobState job = state.findVisibleJob(task.jobName());
     if (job == null || Slots.isStopping(task.task())) {
@@ -116,11 +117,11 @@ public final class WorkerViews {
         || worker.status() != Worker.Status.READY) {
       return "the worker does not renew the task's lease";
     }
-    return reasonsByJob.computeIfAbsent(job.name(), _ -> explainMoveWait(state, job));
+    return reasonsByJob.computeIfAbsent(job.name(), _ -> explainMoveWait(state, job, visibility));
   }
 
   /** Names the limit that a move waits for, and why the job's other slots do not recover. */
-  private static String explainMoveWait(ClusterState state, JobState job) {
+  private static String explainMoveWait(ClusterState state, JobState job, Visibility visibility) {
     String limit = WaitReasons.explainMove(state, job);
     if (limit == null) {
       return "about to stop";
@@ -128,7 +129,7 @@ public final class WorkerViews {
     if (!job.job().getBlockedReason().isEmpty()) {
       return "%s; its job is blocked: %s".formatted(limit, job.job().getBlockedReason());
     }
-    String crashLoop = CrashLoops.findReason(job);
+    String crashLoop = JobViews.explainCrashLoop(job, visibility);
     if (crashLoop != null) {
       return "%s; its job is crash-looping: %s".formatted(limit, crashLoop);
     }

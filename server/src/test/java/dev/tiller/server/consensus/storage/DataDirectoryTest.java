@@ -14,7 +14,6 @@ import dev.tiller.raft.model.Membership;
 import dev.tiller.raft.model.Peer;
 import dev.tiller.raft.model.SnapshotInfo;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -204,6 +203,35 @@ class DataDirectoryTest {
   }
 
   @Test
+  void logStaysInPlaceWhileItsSnapshotIsLost() throws IOException {
+    Path snapshotFile = writeLogAfterSnapshot();
+    byte[] snapshotBytes = Files.readAllBytes(snapshotFile);
+    Files.write(snapshotFile, new byte[0]);
+    for (int startCount = 0; startCount < 2; startCount++) {
+      rebootMachine();
+      storage.getLog().checkWritable();
+      assertThat(storage.getStatus()).isEqualTo(DiskStatus.DAMAGED);
+    }
+
+    Files.write(snapshotFile, snapshotBytes);
+    reopenDirectory();
+
+    assertThat(storage.getLog().getLastPosition()).isEqualTo(Positions.of(1, 61));
+    assertLogIsPrefixAfter(1);
+  }
+
+  @Test
+  void logWithoutItsSnapshotDoesNotReturnAfterAPeersSnapshot() throws IOException {
+    Files.delete(writeLogAfterSnapshot());
+    rebootMachine();
+
+    saveSnapshot(1, 1);
+    reopenDirectory();
+
+    assertThat(storage.getLog().getLastPosition()).isEqualTo(Positions.of(1, 1));
+  }
+
+  @Test
   void newerFormatIsRefusedAndLeftUntouched() throws IOException {
     Path file = dataDirectory.resolve("metadata");
     ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file)).putInt(4, 3);
@@ -238,11 +266,10 @@ class DataDirectoryTest {
       mutateFile(files.get(random.nextInt(files.size())));
       storage = DataDirectory.open(options);
 
-      SnapshotStore.Snapshot snapshot = storage.getSnapshots().getLatest();
+      StoredSnapshot snapshot = storage.getSnapshots().getLatest();
       if (snapshot.getIndex() != 0) {
-        try (InputStream body = storage.getSnapshots().openBody(snapshot, () -> false)) {
-          assertThat(body).hasBinaryContent(SNAPSHOT_BODY);
-        }
+        assertThat(storage.getSnapshots().readBody(snapshot, 0).toByteArray())
+            .isEqualTo(SNAPSHOT_BODY);
       }
       assertLogIsPrefixAfter(snapshot.getIndex());
       if (storage.getStatus() == DiskStatus.DAMAGED) {
@@ -292,6 +319,15 @@ class DataDirectoryTest {
       expected.add(entry);
     }
     storage.getLog().appendEntries(batch);
+  }
+
+  /** Returns the file of the snapshot, which is at index 1. */
+  private Path writeLogAfterSnapshot() throws IOException {
+    appendBatch(1, 1, 20);
+    saveSnapshot(1, 1);
+    storage.getLog().resetToPosition(Positions.of(1, 1));
+    appendBatch(1, 60, 20);
+    return dataDirectory.resolve("0000000000000001.snapshot");
   }
 
   private void saveSnapshot(long term, long index) throws IOException {

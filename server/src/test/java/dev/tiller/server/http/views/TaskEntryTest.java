@@ -2,7 +2,7 @@ package dev.tiller.server.http.views;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tiller.core.controller.Tip;
+import dev.tiller.core.decision.Tip;
 import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.Worker;

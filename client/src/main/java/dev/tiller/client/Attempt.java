@@ -1,0 +1,39 @@
+package dev.tiller.client;
+
+/** One transmission of a request. A losing attempt is left to end, as it cannot be recalled. */
+final class Attempt implements Transport.Listener {
+  private final Call call;
+  final ServerRoute route;
+  final long sentNanos;
+  final boolean resend;
+
+  /** Whether an earlier change of the job was unanswered when this attempt was sent. */
+  final boolean behindPredecessor;
+
+  /** When a later attempt was first seen to have been answered. */
+  long overtakenNanos = Long.MAX_VALUE;
+
+  /** The age at which the attempt last caused a probe of its server. */
+  long probedAgeNanos;
+
+  /** Whether the job's changes have moved to another server. */
+  boolean abandoned;
+
+  Attempt(Call call, ServerRoute route, long sentNanos, boolean resend, boolean behindPredecessor) {
+    this.call = call;
+    this.route = route;
+    this.sentNanos = sentNanos;
+    this.resend = resend;
+    this.behindPredecessor = behindPredecessor;
+  }
+
+  @Override
+  public void onReply(HttpReply reply) {
+    call.handleReply(this, reply);
+  }
+
+  @Override
+  public void onFailure(Throwable cause, boolean sent) {
+    call.handleFailure(this, cause, sent);
+  }
+}

@@ -1,0 +1,67 @@
+package dev.tiller.core.commands;
+
+import dev.tiller.core.decision.Results;
+import dev.tiller.core.decision.Tip;
+import dev.tiller.core.model.ClusterInfo;
+import dev.tiller.core.model.Command;
+import dev.tiller.core.model.CommandResult;
+import dev.tiller.core.model.CommandResult.Code;
+import dev.tiller.core.model.Transaction;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.StateBudget;
+import java.util.function.Function;
+
+/** Refuses the commands that would grow the state beyond its budget. */
+public final class Admission {
+  /** Members whose attributes change may exceed the budget by this share of it. */
+  private static final int WORKER_RESERVE_PERCENT = 10;
+
+  private Admission() {}
+
+  public static CommandResult decideWithinBudget(
+      Tip tip, Command command, Function<Command, CommandResult> decide) {
+    Tip.Savepoint savepoint = tip.createSavepoint();
+    CommandResult result = decide.apply(command);
+    String name =
+        command.hasPutSecret() ? command.getPutSecret().getName() : Commands.getJobName(command);
+    String refusal =
+        name.isEmpty()
+            ? StateBudget.findRefusal(savepoint.state(), tip.getState())
+            : StateBudget.findRefusal(savepoint.state(), tip.getState(), name);
+    if (refusal == null || isExempt(savepoint.state(), command)) {
+      return result;
+    }
+    tip.rollBack(savepoint);
+    return Results.createError(Code.CONFLICT, "%s", refusal);
+  }
+
+  /** These may add a version that shares its content, of which a job keeps only a few. */
+  private static boolean isExempt(ClusterState before, Command command) {
+    return switch (command.getKindCase()) {
+      case STOP_JOB, REPAIR_JOB, WORKER_BATCH -> true;
+      case SCALE_JOB -> {
+        JobState job = before.findVisibleJob(command.getScaleJob().getName());
+        yield job != null && command.getScaleJob().getCount() < job.getSpec().getCount();
+      }
+      default -> false;
+    };
+  }
+
+  /** Returns whether a member's new attributes grow the state beyond the budget and the reserve. */
+  static boolean exceedsReserve(ClusterState before, ClusterState after) {
+    long budgetBytes = after.getClusterInfo().getStateBudgetBytes();
+    return StateBudget.findRefusal(before, after) != null
+        && StateBudget.getChargeBytes(after) > budgetBytes / 100 * (100 + WORKER_RESERVE_PERCENT);
+  }
+
+  public static void recordBudget(Tip tip, long budgetBytes) {
+    ClusterInfo info = tip.getState().getClusterInfo();
+    if (info.getStateBudgetBytes() != budgetBytes) {
+      tip.commitTransaction(
+          Transaction.newBuilder()
+              .setClusterInfo(info.toBuilder().setStateBudgetBytes(budgetBytes))
+              .build());
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package dev.tiller.core.commands;
+
+import dev.tiller.core.decision.Results;
+import dev.tiller.core.model.Command;
+import dev.tiller.core.model.CommandResult;
+import dev.tiller.core.model.CommandResult.Code;
+import dev.tiller.core.model.IdempotencyRecord;
+import dev.tiller.core.model.Precondition;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.JobState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks what a command of any kind may require: its token, its predecessor, a feature level and a
+ * job's version.
+ */
+public final class CommandConditions {
+  private CommandConditions() {}
+
+  /** Returns whether {@code command} is undecided, and would be refused for an undecided one. */
+  public static boolean awaitsPredecessor(ClusterState state, Command command) {
+    return command.hasPredecessorKey()
+        && state.findIdempotencyRecord(command.getPredecessorKey()) == null
+        && state.findIdempotencyRecord(command.getIdempotencyKey()) == null;
+  }
+
+  public static @Nullable CommandResult findRefusal(ClusterState state, Command command) {
+    if (!command.getTokenHash().isEmpty() && state.findToken(command.getTokenHash()) == null) {
+      return Results.createError(Code.UNAUTHORIZED, "the token is unknown or revoked");
+    }
+    if (command.hasPredecessorKey()) {
+      IdempotencyRecord predecessor = state.findIdempotencyRecord(command.getPredecessorKey());
+      // A predecessor that was itself refused for this reason does not vouch for those before it.
+      if (predecessor == null || predecessor.getResult().getCode() == Code.PREDECESSOR_UNKNOWN) {
+        return Results.createError(
+            Code.PREDECESSOR_UNKNOWN,
+            "the write that Tiller-After names, or one before it, has an unknown outcome");
+      } else if (predecessor.getResult().getCode() == Code.BATCH_BEGUN) {
+        return Results.createError(Code.INVALID, "Tiller-After: must not name a batch");
+      }
+    }
+    CommandResult refusal = FeatureGate.findRefusal(state, command);
+    return refusal == null && command.hasPrecondition()
+        ? checkPrecondition(state, command.getPrecondition())
+        : refusal;
+  }
+
+  private static @Nullable CommandResult checkPrecondition(
+      ClusterState state, Precondition precondition) {
+    JobState job = state.findVisibleJob(precondition.getJobName());
+    String failedHeader;
+    if (precondition.hasIfMatch() && !matchesJob(precondition.getIfMatch(), job)) {
+      failedHeader = "If-Match";
+    } else if (matchesJob(precondition.getIfNoneMatch(), job)) {
+      failedHeader = "If-None-Match";
+    } else {
+      return null;
+    }
+    return Results.createError(
+        Code.PRECONDITION_FAILED,
+        "%s failed: job=%s %s",
+        failedHeader,
+        precondition.getJobName(),
+        job == null
+            ? "does not exist"
+            : "has version=%d and runId=%d"
+                .formatted(job.job().getVersion(), job.job().getRunId()));
+  }
+
+  private static boolean matchesJob(Precondition.Versions versions, @Nullable JobState job) {
+    if (job == null) {
+      return false;
+    }
+    long version = job.job().getVersion();
+    return versions.getAny()
+        || versions.getVersionsList().contains(version)
+        || versions.getRunVersionsList().stream()
+            .anyMatch(tag -> tag.getVersion() == version && tag.getRunId() == job.job().getRunId());
+  }
+}

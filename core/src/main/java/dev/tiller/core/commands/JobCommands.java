@@ -1,0 +1,367 @@
+package dev.tiller.core.commands;
+
+import dev.tiller.core.decision.ExpeditedStops;
+import dev.tiller.core.decision.JobQueue;
+import dev.tiller.core.decision.JobVersions;
+import dev.tiller.core.decision.Results;
+import dev.tiller.core.decision.TaskEnds;
+import dev.tiller.core.decision.Tip;
+import dev.tiller.core.model.CommandResult;
+import dev.tiller.core.model.CommandResult.Code;
+import dev.tiller.core.model.Content;
+import dev.tiller.core.model.DispatchJob;
+import dev.tiller.core.model.Job;
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobSpecs;
+import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.JobVersion;
+import dev.tiller.core.model.JobVersion.CountOrigin;
+import dev.tiller.core.model.JobWrite;
+import dev.tiller.core.model.PackedSpec;
+import dev.tiller.core.model.Parameters;
+import dev.tiller.core.model.PromoteJob;
+import dev.tiller.core.model.PutJob;
+import dev.tiller.core.model.RebalanceJob;
+import dev.tiller.core.model.RestartJob;
+import dev.tiller.core.model.RevertJob;
+import dev.tiller.core.model.Rollout;
+import dev.tiller.core.model.ScaleJob;
+import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.Slots;
+import dev.tiller.core.model.StopJob;
+import dev.tiller.core.model.StopReason;
+import dev.tiller.core.model.StopTask;
+import dev.tiller.core.model.Task;
+import dev.tiller.core.model.TaskTemplate;
+import dev.tiller.core.model.Variable;
+import dev.tiller.core.reconcile.JobRepair;
+import dev.tiller.core.reconcile.JobStrategy;
+import dev.tiller.core.reconcile.Templates;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.FeatureLevels;
+import dev.tiller.core.state.JobState;
+import java.util.List;
+import java.util.function.Function;
+
+/** Decides users' changes to jobs. */
+public final class JobCommands {
+  private static final long ANY_VERSION = -1;
+
+  private final Tip tip;
+  private final JobQueue queue;
+
+  public JobCommands(Tip tip, JobQueue queue) {
+    this.tip = tip;
+    this.queue = queue;
+  }
+
+  public CommandResult putJob(PutJob command) {
+    PackedSpec packed = PackedSpec.pack(Submissions.getEffectiveSpec(tip.getState(), command));
+    JobSpec spec = packed.spec();
+    JobState visible = tip.getState().findVisibleJob(spec.getName());
+    long version = visible == null ? 0 : visible.job().getVersion();
+    if (command.hasExpectedVersion() && command.getExpectedVersion() != version) {
+      return createVersionConflict(spec.getName(), version, command.getExpectedVersion());
+    }
+    if (visible != null && isRunningSpec(visible, spec)) {
+      return Results.createJobResult(Code.UNCHANGED, version);
+    }
+    String problem = DependencyCycles.findProblem(tip.getState(), spec);
+    if (problem != null) {
+      return Results.createError(Code.INVALID, "%s", problem);
+    }
+    List<Content> contents =
+        command.getContentsCount() > 0 ? command.getContentsList() : packed.contents();
+    TaskTemplate stored =
+        visible == null ? TaskTemplate.getDefaultInstance() : visible.getSpec().getTask();
+    JobWrite.Builder write =
+        JobVersions.writeSpec(tip, tip.getState().findJob(spec.getName()), spec)
+            .addAllPutContents(tip.getState().getContents().selectMissing(contents, stored));
+    boolean inheritsCount = command.getKeepCount() && FeatureLevels.hasLevel3(tip.getState());
+    write
+        .getPutVersionsBuilder(0)
+        .setCountOrigin(inheritsCount ? CountOrigin.INHERITED : CountOrigin.DEFINITION);
+    CommandResult result = commitChange(write);
+    return visible == null ? result.toBuilder().setCreated(true).build() : result;
+  }
+
+  public CommandResult scaleJob(ScaleJob command) {
+    return changeJob(
+        command.getName(),
+        command.hasExpectedVersion() ? command.getExpectedVersion() : ANY_VERSION,
+        job -> {
+          if (job.getSpec().getType() == JobType.SYSTEM) {
+            return Results.createError(
+                Code.INVALID, "job=%s is a system job, which has no count", job.name());
+          }
+          if (job.job().getStopped()) {
+            return createStoppedConflict(job);
+          }
+          if (job.getSpec().getCount() == command.getCount()) {
+            return Results.createJobResult(Code.UNCHANGED, job.job().getVersion());
+          }
+          JobWrite.Builder write =
+              JobVersions.writeSpec(
+                  tip, job, job.getSpec().toBuilder().setCount(command.getCount()).build());
+          if (write.getPutVersions(0).getCountOrigin() == CountOrigin.INHERITED) {
+            write.getPutVersionsBuilder(0).setCountOrigin(CountOrigin.SCALING);
+          }
+          if (job.job().getRollout().getStatus() == Rollout.Status.FAILED) {
+            // Scaling does not retry a failed rollout.
+            write.getJobBuilder().setRollout(job.job().getRollout());
+          }
+          return commitChange(write);
+        });
+  }
+
+  public CommandResult stopJob(StopJob command) {
+    CommandResult result = stopOrPurgeJob(command);
+    JobState job = tip.getState().findJob(command.getName());
+    if (!command.getForce()
+        || result.getCode() == Code.CONFLICT
+        || job == null
+        || job.job().getStopForced()
+        || job.getSummary().getLiveSlotCount() == 0) {
+      return result;
+    }
+    return commitChange(
+        JobWrite.newBuilder()
+            .setName(job.name())
+            .setJob(job.job().toBuilder().setStopForced(true)));
+  }
+
+  private CommandResult stopOrPurgeJob(StopJob command) {
+    JobState job = tip.getState().findJob(command.getName());
+    long version = job == null || !job.isVisible() ? 0 : job.job().getVersion();
+    if (command.hasExpectedVersion() && command.getExpectedVersion() != version) {
+      return createVersionConflict(command.getName(), version, command.getExpectedVersion());
+    }
+    if (job == null || job.job().getPurged() || (job.job().getStopped() && !command.getPurge())) {
+      return Results.createJobResult(Code.UNCHANGED, version);
+    }
+    if (!command.getPurge() && job.isVisible()) {
+      return commitChange(JobVersions.writeStop(tip, job));
+    }
+    Job.Builder purged = job.job().toBuilder().setPurged(true).clearQuarantineReason();
+    return commitChange(JobWrite.newBuilder().setName(job.name()).setJob(purged));
+  }
+
+  public CommandResult revertJob(RevertJob command) {
+    return changeJob(
+        command.getName(),
+        command.hasExpectedVersion() ? command.getExpectedVersion() : ANY_VERSION,
+        job -> {
+          JobVersion version = job.findVersion(command.getVersion());
+          if (version == null) {
+            return Results.createError(
+                Code.NOT_FOUND,
+                "job=%s has no version=%d in its history",
+                job.name(),
+                command.getVersion());
+          }
+          JobSpec spec =
+              restoresCount(job, version)
+                  ? version.getSpec()
+                  : JobVersions.withCurrentCount(job, version);
+          if (isRunningSpec(job, spec)) {
+            return Results.createJobResult(Code.UNCHANGED, job.job().getVersion());
+          }
+          String problem = DependencyCycles.findProblem(tip.getState(), spec);
+          if (problem != null) {
+            return Results.createError(Code.INVALID, "%s", problem);
+          }
+          JobWrite.Builder write = JobVersions.writeRevert(tip, job, spec, version);
+          if (restoresCount(job, version)) {
+            // A revert that only undoes scalings is a scaling too.
+            write.getPutVersionsBuilder(0).setCountOrigin(version.getCountOrigin());
+          }
+          return commitChange(write);
+        });
+  }
+
+  /**
+   * A definition without a count leaves it alone. Then a revert changes the count only if it does
+   * nothing else: if it returns to a scaling that only scalings have followed.
+   */
+  private static boolean restoresCount(JobState job, JobVersion version) {
+    return version.getCountOrigin() == CountOrigin.DEFINITION
+        || (version.getCountOrigin() == CountOrigin.SCALING
+            && job.versions().stream()
+                .filter(later -> later.getVersion() > version.getVersion())
+                .allMatch(later -> later.getCountOrigin() == CountOrigin.SCALING));
+  }
+
+  public CommandResult promoteJob(PromoteJob command) {
+    return changeJob(
+        command.getName(),
+        command.hasExpectedVersion() ? command.getExpectedVersion() : ANY_VERSION,
+        job -> {
+          Rollout rollout = job.job().getRollout();
+          if (job.job().getStopped() || rollout.getStatus() != Rollout.Status.AWAITING_PROMOTION) {
+            return Results.createError(
+                Code.CONFLICT, "job=%s has no healthy canaries that await promotion", job.name());
+          }
+          Rollout.Builder promoted =
+              rollout.toBuilder().setPromoted(true).setStatus(Rollout.Status.RUNNING);
+          return commitChange(
+              JobWrite.newBuilder()
+                  .setName(job.name())
+                  .setJob(job.job().toBuilder().setRollout(promoted)));
+        });
+  }
+
+  public CommandResult rebalanceJob(RebalanceJob command) {
+    return changeJob(
+        command.getName(),
+        ANY_VERSION,
+        job -> {
+          if (!JobStrategy.forType(job.getSpec().getType()).movesTasks()) {
+            return Results.createError(
+                Code.INVALID, "job=%s is not a service, so its tasks do not move", job.name());
+          }
+          if (job.job().getStopped()) {
+            return createStoppedConflict(job);
+          }
+          return commitChange(
+              JobWrite.newBuilder()
+                  .setName(job.name())
+                  .setJob(job.job().toBuilder().setRebalanceSequence(tip.getSequence())));
+        });
+  }
+
+  public CommandResult restartJob(RestartJob command) {
+    return changeJob(
+        command.getName(),
+        command.hasExpectedVersion() ? command.getExpectedVersion() : ANY_VERSION,
+        job -> {
+          if (JobSpecs.isTemplate(job.getSpec())) {
+            return Results.createError(
+                Code.INVALID, "job=%s is a template, which has no tasks", job.name());
+          } else if (job.job().getStopped()) {
+            return createStoppedConflict(job);
+          }
+          Rollout rollout = job.job().getRollout();
+          JobSpec spec = job.getSpec().toBuilder().setRestartId(job.job().getVersion() + 1).build();
+          JobWrite.Builder write = JobVersions.writeSpec(tip, job, spec);
+          // The same spec needs no canaries, unless it has not passed its own yet.
+          if (rollout.getPromoted() || rollout.getStatus() == Rollout.Status.SUCCEEDED) {
+            write.getJobBuilder().getRolloutBuilder().setPromoted(true);
+          } else if (job.job().hasRollout()
+              && !write.getJob().getRollout().getPromoted()
+              && !spec.getUpdate().getAutoPromote()) {
+            return Results.createError(
+                Code.CONFLICT,
+                "job=%s has canaries that are not promoted, so a restart would replace only those;"
+                    + " promote or revert it first",
+                job.name());
+          }
+          return commitChange(write);
+        });
+  }
+
+  /** The slot then gets a new task, and the stop does not count as a failure. */
+  public CommandResult stopTask(StopTask command) {
+    ClusterState state = tip.getState();
+    JobState job =
+        command.getForce()
+            ? state.findJob(command.getJobName())
+            : state.findVisibleJob(command.getJobName());
+    Slot slot = job == null ? null : job.slots().get(command.getSlotIndex());
+    Task task = Slots.findTask(slot, command.getTaskId());
+    if (job == null || slot == null || task == null) {
+      return Results.UNCHANGED;
+    }
+    Slot stopping =
+        Slots.isStopping(task)
+            ? slot
+            : TaskEnds.orderStop(job, slot, StopReason.STOPPED_BY_USER, tip.getWallMillis());
+    if (command.getForce()) {
+      stopping = ExpeditedStops.expediteStops(state, job, stopping);
+    }
+    if (stopping.equals(slot)) {
+      return Results.UNCHANGED;
+    }
+    tip.commitTransaction(JobWrite.newBuilder().setName(job.name()).addPutSlots(stopping));
+    queue.markDirty(job.name());
+    return Results.createJobResult(Code.APPLIED, job.job().getVersion());
+  }
+
+  public CommandResult dispatchJob(DispatchJob command) {
+    return changeJob(
+        command.getName(), ANY_VERSION, job -> launchChild(job, command.getParametersList()));
+  }
+
+  private CommandResult launchChild(JobState template, List<Variable> arguments) {
+    if (!JobSpecs.isTemplate(template.getSpec())) {
+      return Results.createError(
+          Code.INVALID, "job=%s has neither parameters nor a schedule", template.name());
+    }
+    if (template.job().getStopped()) {
+      return createStoppedConflict(template);
+    }
+    Parameters parameters = template.getSpec().getParameters();
+    List<String> names = arguments.stream().map(Variable::getName).toList();
+    for (String name : names) {
+      if (!parameters.getRequiredList().contains(name)
+          && !parameters.getOptionalList().contains(name)) {
+        return Results.createError(
+            Code.INVALID, "job=%s declares no parameter=%s", template.name(), name);
+      }
+    }
+    for (String name : parameters.getRequiredList()) {
+      if (!names.contains(name)) {
+        return Results.createError(
+            Code.INVALID, "job=%s requires parameter=%s", template.name(), name);
+      }
+    }
+    String childName = Templates.dispatchChild(tip, queue, template, arguments);
+    return CommandResult.newBuilder()
+        .setJobName(childName)
+        .setJobVersion(1)
+        .setCreated(true)
+        .build();
+  }
+
+  private CommandResult changeJob(
+      String name, long expectedVersion, Function<JobState, CommandResult> change) {
+    JobState job = tip.getState().findVisibleJob(name);
+    if (job == null) {
+      return Results.createError(Code.NOT_FOUND, "job=%s does not exist", name);
+    }
+    if (expectedVersion != ANY_VERSION && expectedVersion != job.job().getVersion()) {
+      return createVersionConflict(name, job.job().getVersion(), expectedVersion);
+    }
+    return change.apply(job);
+  }
+
+  private CommandResult commitChange(JobWrite.Builder write) {
+    JobState old = tip.getState().findJob(write.getName());
+    if (old != null && !old.job().getQuarantineReason().isEmpty()) {
+      JobRepair.dropUnreachableTasks(tip, old);
+    }
+    tip.commitTransaction(write);
+    queue.markDirty(write.getName());
+    queue.notifyWatchers(write.getName());
+    return Results.createJobResult(Code.APPLIED, write.getJob().getVersion());
+  }
+
+  /** Submitting the same spec restarts a stopped job, retries a rollout and ends a quarantine. */
+  private static boolean isRunningSpec(JobState job, JobSpec spec) {
+    return !job.job().getStopped()
+        && job.job().getQuarantineReason().isEmpty()
+        && job.job().getRollout().getStatus() != Rollout.Status.FAILED
+        && job.getSpec().equals(spec);
+  }
+
+  private static CommandResult createVersionConflict(String name, long version, long expected) {
+    return Results.createError(
+            Code.CONFLICT, "job=%s has version=%d, expected=%d", name, version, expected)
+        .toBuilder()
+        .setJobVersion(version)
+        .build();
+  }
+
+  private static CommandResult createStoppedConflict(JobState job) {
+    return Results.createError(Code.CONFLICT, "job=%s is stopped; run it again first", job.name());
+  }
+}

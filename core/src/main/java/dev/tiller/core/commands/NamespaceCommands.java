@@ -1,0 +1,152 @@
+package dev.tiller.core.commands;
+
+import com.google.common.collect.Iterables;
+import dev.tiller.core.decision.Quotas;
+import dev.tiller.core.decision.Results;
+import dev.tiller.core.decision.Tip;
+import dev.tiller.core.model.Command;
+import dev.tiller.core.model.CommandResult;
+import dev.tiller.core.model.CommandResult.Code;
+import dev.tiller.core.model.Namespace;
+import dev.tiller.core.model.Namespaces;
+import dev.tiller.core.model.Secret;
+import dev.tiller.core.model.Token;
+import dev.tiller.core.model.Transaction;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.FeatureLevels;
+import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.NamespaceTable;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Decides the changes of namespaces, and keeps the changes of jobs within their limits. */
+public final class NamespaceCommands {
+  private static final int MAX_NAMESPACE_COUNT = 1000;
+
+  private NamespaceCommands() {}
+
+  public static CommandResult putNamespace(Tip tip, VolumeCommands volumes, Namespace limits) {
+    NamespaceTable table = tip.getState().getNamespaces();
+    Namespace old = table.findNamespace(limits.getName());
+    ClusterState state = tip.getState();
+    boolean hasIdentity = old == null && FeatureLevels.hasLevel3(state);
+    Namespace previous = old == null ? Namespace.getDefaultInstance() : old;
+    Namespace namespace =
+        limits.toBuilder()
+            .setCreationId(hasIdentity ? tip.getSequence() : previous.getCreationId())
+            .setPrecedingTaskId(hasIdentity ? state.getLastTaskId() : previous.getPrecedingTaskId())
+            .build();
+    if (namespace.equals(old)) {
+      return Results.UNCHANGED;
+    } else if (old == null && table.getRecordCount() >= MAX_NAMESPACE_COUNT) {
+      return Results.createError(
+          Code.CONFLICT, "the limit of %d namespaces is reached", MAX_NAMESPACE_COUNT);
+    }
+    // Version 0.2.0 left the volumes of a deleted namespace in their slots.
+    CommandResult refusal = old == null ? volumes.releaseVolumes(namespace.getName()) : null;
+    if (refusal != null) {
+      return refusal;
+    }
+    // It also left the name in its tokens.
+    Transaction.Builder transaction =
+        hasIdentity
+            ? TokenCommands.removeFromLegacyTokens(tip.getState(), namespace.getName())
+            : Transaction.newBuilder();
+    tip.commitTransaction(transaction.addPutNamespaces(namespace).build());
+    return CommandResult.newBuilder().setCreated(old == null).build();
+  }
+
+  /** It reads the index of jobs, because a stale count must not leave one without a namespace. */
+  public static CommandResult deleteNamespace(Tip tip, VolumeCommands volumes, String name) {
+    ClusterState state = tip.getState();
+    if (name.equals(Namespaces.DEFAULT)) {
+      return Results.createError(Code.CONFLICT, "namespace=default cannot be deleted");
+    } else if (state.getNamespaces().findNamespace(name) == null) {
+      return Results.UNCHANGED;
+    }
+    JobState job = Iterables.getFirst(state.getNamespaceJobs(name), null);
+    if (job != null) {
+      return Results.createError(
+          Code.CONFLICT,
+          "namespace=%s still has job=%s; purge its jobs first",
+          name,
+          Namespaces.getLocalName(job.name()));
+    }
+    Secret secret = state.getSecrets().findAnySecret(name);
+    if (secret != null) {
+      return Results.createError(
+          Code.CONFLICT,
+          "namespace=%s still has secret=%s; delete its secrets first",
+          name,
+          Namespaces.getLocalName(secret.getName()));
+    }
+    CommandResult refusal = volumes.releaseVolumes(name);
+    if (refusal != null) {
+      return refusal;
+    }
+    tip.commitTransaction(
+        TokenCommands.removeNamespace(tip.getState(), name).addDeletedNamespaces(name).build());
+    return Results.APPLIED;
+  }
+
+  /** Decides {@code command}, and rolls it back if it takes its job beyond a limit. */
+  public static CommandResult decideWithinLimits(
+      Tip tip, Command command, Function<Command, CommandResult> decide) {
+    String jobName = Commands.getJobName(command);
+    String targetName = jobName.isEmpty() ? Commands.getSecretName(command) : jobName;
+    if (targetName.isEmpty()) {
+      return decide.apply(command);
+    }
+    String name = Namespaces.getNamespace(targetName);
+    // The namespace may have left the token since a server admitted the request.
+    Token token = tip.getState().findToken(command.getTokenHash());
+    if (token != null && !Namespaces.isPermitted(token, name)) {
+      return Results.createError(Code.FORBIDDEN, "the token has no access to namespace=%s", name);
+    } else if (command.hasPutSecret()
+        && tip.getState().getNamespaces().findNamespace(name) == null) {
+      return createNotFound(name);
+    } else if (jobName.isEmpty()) {
+      return decide.apply(command);
+    }
+    Tip.Savepoint savepoint = tip.createSavepoint();
+    CommandResult result = decide.apply(command);
+    CommandResult refusal =
+        result.getCode() == Code.APPLIED && !command.hasRepairJob()
+            ? findRefusal(savepoint.state(), tip.getState(), command, jobName)
+            : null;
+    if (refusal == null) {
+      return result;
+    }
+    tip.rollBack(savepoint);
+    return refusal;
+  }
+
+  private static @Nullable CommandResult findRefusal(
+      ClusterState before, ClusterState after, Command command, String jobName) {
+    String name = Namespaces.getNamespace(jobName);
+    Namespace namespace = after.getNamespaces().findNamespace(name);
+    JobState job = after.findVisibleJob(jobName);
+    if (job != null && (command.hasPutJob() || command.hasRevertJob())) {
+      if (namespace == null) {
+        return createNotFound(name);
+      } else if (namespace.hasMaxPriority()
+          && job.getSpec().getPriority() > namespace.getMaxPriority()) {
+        return Results.createError(
+            Code.FORBIDDEN,
+            "priority=%d exceeds max_priority=%d of namespace=%s",
+            job.getSpec().getPriority(),
+            namespace.getMaxPriority(),
+            name);
+      }
+    }
+    String excess = command.hasStopJob() ? null : Quotas.findExcess(before, after, jobName);
+    return excess == null ? null : Results.createError(Code.CONFLICT, "%s", excess);
+  }
+
+  static CommandResult createNotFound(String name) {
+    return Results.createError(
+        Code.NOT_FOUND,
+        "namespace=%s does not exist; an admin creates it with `tiller namespace put`",
+        name);
+  }
+}

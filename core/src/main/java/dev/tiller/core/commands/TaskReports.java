@@ -1,0 +1,227 @@
+package dev.tiller.core.commands;
+
+import com.google.common.collect.Comparators;
+import dev.tiller.core.decision.ControllerCounters;
+import dev.tiller.core.decision.JobQueue;
+import dev.tiller.core.decision.Lane;
+import dev.tiller.core.decision.TaskEnds;
+import dev.tiller.core.decision.Tip;
+import dev.tiller.core.decision.Work;
+import dev.tiller.core.decision.WorkQueue;
+import dev.tiller.core.model.JobVersion;
+import dev.tiller.core.model.JobWrite;
+import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.Slots;
+import dev.tiller.core.model.StopReason;
+import dev.tiller.core.model.Task;
+import dev.tiller.core.model.TaskEnd;
+import dev.tiller.core.model.TaskReport;
+import dev.tiller.core.model.Transaction;
+import dev.tiller.core.model.Volumes;
+import dev.tiller.core.model.WorkerReports;
+import dev.tiller.core.placement.FaultyWorkers;
+import dev.tiller.core.reconcile.TrackedJobs;
+import dev.tiller.core.state.AssignedSlot;
+import dev.tiller.core.state.FeatureLevels;
+import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.ReportPrefetcher;
+import dev.tiller.core.state.WorkerState;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Records workers' reports of their tasks, with one write for each job. */
+public final class TaskReports {
+  private static final int MAX_DETAIL_LENGTH = 512;
+
+  private static final class JobChanges {
+    final JobState job;
+    final JobWrite.Builder write;
+    final Map<Integer, Slot> slots = new LinkedHashMap<>();
+
+    JobChanges(JobState job) {
+      this.job = job;
+      this.write = JobWrite.newBuilder().setName(job.name());
+    }
+  }
+
+  private final Tip tip;
+  private final JobQueue queue;
+  private final WorkQueue work;
+  private final TrackedJobs trackedJobs;
+  private final FaultyWorkers faultyWorkers;
+  private final ControllerCounters counters;
+
+  public TaskReports(
+      Tip tip,
+      JobQueue queue,
+      WorkQueue work,
+      TrackedJobs trackedJobs,
+      FaultyWorkers faultyWorkers,
+      ControllerCounters counters) {
+    this.counters = counters;
+    this.tip = tip;
+    this.queue = queue;
+    this.work = work;
+    this.trackedJobs = trackedJobs;
+    this.faultyWorkers = faultyWorkers;
+  }
+
+  void recordReports(List<WorkerReports> batch) {
+    ReportPrefetcher.loadRecords(tip.getState(), batch);
+    Map<String, JobChanges> changesByJob = new LinkedHashMap<>();
+    for (WorkerReports reports : batch) {
+      WorkerState worker = tip.getState().findWorker(reports.getSession().getWorkerId());
+      if (worker == null) {
+        continue;
+      }
+      for (TaskReport report : reports.getReportsList()) {
+        AssignedSlot assigned = worker.findSlotOfTask(report.getTaskId());
+        JobState job = assigned == null ? null : tip.getState().findJob(assigned.jobName());
+        if (assigned == null || job == null) {
+          continue;
+        }
+        JobChanges changes = changesByJob.computeIfAbsent(job.name(), _ -> new JobChanges(job));
+        Slot slot = changes.slots.getOrDefault(assigned.slot().getIndex(), assigned.slot());
+        Task task = Slots.findTask(slot, report.getTaskId());
+        if (task != null
+            && task.getWorkerId() == worker.id()
+            && task.getIncarnation() == reports.getSession().getIncarnation()) {
+          if (!Slots.isInDoubt(task, tip.getState().getClusterInfo())) {
+            recordReport(changes, slot, task, report);
+          } else if (report.getStopReason() != StopReason.NONE) {
+            recordReport(
+                changes,
+                slot,
+                task,
+                TaskReport.newBuilder().setStopReason(StopReason.WORKER_STOPPED).build());
+          }
+        }
+      }
+    }
+    Transaction.Builder transaction = Transaction.newBuilder();
+    for (JobChanges changes : changesByJob.values()) {
+      if (!changes.slots.isEmpty()) {
+        transaction.addJobWrites(finishWrite(changes));
+      }
+    }
+    if (transaction.getJobWritesCount() > 0) {
+      commitReports(transaction.build(), changesByJob);
+    }
+  }
+
+  /** The jobs share the cost in proportion to their bytes. */
+  private void commitReports(Transaction transaction, Map<String, JobChanges> changesByJob) {
+    long startCost = Work.readCost(tip);
+    tip.commitTransaction(transaction);
+    long cost = Work.readCost(tip) - startCost;
+    for (JobWrite write : transaction.getJobWritesList()) {
+      work.chargeJob(
+          Objects.requireNonNull(changesByJob.get(write.getName())).job,
+          cost * write.getSerializedSize() / transaction.getSerializedSize());
+    }
+  }
+
+  private void recordReport(JobChanges changes, Slot slot, Task task, TaskReport report) {
+    String detail =
+        report.getDetail().substring(0, Math.min(report.getDetail().length(), MAX_DETAIL_LENGTH));
+    if (report.getStopReason() != StopReason.NONE) {
+      TaskEnd end =
+          TaskEnds.createEnd(task, getEndReason(task, report), tip.getWallMillis())
+              .setExitCode(report.getExitCode())
+              .setDetail(detail)
+              .build();
+      Slot ended = TaskEnds.endTask(changes.job, slot, end, changes.write);
+      if (isVolumeMissing(report) && ended.hasVolume()) {
+        ended = ended.toBuilder().setVolume(ended.getVolume().toBuilder().setMissing(true)).build();
+      }
+      changes.slots.put(slot.getIndex(), faultyWorkers.recordEnd(changes.job, slot, ended));
+    } else if (report.getPreparing()) {
+      if (task.getId() == slot.getTask().getId()
+          && !Slots.isStarted(task)
+          && report.getReportNumber() > task.getReportNumber()) {
+        Task.Builder preparing =
+            task.toBuilder().setActivity(detail).setReportNumber(report.getReportNumber());
+        changes.slots.put(slot.getIndex(), slot.toBuilder().setTask(preparing).build());
+      }
+    } else if (task.getId() == slot.getTask().getId()
+        && (!Slots.isStarted(task) || report.getReportNumber() > task.getReportNumber())) {
+      if (!Slots.isStarted(task)) {
+        counters.startLatencyMillis.accept(
+            Math.max(0, tip.getWallMillis() - task.getRequestedAtMs()));
+      }
+      Task.Builder started =
+          task.toBuilder()
+              .clearActivity()
+              .setHealthy(report.getHealthy())
+              .setReportNumber(report.getReportNumber())
+              .setStartedAtMs(
+                  Slots.isStarted(task) ? task.getStartedAtMs() : Math.max(1, tip.getWallMillis()));
+      Slot.Builder updated = slot.toBuilder().setTask(started);
+      if (slot.getVolume().getCreationPending() && hasSlotVolume(changes.job, task)) {
+        updated.getVolumeBuilder().clearCreationPending();
+      }
+      if (!report.getHealthy()) {
+        TaskEnds.recordInterruption(changes.job, task, updated);
+      } else if (!task.getHealthy()) {
+        faultyWorkers.recordHealthy(changes.job, slot);
+      }
+      changes.slots.put(slot.getIndex(), updated.build());
+    }
+  }
+
+  private static boolean hasSlotVolume(JobState job, Task task) {
+    JobVersion version = job.findRevision(task.getRevision());
+    return version != null && Volumes.hasSlotVolume(version.getSpec());
+  }
+
+  /** Below feature level 3, the task counts as one that failed to start. */
+  private boolean isVolumeMissing(TaskReport report) {
+    return report.getVolumeMissing() && FeatureLevels.hasLevel3(tip.getState());
+  }
+
+  private StopReason getEndReason(Task task, TaskReport report) {
+    StopReason reported = report.getStopReason();
+    if (Slots.isStopping(task)) {
+      boolean completed =
+          reported == StopReason.COMPLETED && task.getStopReason() != StopReason.UPDATED;
+      return completed ? reported : task.getStopReason();
+    } else if (isVolumeMissing(report)) {
+      return StopReason.WORKER_INELIGIBLE;
+    }
+    return Slots.isFailure(reported)
+            || reported == StopReason.COMPLETED
+            || reported == StopReason.LEASE_EXPIRED
+        ? reported
+        : StopReason.WORKER_STOPPED;
+  }
+
+  private JobWrite.Builder finishWrite(JobChanges changes) {
+    JobState job = changes.job;
+    Lane lane = Lane.RESTARTS;
+    for (Slot slot : changes.slots.values()) {
+      lane = Comparators.min(lane, getLane(slot));
+      boolean needless =
+          job.job().getPurged() || slot.getLastEnd().getReason() == StopReason.SCALED_DOWN;
+      if (!slot.hasTask() && needless && !slot.hasVolume()) {
+        changes.write.addDeletedSlotIndexes(slot.getIndex());
+      } else {
+        changes.write.addPutSlots(slot);
+      }
+    }
+    if (changes.write.getEndedTasksCount() > 0 || trackedJobs.findJob(job.name()) != null) {
+      queue.markDirty(job.name(), lane);
+    }
+    return changes.write;
+  }
+
+  /** Returns the lane for what follows from the slot's new state. */
+  private static Lane getLane(Slot slot) {
+    return switch (slot.getLastEnd().getReason()) {
+      case UPDATED, SCALED_DOWN, JOB_STOPPED -> Lane.CHANGES;
+      case DRAINED, WORKER_INELIGIBLE, WORKER_STOPPED, LEASE_EXPIRED -> Lane.WORKERS;
+      default -> slot.getFailureCount() > 0 ? Lane.RESTARTS : Lane.CHANGES;
+    };
+  }
+}

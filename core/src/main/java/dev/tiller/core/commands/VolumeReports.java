@@ -1,0 +1,96 @@
+package dev.tiller.core.commands;
+
+import dev.tiller.core.decision.JobQueue;
+import dev.tiller.core.decision.Tip;
+import dev.tiller.core.model.HeldVolume;
+import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.VolumeManifest;
+import dev.tiller.core.model.VolumeReport;
+import dev.tiller.core.model.Volumes;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.FeatureLevels;
+import dev.tiller.core.state.ForgottenVolumes;
+import dev.tiller.core.state.SlotVolumes;
+import dev.tiller.core.state.StateBudget;
+import dev.tiller.core.state.WorkerState;
+import java.util.Comparator;
+
+/** Records one worker's report of the volumes on its disk. It never stops a task. */
+public final class VolumeReports {
+  private final ClusterState state;
+  private final WorkerState worker;
+  private final VolumeEdit edit;
+  private final SlotVolumes slotVolumes;
+
+  private VolumeReports(Tip tip, JobQueue queue, WorkerState worker) {
+    this.state = tip.getState();
+    this.worker = worker;
+    this.edit = new VolumeEdit(tip, queue);
+    this.slotVolumes = new SlotVolumes(state, worker);
+  }
+
+  public static void recordReport(Tip tip, JobQueue queue, VolumeReport report) {
+    WorkerState worker = tip.getState().findWorker(report.getWorkerName());
+    if (worker == null
+        || worker.incarnation() != report.getIncarnation()
+        || worker.isRevoked()
+        || !FeatureLevels.hasLevel3(tip.getState())) {
+      return;
+    }
+    var reports = new VolumeReports(tip, queue, worker);
+    report
+        .getAbsentIdsList()
+        .forEach(id -> reports.edit.forgetDirectory(report.getWorkerName(), id));
+    // Of two volumes of one slot, the newer has the better claim.
+    report.getHeldVolumesList().stream()
+        .sorted(Comparator.comparingLong(held -> -held.getManifest().getId()))
+        .forEach(reports::recordVolume);
+    reports.edit.commitWorkers();
+  }
+
+  private void recordVolume(HeldVolume held) {
+    VolumeManifest manifest = held.getManifest();
+    Slot slot = slotVolumes.findSlot(manifest);
+    if (slot != null) {
+      confirmVolume(held, slot.getIndex());
+    } else if (!Volumes.isListed(worker.worker(), manifest.getId())
+        && !StateBudget.isExhausted(state)
+        && !(ForgottenVolumes.isRecoverable(state, manifest) && tryRecoverVolume(manifest))) {
+      edit.addUnclaimed(worker.info().getName(), manifest);
+    }
+  }
+
+  private void confirmVolume(HeldVolume held, int index) {
+    VolumeManifest manifest = held.getManifest();
+    Slot slot = edit.findSlot(manifest.getJobName(), index);
+    if (slot != null
+        && slot.getVolume().getId() == manifest.getId()
+        && Volumes.awaitsReport(slot.getVolume(), held)) {
+      Slot.Builder confirmed = slot.toBuilder();
+      confirmed.getVolumeBuilder().clearCreationPending().clearMissing();
+      edit.putSlot(manifest.getJobName(), confirmed);
+    }
+  }
+
+  private boolean tryRecoverVolume(VolumeManifest manifest) {
+    String jobName = manifest.getJobName();
+    int index = slotVolumes.selectSlotIndex(manifest);
+    Slot slot = edit.findSlot(jobName, index);
+    if (slot != null && (slot.hasTask() || (slot.hasVolume() && !isSupersededBy(slot, manifest)))) {
+      return false;
+    }
+    edit.assignVolume(jobName, index, worker.info().getName(), manifest.getId());
+    return true;
+  }
+
+  /**
+   * A slot gets a newer volume only after a user has deleted the older. So a recovered volume that
+   * no task has used since gives way to a newer one.
+   */
+  private boolean isSupersededBy(Slot slot, VolumeManifest manifest) {
+    long id = slot.getVolume().getId();
+    return id < manifest.getId()
+        && ForgottenVolumes.containsId(state.getClusterInfo(), id)
+        && slot.getLastEnd().getTaskId() < id;
+  }
+}

@@ -1,0 +1,258 @@
+package dev.tiller.core.controller;
+
+import dev.tiller.core.decision.ControllerCounters;
+import dev.tiller.core.decision.JobQueue;
+import dev.tiller.core.decision.Lane;
+import dev.tiller.core.decision.StepKind;
+import dev.tiller.core.decision.Steps;
+import dev.tiller.core.decision.Tip;
+import dev.tiller.core.decision.Work;
+import dev.tiller.core.decision.WorkQueue;
+import dev.tiller.core.fairness.FairQueue;
+import dev.tiller.core.fairness.Flow;
+import dev.tiller.core.fairness.ShareMeters.Resource;
+import dev.tiller.core.placement.PlacementQueue;
+import dev.tiller.core.placement.PlacementStep;
+import dev.tiller.core.placement.Placer;
+import dev.tiller.core.placement.PlannerPool;
+import dev.tiller.core.reconcile.BulkWindow;
+import dev.tiller.core.reconcile.FinishedJobs;
+import dev.tiller.core.reconcile.GuardedReconciler;
+import dev.tiller.core.reconcile.Reconciler;
+import dev.tiller.core.reconcile.RecoveryScan;
+import dev.tiller.core.reconcile.TrackedJobs;
+import dev.tiller.core.reconcile.WorkerWatcher;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Takes the steps of the {@link WorkQueue} in rounds of bounded {@link Work}. Bulk work has further
+ * bounds, so that it fills no queue behind the leader. A job's priority plays no part.
+ */
+final class WorkRounds {
+  private static final int SMALL_WORK_PER_ROUND = Work.MILLISECOND;
+  private static final int BULK_WORK_PER_ROUND = Work.MILLISECOND / 2;
+
+  /**
+   * Bulk work adds no more to an entry once it has added this much. Few entries are in flight, so
+   * bulk work slows down with the log, and a small change never queues behind much of it.
+   */
+  private static final int BULK_BYTES_PER_ENTRY = 4 << 10;
+
+  private static final Flow CLUSTER_FLOW = new Flow(Flow.NO_NAMESPACE, "");
+
+  private enum SourceKind {
+    PERIODIC_SEARCHES,
+    RECOVERY,
+    COLLECTION
+  }
+
+  /** The cluster's own bulk work of one kind. It stays queued for as long as it finds some. */
+  private final class BulkSource implements WorkQueue.Task {
+    private final SourceKind kind;
+    // Takes one step, and returns false if it has none to take.
+    private final BooleanSupplier step;
+    private boolean isQueued;
+
+    BulkSource(SourceKind kind, BooleanSupplier step) {
+      this.kind = kind;
+      this.step = step;
+    }
+
+    void enqueue() {
+      if (!isQueued) {
+        isQueued = true;
+        work.addTask(CLUSTER_FLOW, this);
+      }
+    }
+
+    @Override
+    public void run() {
+      isQueued = false;
+      if (step.getAsBoolean()) {
+        enqueue();
+      }
+    }
+
+    /**
+     * The cluster precedes every busy flow, whose bulk work would otherwise find no budget left.
+     */
+    @Override
+    public boolean isReady() {
+      return bulkWork < BULK_WORK_PER_ROUND / 2;
+    }
+
+    @Override
+    public Enum<?> getKind() {
+      return kind;
+    }
+
+    @Override
+    public boolean isBulk() {
+      return true;
+    }
+
+    @Override
+    public Resource getResource() {
+      return Resource.SCHEDULING;
+    }
+  }
+
+  private final Tip tip;
+  private final JobQueue queue;
+  private final WorkQueue work;
+  private final Steps steps;
+  private final PlacementQueue placements;
+  private final Placer placer;
+  private final TrackedJobs trackedJobs = new TrackedJobs();
+  private final BulkWindow bulkWindow;
+  private final WorkerWatcher workerWatcher;
+  private final RecoveryScan recoveryScan;
+  private final GuardedReconciler reconciler;
+  private final List<BulkSource> bulkSources;
+  private long bulkSequence;
+  private int bulkBytes;
+  // Of the current round.
+  private long bulkWork;
+  private boolean startsHeld;
+
+  WorkRounds(
+      Tip tip,
+      JobQueue queue,
+      WorkQueue work,
+      Steps steps,
+      PlannerPool pool,
+      ControllerCounters counters) {
+    this.tip = tip;
+    this.queue = queue;
+    this.work = work;
+    this.steps = steps;
+    this.placements = new PlacementQueue(tip, queue, work, pool, counters);
+    this.bulkWindow = new BulkWindow(tip);
+    this.workerWatcher = new WorkerWatcher(tip, queue, trackedJobs, placements);
+    this.recoveryScan = new RecoveryScan(tip, queue);
+    var finishedJobs = new FinishedJobs(tip, queue);
+    this.reconciler =
+        new GuardedReconciler(
+            tip,
+            queue,
+            steps,
+            new Reconciler(
+                tip, queue, placements, trackedJobs, workerWatcher, finishedJobs, bulkWindow));
+    this.placer = new Placer(tip, queue, placements, reconciler, counters);
+    this.bulkSources =
+        List.of(
+            new BulkSource(
+                SourceKind.PERIODIC_SEARCHES,
+                () -> steps.runStep(StepKind.PLACEMENT, placer::startPeriodicSearch)),
+            new BulkSource(
+                SourceKind.RECOVERY,
+                () ->
+                    queue.size(Lane.RECOVERY) == 0
+                        && reconciler.reconcileJob(recoveryScan.pollJob())),
+            new BulkSource(
+                SourceKind.COLLECTION,
+                () ->
+                    recoveryScan.isDone()
+                        && steps.runStep(StepKind.COLLECTION, finishedJobs::collectJob)));
+  }
+
+  /** Has every job reconciled once more. */
+  void recoverQueue() {
+    recoveryScan.restartScan();
+  }
+
+  RecoveryScan getRecoveryScan() {
+    return recoveryScan;
+  }
+
+  PlacementQueue getPlacements() {
+    return placements;
+  }
+
+  BulkWindow getBulkWindow() {
+    return bulkWindow;
+  }
+
+  TrackedJobs getTrackedJobs() {
+    return trackedJobs;
+  }
+
+  /**
+   * Takes one round of steps.
+   *
+   * @return whether another may find work before the open entry is sealed
+   */
+  boolean scheduleJobs() {
+    boolean held = tip.getState().getClusterInfo().getHoldMs() > 0;
+    if (startsHeld && !held) {
+      recoverQueue();
+    }
+    startsHeld = held;
+    // These steps only queue jobs.
+    boolean moreWork = steps.runStep(StepKind.WORKER_CHANGES, workerWatcher::handleChanges);
+    if (tip.isEntryFull()) {
+      var _ = steps.runStep(StepKind.WORKER_CHANGES, placer::pollWorkerChanges);
+    }
+    moreWork |= steps.runStep(StepKind.RECOVERY, recoveryScan::queueUnsettledJobs);
+    moreWork |= steps.runStep(StepKind.TIMERS, queue::wakeJobs);
+    moreWork |= runQueuedSteps();
+    return placements.flush() || moreWork;
+  }
+
+  /** Returns whether there was any work. */
+  private boolean runQueuedSteps() {
+    if (bulkSequence != tip.getSequence()) {
+      bulkSequence = tip.getSequence();
+      bulkBytes = 0;
+    }
+    bulkSources.forEach(BulkSource::enqueue);
+    long startWork = tip.getWork();
+    bulkWork = 0;
+    boolean worked = false;
+    while (tip.getWork() - startWork - bulkWork < SMALL_WORK_PER_ROUND && !tip.isEntryFull()) {
+      handleNewWorkerChanges();
+      boolean placed = steps.runStep(StepKind.PLACEMENT, placer::runUnit);
+      handleNewWorkerChanges();
+      boolean acceptsBulk =
+          bulkWork < BULK_WORK_PER_ROUND && bulkBytes < BULK_BYTES_PER_ENTRY && bulkWindow.isOpen();
+      var entry = tip.isEntryFull() ? null : work.pollEntry(acceptsBulk);
+      if (entry == null && !placed) {
+        break;
+      } else if (entry != null) {
+        bulkWork += runEntry(entry);
+        worked |= !entry.getItem().item().isBulk();
+      }
+    }
+    recoveryScan.setLeaderBusy(tip.getWork() - startWork - bulkWork >= SMALL_WORK_PER_ROUND);
+    return worked || tip.getWork() > startWork;
+  }
+
+  /** A step may change a worker, as a drain does, and the next may be a pass over its jobs. */
+  private void handleNewWorkerChanges() {
+    if (workerWatcher.hasUnseenChanges()) {
+      var _ = steps.runStep(StepKind.WORKER_CHANGES, workerWatcher::handleNewChanges);
+    }
+  }
+
+  /** Returns the step's work if it was bulk work, or else 0. */
+  private long runEntry(FairQueue.Entry<WorkQueue.Queued> entry) {
+    WorkQueue.Item item = entry.getItem().item();
+    long startWork = tip.getWork();
+    long startCost = work.readOwnCost();
+    int startBytes = tip.getEntryBytes();
+    bulkWindow.setRecording(item.isBulk());
+    if (item instanceof WorkQueue.Task task) {
+      task.run();
+    } else if (item instanceof JobQueue.DirtyJob job) {
+      queue.markClean(job.name());
+      reconciler.reconcileJob(job.name());
+    } else {
+      steps.runStep(StepKind.PLACEMENT, () -> placer.takeStep((PlacementStep) item));
+    }
+    bulkWindow.setRecording(false);
+    work.chargeEntry(entry, work.readOwnCost() - startCost);
+    bulkBytes += item.isBulk() ? tip.getEntryBytes() - startBytes : 0;
+    return item.isBulk() ? tip.getWork() - startWork : 0;
+  }
+}

@@ -1,0 +1,32 @@
+package dev.tiller.core.decision;
+
+import dev.tiller.core.fairness.ShareMeters;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongConsumer;
+
+/** Counts what this server's controllers have done, over all its terms. Read by any thread. */
+public final class ControllerCounters {
+  /** Planned placements that failed the check against the tip. */
+  public final LongAdder placementConflicts = new LongAdder();
+
+  public final LongAdder evaluationTimeouts = new LongAdder();
+
+  /** Evaluations that were sent again after a conflict or a timeout. */
+  public final LongAdder repeatedEvaluations = new LongAdder();
+
+  /** Evaluations that the plan which came with the job's change answered. */
+  public final LongAdder earlyPlans = new LongAdder();
+
+  public final LongAdder lostTasks = new LongAdder();
+  public final LongAdder expiredWorkers = new LongAdder();
+
+  public final ShareMeters shares = new ShareMeters();
+  public final LongConsumer startLatencyMillis;
+
+  /**
+   * {@code startLatencyMillis} gets the time from each task's request to the record of its start.
+   */
+  public ControllerCounters(LongConsumer startLatencyMillis) {
+    this.startLatencyMillis = startLatencyMillis;
+  }
+}

@@ -1,0 +1,194 @@
+package dev.tiller.core.decision;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.core.model.Job;
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobSpecs;
+import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.JobVersion;
+import dev.tiller.core.model.JobVersion.CountOrigin;
+import dev.tiller.core.model.JobWrite;
+import dev.tiller.core.model.Rollout;
+import dev.tiller.core.model.Slot;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.JobState;
+import it.unimi.dsi.fastutil.longs.LongArraySet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the writes that give a job a new version, and bounds its history. */
+public final class JobVersions {
+  /** So many of the latest versions are kept, and the newest version of so many releases. */
+  private static final int HISTORY_LENGTH = 6;
+
+  private JobVersions() {}
+
+  /** Returns the write that makes {@code spec}, which is packed, the running version of the job. */
+  public static JobWrite.Builder writeSpec(Tip tip, @Nullable JobState existing, JobSpec spec) {
+    JobWrite.Builder write = JobWrite.newBuilder().setName(spec.getName());
+    if (existing != null
+        && spec.getSurgeAfterMs()
+            != (existing.isVisible() ? existing.getSpec().getSurgeAfterMs() : 0)) {
+      tip.recordSurgeAfterChange();
+    }
+    JobState old = existing;
+    if (old == null || old.job().getPurged()) {
+      if (old != null) {
+        old.versions().forEach(version -> write.addDeletedVersions(version.getVersion()));
+      }
+      old = JobState.createEmpty(spec.getName());
+    }
+    boolean newRun = old.job().getVersion() == 0 || old.job().getStopped();
+    // Task ids tell apart two runs that start within one entry.
+    Job.Builder job =
+        newRun
+            ? Job.newBuilder().setRunId(tip.getSequence() + tip.getState().getLastTaskId())
+            : old.job().toBuilder().clearFinishedAtMs().clearFailed().clearQuarantineReason();
+    job.setVersion(old.job().getVersion() + 1);
+    long revision = findRevision(tip.getState(), old, spec, job.getRunId());
+    JobVersion previous = newRun ? null : old.findVersion(old.job().getVersion());
+    boolean sameRevision = previous != null && previous.getRevision() == revision;
+    if (previous == null || !previous.getSpec().getSchedule().equals(spec.getSchedule())) {
+      job.setLastLaunchAtMs(spec.hasSchedule() ? tip.getWallMillis() : 0);
+    }
+    if (!sameRevision
+        || (previous != null
+            && !previous.getSpec().getDependsOnList().equals(spec.getDependsOnList()))) {
+      job.clearDependenciesMet().clearAwaitedChildren();
+    }
+    Rollout.Status status = job.getRollout().getStatus();
+    if (spec.getType() == JobType.BATCH) {
+      job.clearRollout().clearStableVersion();
+    } else if (sameRevision && status == Rollout.Status.SUCCEEDED && isStable(old, revision)) {
+      job.setStableVersion(job.getVersion());
+    } else if (!sameRevision
+        || status == Rollout.Status.FAILED
+        // A rollout without tasks proved nothing, so the first tasks get one of their own.
+        || (status == Rollout.Status.SUCCEEDED && spec.getCount() > 0)) {
+      job.setRollout(
+          Rollout.newBuilder()
+              .setVersion(job.getVersion())
+              .setPromoted(spec.getUpdate().getCanary() == 0 || previous == null));
+    }
+    return appendVersion(tip, old, write.setJob(job), spec, revision);
+  }
+
+  /** A spec that feature level 1 stored unpacked keeps the revision of that form within its run. */
+  private static long findRevision(ClusterState state, JobState job, JobSpec spec, long runId) {
+    long revision = JobSpecs.computeRevision(spec, runId);
+    ByteString contentIds = spec.getTask().getContentIds();
+    if (contentIds.isEmpty() || job.job().getRunId() != runId) {
+      return revision;
+    }
+    for (JobVersion version : job.versions().reversed()) {
+      if (version.getSpec().getTask().getContentIds().equals(contentIds)
+          && JobSpecs.computeRevision(version.getSpec(), runId) == revision
+          && (version.getRevision() == revision
+              || version.getVersion() == job.job().getVersion()
+              || version.getRevision()
+                  == JobSpecs.computeRevision(state.unpackSpec(spec), runId))) {
+        return version.getRevision();
+      }
+    }
+    return revision;
+  }
+
+  private static boolean isStable(JobState job, long revision) {
+    JobVersion stable = job.findVersion(job.job().getStableVersion());
+    return stable != null && stable.getRevision() == revision;
+  }
+
+  /** Returns the write that stops the job. Its version increases, for compare-and-set. */
+  public static JobWrite.Builder writeStop(Tip tip, JobState old) {
+    Job.Builder job =
+        old.job().toBuilder()
+            .setVersion(old.job().getVersion() + 1)
+            .setStopped(true)
+            .clearFinishedAtMs()
+            .clearQuarantineReason();
+    JobWrite.Builder write = JobWrite.newBuilder().setName(old.name()).setJob(job);
+    return appendVersion(tip, old, write, old.getSpec(), old.getCurrentVersion().getRevision());
+  }
+
+  /** Returns the spec of {@code version} with the count that {@code job} has now. */
+  public static JobSpec withCurrentCount(JobState job, JobVersion version) {
+    return version.getSpec().getType() == job.getSpec().getType()
+        ? version.getSpec().toBuilder().setCount(job.getSpec().getCount()).build()
+        : version.getSpec();
+  }
+
+  /** Returns the write that restores a version as {@code spec}, without a canary phase. */
+  public static JobWrite.Builder writeRevert(
+      Tip tip, JobState old, JobSpec spec, JobVersion restored) {
+    JobWrite.Builder write = writeSpec(tip, old, spec);
+    write
+        .getPutVersionsBuilder(0)
+        .setRevertedToVersion(restored.getVersion())
+        .setCountOrigin(inheritCountOrigin(restored));
+    if (write.getJob().hasRollout()) {
+      write.getJobBuilder().getRolloutBuilder().setPromoted(true);
+    }
+    return write;
+  }
+
+  private static JobWrite.Builder appendVersion(
+      Tip tip, JobState old, JobWrite.Builder write, JobSpec spec, long revision) {
+    Job job = write.getJob();
+    List<JobVersion> versions = old.versions();
+    write.addPutVersions(
+        JobVersion.newBuilder()
+            .setVersion(job.getVersion())
+            .setRevision(revision)
+            .setSpec(spec)
+            .setCountOrigin(
+                versions.isEmpty()
+                    ? CountOrigin.DEFINITION
+                    : inheritCountOrigin(versions.getLast()))
+            .setTokenName(tip.getTokenName())
+            .setCreatedAtMs(tip.getWallMillis()));
+    boolean newRevision = versions.isEmpty() || versions.getLast().getRevision() != revision;
+    LongSet newerRevisions = new LongArraySet(new long[] {revision});
+    JobSpec newerSpec = spec;
+    int releaseCount = 1;
+    for (int index = versions.size() - 1; index >= 0; index--) {
+      JobVersion version = versions.get(index);
+      boolean newestOfRevision = newerRevisions.add(version.getRevision());
+      boolean release = newestOfRevision && !isRestartOf(newerSpec, version.getSpec());
+      releaseCount += release ? 1 : 0;
+      newerSpec = version.getSpec();
+      // A gateway reads the template of a task from the newest version of its revision. Only a new
+      // revision pays for the search of the slots.
+      boolean keptForRevision =
+          (release && releaseCount <= HISTORY_LENGTH)
+              || (newestOfRevision && (!newRevision || isNeededByTask(old, version)));
+      if (!keptForRevision
+          && index <= versions.size() - HISTORY_LENGTH
+          && version.getVersion() != job.getStableVersion()) {
+        write.addDeletedVersions(version.getVersion());
+      }
+    }
+    return write;
+  }
+
+  private static CountOrigin inheritCountOrigin(JobVersion source) {
+    return source.getCountOrigin() == CountOrigin.SCALING
+        ? CountOrigin.INHERITED
+        : source.getCountOrigin();
+  }
+
+  private static boolean isRestartOf(JobSpec newer, JobSpec older) {
+    return newer.getRestartId() != older.getRestartId()
+        && newer.getTask().equals(older.getTask())
+        && newer.getPlacement().equals(older.getPlacement());
+  }
+
+  private static boolean isNeededByTask(JobState job, JobVersion version) {
+    for (Slot slot : job.slots().toList()) {
+      if (slot.hasTask() && slot.getTask().getRevision() == version.getRevision()) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,76 @@
+package dev.tiller.core.decision;
+
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.Namespace;
+import dev.tiller.core.model.Namespaces;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.NamespaceUsage;
+import org.jspecify.annotations.Nullable;
+
+/** Compares a change of a job with the quota of its namespace. See journal/namespaces.md. */
+public final class Quotas {
+  private Quotas() {}
+
+  /**
+   * Returns why the change from {@code before} to {@code after} exceeds the quota of the namespace
+   * of {@code jobName}, or null. A change that does not raise the usage passes also beyond it.
+   */
+  public static @Nullable String findExcess(
+      ClusterState before, ClusterState after, String jobName) {
+    String name = Namespaces.getNamespace(jobName);
+    Namespace namespace = after.getNamespaces().findNamespace(name);
+    if (namespace == null || !(namespace.hasQuotaCpuMillis() || namespace.hasQuotaMemoryMib())) {
+      return null;
+    }
+    // A system job must not pass for free while the cluster has no worker.
+    int workerCount = Math.max(1, after.getWorkers().size());
+    NamespaceUsage old = before.getNamespaces().getUsage(name);
+    NamespaceUsage usage = after.getNamespaces().getUsage(name);
+    String excess = compareUsages(namespace, old, usage, workerCount);
+    JobState oldJob = before.findJob(jobName);
+    JobState job = after.findVisibleJob(jobName);
+    if (excess != null || oldJob == null || job == null || hasSameRequests(oldJob, job)) {
+      return excess;
+    }
+    // Only a namespace that is near its quota pays for a visit of the job's slots.
+    return compareUsages(namespace, old, usage.addTaskUsage(job), workerCount) == null
+        ? null
+        : compareUsages(
+            namespace, old.includePeakUsage(oldJob), usage.includePeakUsage(job), workerCount);
+  }
+
+  private static boolean hasSameRequests(JobState old, JobState job) {
+    if (!old.isVisible() || old.job().getStopped()) {
+      return false;
+    }
+    JobSpec oldSpec = old.getSpec();
+    return oldSpec.getCount() == job.getSpec().getCount()
+        && oldSpec.getTask().getResources().equals(job.getSpec().getTask().getResources());
+  }
+
+  private static @Nullable String compareUsages(
+      Namespace namespace, NamespaceUsage old, NamespaceUsage usage, int workerCount) {
+    String name = namespace.getName();
+    long oldCpu = old.getTotalCpuMillis(workerCount);
+    long cpu = usage.getTotalCpuMillis(workerCount);
+    if (namespace.hasQuotaCpuMillis() && cpu > Math.max(oldCpu, namespace.getQuotaCpuMillis())) {
+      return describeExcess(name, "cpu", "m", oldCpu, cpu, namespace.getQuotaCpuMillis());
+    }
+    long oldMemory = old.getTotalMemoryMib(workerCount);
+    long memory = usage.getTotalMemoryMib(workerCount);
+    if (namespace.hasQuotaMemoryMib()
+        && memory > Math.max(oldMemory, namespace.getQuotaMemoryMib())) {
+      return describeExcess(
+          name, "memory", "MiB", oldMemory, memory, namespace.getQuotaMemoryMib());
+    }
+    return null;
+  }
+
+  private static String describeExcess(
+      String name, String resource, String unit, long oldUsage, long usage, long quota) {
+    return ("the %s quota of namespace=%s is %d%s; this change would raise the usage from %d%s to"
+            + " %d%s, which includes tasks that are still stopping")
+        .formatted(resource, name, quota, unit, oldUsage, unit, usage, unit);
+  }
+}

@@ -1,0 +1,48 @@
+package dev.tiller.core.decision;
+
+import dev.tiller.core.model.Entry;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.PendingHashes;
+
+/** An entry whose digests lack the hashes that its {@link Tip} has deferred. */
+public final class SealedEntry {
+  /** The sum of the deferred hashes of all completed entries since the tip's last restart. */
+  static final class DigestOffset {
+    private long value;
+  }
+
+  private final Entry draft;
+  private final PendingHashes hashes;
+  private final DigestOffset sharedOffset;
+  private long offset;
+
+  SealedEntry(Entry draft, PendingHashes hashes, DigestOffset sharedOffset) {
+    this.draft = draft;
+    this.hashes = hashes;
+    this.sharedOffset = sharedOffset;
+  }
+
+  /** Returns the entry with provisional digests. */
+  public Entry getDraft() {
+    return draft;
+  }
+
+  /**
+   * Returns the entry to propose. Call it once, on any thread, after the call for each earlier
+   * entry of the tip has returned.
+   */
+  public Entry completeEntry() {
+    long baseOffset = sharedOffset.value;
+    offset = baseOffset + hashes.computeSum();
+    sharedOffset.value = offset;
+    return draft.toBuilder()
+        .setBaseDigest(draft.getBaseDigest() + baseOffset)
+        .setDigest(draft.getDigest() + offset)
+        .build();
+  }
+
+  /** Gives the tip's state after this entry its true digest. Requires {@link #completeEntry}. */
+  public ClusterState completeState(ClusterState stateAfter) {
+    return stateAfter.addToDigest(offset);
+  }
+}

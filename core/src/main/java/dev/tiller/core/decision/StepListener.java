@@ -1,0 +1,18 @@
+package dev.tiller.core.decision;
+
+/** Is called around each step, on the leader's thread. Steps do not nest. */
+public interface StepListener {
+  StepListener NONE =
+      new StepListener() {
+        @Override
+        public void onStepStarted() {}
+
+        @Override
+        public void onStepEnded(StepKind kind, String subject) {}
+      };
+
+  void onStepStarted();
+
+  /** {@code subject} may be empty. It is not called for a step that found nothing to do. */
+  void onStepEnded(StepKind kind, String subject);
+}

@@ -1,0 +1,180 @@
+package dev.tiller.core.decision;
+
+import dev.tiller.core.model.EndedTask;
+import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.JobVersion;
+import dev.tiller.core.model.JobWrite;
+import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.Slots;
+import dev.tiller.core.model.StopReason;
+import dev.tiller.core.model.Task;
+import dev.tiller.core.model.TaskEnd;
+import dev.tiller.core.model.Volumes;
+import dev.tiller.core.state.JobState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** Records in a slot that one of its tasks must stop, or has ended. */
+public final class TaskEnds {
+  /** A task that ran this long starts its slot's count of failures again. */
+  private static final long FAILURE_RESET_MILLIS = 600_000;
+
+  private TaskEnds() {}
+
+  /** A task that is meant to keep running has failed even if it exits with 0. */
+  public static boolean isFailure(StopReason reason, JobType type) {
+    return Slots.isFailure(reason) || (reason == StopReason.COMPLETED && type != JobType.BATCH);
+  }
+
+  /** Returns the failure count at which {@code slot} is abandoned; 0 is unlimited. */
+  public static int getMaxAttempts(JobState job, Slot slot) {
+    return hasExtraAttempt(job, slot) ? 2 : job.getSpec().getRestart().getMaxAttempts();
+  }
+
+  public static boolean hasExhaustedAttempts(JobState job, Slot slot) {
+    int maxAttempts = getMaxAttempts(job, slot);
+    return maxAttempts > 0 && slot.getFailureCount() >= maxAttempts;
+  }
+
+  /**
+   * With {@code maxAttempts} 1, a slot that can move gets a second attempt if its task ran no
+   * command. Init commands and sidecars may have run before a START_FAILED.
+   */
+  private static boolean hasExtraAttempt(JobState job, Slot slot) {
+    TaskEnd end = slot.getLastEnd();
+    if (end.getReason() != StopReason.START_FAILED
+        || end.getStartedAtMs() != 0
+        || !job.isVisible()
+        || job.getSpec().getRestart().getMaxAttempts() != 1
+        || job.getSpec().getType() == JobType.SYSTEM) {
+      return false;
+    }
+    JobVersion version = job.findRevision(end.getRevision());
+    return version != null
+        && !Volumes.hasSlotVolume(version.getSpec())
+        && version.getSpec().getTask().getInitCommandsCount() == 0
+        && version.getSpec().getTask().getSidecarsCount() == 0;
+  }
+
+  /** The job must be reconciled afterwards, which ends the task's {@code shutdown_delay}. */
+  public static Slot orderStop(JobState job, Slot slot, StopReason reason, long wallMillis) {
+    Task.Builder task = slot.getTask().toBuilder().setStopReason(reason);
+    JobVersion version = task.getHealthy() ? job.findVersion(job.job().getVersion()) : null;
+    // A quarantined job is not reconciled.
+    if (version != null
+        && version.getSpec().getShutdownDelayMs() > 0
+        && job.job().getQuarantineReason().isEmpty()) {
+      task.setShutdownDelayMs(version.getSpec().getShutdownDelayMs()).setWithdrawnAtMs(wallMillis);
+    }
+    return recordInterruption(job, slot.getTask(), slot.toBuilder()).setTask(task).build();
+  }
+
+  /** Clears each {@code shutdown_delay} that is over, and returns whether there was one. */
+  public static boolean endShutdownDelays(List<Task> tasks, long wallMillis) {
+    boolean changed = false;
+    for (int index = 0; index < tasks.size(); index++) {
+      Task task = tasks.get(index);
+      if (task.getShutdownDelayMs() > 0 && getRemainingDelayMillis(task, wallMillis) <= 0) {
+        tasks.set(index, task.toBuilder().clearShutdownDelayMs().clearWithdrawnAtMs().build());
+        changed = true;
+      }
+    }
+    return changed;
+  }
+
+  /** A step back of the wall clock prolongs a {@code shutdown_delay} by at most its own length. */
+  public static long getRemainingDelayMillis(Task task, long wallMillis) {
+    long elapsedMillis = wallMillis - task.getWithdrawnAtMs();
+    return elapsedMillis < -task.getShutdownDelayMs()
+        ? 0
+        : task.getShutdownDelayMs() - elapsedMillis;
+  }
+
+  /** Records in {@code slot} that {@code task}, which is its newest, no longer serves. */
+  public static Slot.Builder recordInterruption(JobState job, Task task, Slot.Builder slot) {
+    boolean wasAvailable = task.getHealthy() && !Slots.isStopping(task);
+    return wasAvailable && job.isVisible() && job.getSpec().getType() == JobType.SYSTEM
+        ? slot.setInterruptedVersion(job.job().getVersion())
+        : slot;
+  }
+
+  public static TaskEnd.Builder createEnd(Task task, StopReason reason, long wallMillis) {
+    return TaskEnd.newBuilder()
+        .setTaskId(task.getId())
+        .setWorkerId(task.getWorkerId())
+        .setRevision(task.getRevision())
+        .setJobVersion(task.getJobVersion())
+        .setReason(reason)
+        .setStartedAtMs(task.getStartedAtMs())
+        .setEndedAtMs(wallMillis);
+  }
+
+  /** Returns a write that ends each live task of {@code job} that {@code filter} accepts. */
+  public static JobWrite.Builder endTasks(
+      JobState job, Predicate<Task> filter, Function<Task, StopReason> getReason, long wallMillis) {
+    JobWrite.Builder write = JobWrite.newBuilder().setName(job.name());
+    for (Slot oldSlot : job.slots().toList()) {
+      Slot slot = oldSlot;
+      for (Task task : Slots.getLiveTasks(oldSlot)) {
+        if (filter.test(task)) {
+          slot =
+              endTask(job, slot, createEnd(task, getReason.apply(task), wallMillis).build(), write);
+        }
+      }
+      write.addPutSlots(slot);
+    }
+    return write;
+  }
+
+  /** Adds {@code end} to {@code write}, and returns the slot without that task. */
+  public static Slot endTask(JobState job, Slot slot, TaskEnd end, JobWrite.Builder write) {
+    write.addEndedTasks(EndedTask.newBuilder().setSlotIndex(slot.getIndex()).setEnd(end));
+    List<Task> tasks = new ArrayList<>(slot.getPredecessorsCount());
+    for (int position = 0; position < Slots.countLiveTasks(slot); position++) {
+      Task task = Slots.getLiveTask(slot, position);
+      if (task.getId() != end.getTaskId()) {
+        tasks.add(task);
+      }
+    }
+    Slot.Builder builder = Slots.replaceLiveTasks(slot, tasks);
+    if (end.getTaskId() == slot.getTask().getId()) {
+      recordInterruption(job, slot.getTask(), builder);
+    }
+    TaskEnd previous = slot.getLastEnd();
+    JobType type = job.isVisible() ? job.getSpec().getType() : JobType.BATCH;
+    long revision = job.isVisible() ? job.getCurrentVersion().getRevision() : end.getRevision();
+    // Whichever of a batch slot's tasks completes its work, no other repeats or forgets that.
+    if (type == JobType.BATCH && isCompletionOf(end, revision)) {
+      if (builder.hasTask() && !Slots.isStopping(builder.getTask())) {
+        builder.getTaskBuilder().setStopReason(StopReason.DUPLICATE);
+      }
+    } else if (end.getTaskId() != slot.getTask().getId()
+        || end.getTaskId() < previous.getTaskId()
+        || (type == JobType.BATCH && isCompletionOf(previous, revision))) {
+      return builder.build();
+    }
+    boolean ranLong =
+        end.getStartedAtMs() != 0
+            && end.getEndedAtMs() - end.getStartedAtMs() >= FAILURE_RESET_MILLIS;
+    // The extra attempt depends on lastEnd, so an end that is no failure would otherwise revoke it.
+    boolean restoresAttempt = !isFailure(end.getReason(), type) && hasExtraAttempt(job, slot);
+    if (previous.getRevision() != end.getRevision()
+        || (ranLong && type != JobType.BATCH)
+        || restoresAttempt) {
+      builder.clearFailureCount().clearWorkerFailureCount();
+    } else if (previous.getWorkerId() != end.getWorkerId()) {
+      builder.clearWorkerFailureCount();
+    }
+    if (isFailure(end.getReason(), type)) {
+      builder.setFailureCount(builder.getFailureCount() + 1);
+      builder.setWorkerFailureCount(builder.getWorkerFailureCount() + 1);
+    }
+    return builder.setLastEnd(end).build();
+  }
+
+  private static boolean isCompletionOf(TaskEnd end, long revision) {
+    return end.getReason() == StopReason.COMPLETED && end.getRevision() == revision;
+  }
+}

@@ -1,0 +1,82 @@
+package dev.tiller.core.leases;
+
+import com.google.common.primitives.Ints;
+import dev.tiller.core.decision.Results;
+import dev.tiller.core.decision.Tip;
+import dev.tiller.core.model.ClusterInfo;
+import dev.tiller.core.model.CommandResult;
+import dev.tiller.core.model.TermMark;
+import dev.tiller.core.model.Transaction;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.ForgottenVolumes;
+import dev.tiller.core.state.Histories;
+
+/**
+ * Records which history the state belongs to. A history that was cut continues in a new epoch,
+ * which begins with a hold: tasks that only the lost entries knew may run until their leases end.
+ */
+public final class Epochs {
+  private static final long MIN_EPOCH_STEP = 1L << 32;
+
+  private Epochs() {}
+
+  /** Brings the epoch, the length of its hold and the mark of this term up to date. */
+  public static void recordHistory(Tip tip, long epoch, long termMarkId, int maxLeaseMillis) {
+    ClusterInfo old = tip.getState().getClusterInfo();
+    boolean marked =
+        old.getTermMarksCount() > 0 && old.getTermMarksList().getLast().getId() == termMarkId;
+    if (marked && old.getEpoch() == epoch) {
+      return;
+    }
+    ClusterInfo.Builder info = old.toBuilder();
+    if (old.getEpoch() != epoch) {
+      info = createEpochInfo(tip.getState(), tip.getWallMillis(), maxLeaseMillis).setEpoch(epoch);
+      tip.skipToSequence(info.getEpochSequence());
+    } else if (old.getHoldMs() > 0) {
+      info.setHoldMs(Math.max(old.getHoldMs(), maxLeaseMillis));
+    }
+    info.setMaxLeaseMs(maxLeaseMillis);
+    if (info.getTermMarksCount() == Histories.MAX_TERM_MARK_COUNT) {
+      info.removeTermMarks(0);
+    }
+    info.addTermMarks(TermMark.newBuilder().setId(termMarkId).setFirstSequence(tip.getSequence()));
+    commitInfo(tip, info);
+  }
+
+  /**
+   * Returns the cluster's info at the start of a new epoch. Its first sequence is at least the wall
+   * time in microseconds, and so above those of an earlier epoch that began from the same state.
+   */
+  static ClusterInfo.Builder createEpochInfo(
+      ClusterState state, long wallMillis, int maxLeaseMillis) {
+    long sequence =
+        Math.max(
+            Math.max(state.getSequence(), state.getLastTaskId()) + MIN_EPOCH_STEP,
+            wallMillis * 1000);
+    // max_lease may have been lowered since a job was submitted, or since an unfinished hold began.
+    int holdMillis =
+        Ints.max(
+            maxLeaseMillis,
+            state.getClusterInfo().getHoldMs(),
+            Restore.findLongestLeaseMillis(state));
+    return ForgottenVolumes.addIds(
+            state.getClusterInfo().toBuilder(), state.getLastTaskId() + 1, sequence)
+        .setEpochSequence(sequence)
+        .setGeneration(sequence)
+        .setHoldSequence(sequence)
+        .setHoldMs(holdMillis);
+  }
+
+  public static CommandResult releaseHold(Tip tip) {
+    ClusterInfo info = tip.getState().getClusterInfo();
+    if (info.getHoldMs() == 0) {
+      return Results.UNCHANGED;
+    }
+    commitInfo(tip, info.toBuilder().clearHoldMs().clearHoldSequence());
+    return Results.APPLIED;
+  }
+
+  private static void commitInfo(Tip tip, ClusterInfo.Builder info) {
+    tip.commitTransaction(Transaction.newBuilder().setClusterInfo(info).build());
+  }
+}

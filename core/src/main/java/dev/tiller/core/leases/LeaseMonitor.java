@@ -1,0 +1,337 @@
+package dev.tiller.core.leases;
+
+import dev.tiller.core.commands.WorkerCommands;
+import dev.tiller.core.decision.ControllerCounters;
+import dev.tiller.core.decision.JobQueue;
+import dev.tiller.core.decision.Lane;
+import dev.tiller.core.decision.Results;
+import dev.tiller.core.decision.TaskEnds;
+import dev.tiller.core.decision.Tip;
+import dev.tiller.core.decision.Work;
+import dev.tiller.core.model.Attestation;
+import dev.tiller.core.model.ClusterInfo;
+import dev.tiller.core.model.CommandResult;
+import dev.tiller.core.model.CommandResult.Code;
+import dev.tiller.core.model.JobWrite;
+import dev.tiller.core.model.Leases;
+import dev.tiller.core.model.RemoveWorker;
+import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.Slots;
+import dev.tiller.core.model.StopReason;
+import dev.tiller.core.model.Task;
+import dev.tiller.core.model.TaskEnd;
+import dev.tiller.core.model.Transaction;
+import dev.tiller.core.model.Worker;
+import dev.tiller.core.state.AssignedSlot;
+import dev.tiller.core.state.IntTrie;
+import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.WorkerState;
+import dev.tiller.core.state.WorkerState.SlotPage;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records tasks as lost and workers as down, once a majority attests that their lease ran out, and
+ * removes the workers that an operator declares to be off.
+ */
+public final class LeaseMonitor {
+  private static final long SCAN_INTERVAL_NANOS = 250_000_000;
+  private static final int SCANNED_WORKERS_PER_STEP = 1024;
+
+  /** Checking a worker's tasks takes as long as scanning this many workers. */
+  private static final int EXPIRY_COST = 64;
+
+  private static final int WRITE_WORK_PER_STEP = Work.MILLISECOND / 2;
+
+  private static final int WORK_PER_SLOT = 4;
+
+  /**
+   * A change of a job's {@code surge_after} leaves its workers unchanged, so all deadlines are
+   * collected again, at most this often.
+   */
+  private static final long MIN_DEADLINE_RETENTION_NANOS = 2_000_000_000;
+
+  private final Tip tip;
+  private final JobQueue queue;
+  private final ControllerCounters counters;
+  private List<Long> requestedElapsedMillis = List.of();
+  private LeaseAttestations attestations =
+      new LeaseAttestations(ClusterInfo.getDefaultInstance(), List.of());
+  // Tasks start only on the current incarnation, so a worker stays here until its record changes.
+  private final Int2ObjectMap<Worker> recordsWithoutRetiredTask = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<PendingDeadlines> deadlinesByWorker = new Int2ObjectOpenHashMap<>();
+  // Those of nextWorkerId, from its first page on.
+  private @Nullable PendingDeadlines collectedDeadlines;
+  private long deadlinesClearedNanos;
+  private long seenSurgeAfterChangeCount;
+  private long lastScanNanos;
+  private IntTrie<WorkerState> scannedWorkers = IntTrie.empty();
+  private int unscannedCount;
+  private int nextWorkerId;
+  private long slotCursor = SlotPage.FIRST_CURSOR;
+  // The record of nextWorkerId at its first page, or null once a page may have had a retired task.
+  private @Nullable Worker recordWithoutRetiredTask;
+
+  public LeaseMonitor(Tip tip, JobQueue queue, ControllerCounters counters) {
+    this.tip = tip;
+    this.queue = queue;
+    this.counters = counters;
+  }
+
+  /** Returns the elapsed times for which servers should send attestations. */
+  public List<Long> getRequestedElapsedMillis() {
+    return requestedElapsedMillis;
+  }
+
+  public boolean isScanning() {
+    return unscannedCount > 0;
+  }
+
+  public boolean isScanDue() {
+    return unscannedCount == 0
+        && (lastScanNanos == 0 || tip.getNowNanos() - lastScanNanos >= SCAN_INTERVAL_NANOS);
+  }
+
+  /** Starts a search for workers whose shortest lease some server attests to have run out. */
+  public void scanWorkers(List<Attestation> newAttestations) {
+    lastScanNanos = tip.getNowNanos();
+    if (seenSurgeAfterChangeCount != tip.getSurgeAfterChangeCount()
+        && lastScanNanos - deadlinesClearedNanos >= MIN_DEADLINE_RETENTION_NANOS) {
+      seenSurgeAfterChangeCount = tip.getSurgeAfterChangeCount();
+      deadlinesClearedNanos = lastScanNanos;
+      deadlinesByWorker.clear();
+    }
+    requestedElapsedMillis = attestations.getNeededElapsedMillis();
+    ClusterInfo info = tip.getState().getClusterInfo();
+    attestations = new LeaseAttestations(info, newAttestations);
+    if (info.getHoldMs() > 0 && attestations.isExpired(info.getHoldSequence(), info.getHoldMs())) {
+      Epochs.releaseHold(tip);
+    }
+    scannedWorkers = tip.getState().getWorkers();
+    unscannedCount = scannedWorkers.size();
+    nextWorkerId = 0;
+  }
+
+  /** Does a bounded amount of work, and returns whether more is ready. */
+  public boolean expireLeases() {
+    int budget = SCANNED_WORKERS_PER_STEP;
+    long workLimit = tip.getWork() + WRITE_WORK_PER_STEP;
+    while (budget > 0 && tip.getWork() < workLimit && unscannedCount > 0 && !tip.isEntryFull()) {
+      WorkerState worker = tip.getState().findWorker(nextWorkerId);
+      budget--;
+      boolean isOverdue = worker != null && isOverdue(worker);
+      if (!isOverdue && !deadlinesByWorker.isEmpty()) {
+        // The deadlines would retain an old version of the worker's slots.
+        deadlinesByWorker.remove(nextWorkerId);
+      }
+      if (worker != null && (isOverdue ? !checkChangedSlots(worker) : mayHaveRetiredTask(worker))) {
+        SlotPage page = worker.readSlotPage(slotCursor);
+        budget -= (isOverdue ? EXPIRY_COST : 0) + page.slots().size();
+        checkPage(worker, page);
+        slotCursor = page.nextCursor();
+      } else {
+        slotCursor = SlotPage.FIRST_CURSOR;
+      }
+      if (slotCursor == SlotPage.FIRST_CURSOR) {
+        unscannedCount -= scannedWorkers.get(nextWorkerId++) == null ? 0 : 1;
+      }
+    }
+    return unscannedCount > 0;
+  }
+
+  /** Returns false, and checks nothing, if all slots of the overdue worker need a check. */
+  private boolean checkChangedSlots(WorkerState worker) {
+    PendingDeadlines deadlines = deadlinesByWorker.get(worker.id());
+    if (deadlines == null || worker.isDeclaredOff()) {
+      return false;
+    }
+    tip.addWork(WORK_PER_SLOT);
+    List<AssignedSlot> slots =
+        deadlines.pollChangedSlots(
+            attestations, worker, tip.getState().getRenewalSequence(worker.id()));
+    if (slots != null && !slots.isEmpty()) {
+      tip.addWork((long) WORK_PER_SLOT * slots.size());
+      expireWorker(worker, slots, deadlines);
+    }
+    return slots != null;
+  }
+
+  private PendingDeadlines createDeadlines(WorkerState worker) {
+    return new PendingDeadlines(worker, tip.getState().getRenewalSequence(worker.id()));
+  }
+
+  private void checkPage(WorkerState worker, SlotPage page) {
+    tip.addWork((long) WORK_PER_SLOT * page.slots().size());
+    if (slotCursor == SlotPage.FIRST_CURSOR) {
+      recordWithoutRetiredTask = worker.worker();
+      deadlinesByWorker.remove(worker.id());
+      // A worker that is overdue at its first page stays so until it renews or changes.
+      collectedDeadlines = isOverdue(worker) ? createDeadlines(worker) : null;
+    }
+    if (isOverdue(worker) || hasRetiredTask(worker, page)) {
+      recordWithoutRetiredTask = null;
+      expireWorker(
+          worker,
+          page.slots(),
+          collectedDeadlines == null ? createDeadlines(worker) : collectedDeadlines);
+      if (page.isLast() && collectedDeadlines != null) {
+        deadlinesByWorker.put(worker.id(), collectedDeadlines);
+      }
+    } else if (page.isLast() && recordWithoutRetiredTask != null) {
+      recordsWithoutRetiredTask.put(worker.id(), recordWithoutRetiredTask);
+    }
+  }
+
+  public CommandResult removeWorker(RemoveWorker command) {
+    WorkerState worker = tip.getState().findWorker(command.getName());
+    if (worker == null) {
+      return Results.UNCHANGED;
+    }
+    if (command.getForce() && worker.status() == Worker.Status.READY) {
+      return Results.createError(
+          Code.CONFLICT, "worker=%s still renews its lease, so it is not off", command.getName());
+    }
+    if (!command.getForce()
+        && (worker.status() != Worker.Status.DOWN || worker.getSlotCount() > 0)) {
+      return Results.createError(
+          Code.CONFLICT,
+          "worker=%s has status=%s and taskCount=%d; stop it and let its leases run out first, or"
+              + " use force if its machine is off",
+          command.getName(),
+          worker.status(),
+          worker.getSlotCount());
+    }
+    tip.commitTransaction(
+        Transaction.newBuilder()
+            .addPutWorkers(worker.worker().toBuilder().setDeclaredOff(true))
+            .build());
+    // The next scan ends the tasks of further pages.
+    expireWorker(
+        Objects.requireNonNull(tip.getState().findWorker(worker.id())),
+        worker.readSlotPage(SlotPage.FIRST_CURSOR).slots(),
+        createDeadlines(worker));
+    return Results.APPLIED;
+  }
+
+  /** Call it when decisions were discarded, which can bring back tasks that had ended. */
+  public void forgetCheckedWorkers() {
+    recordsWithoutRetiredTask.clear();
+    deadlinesByWorker.clear();
+    collectedDeadlines = null;
+    recordWithoutRetiredTask = null;
+  }
+
+  private boolean isOverdue(WorkerState worker) {
+    return worker.isDeclaredOff()
+        || (tip.getState().getRenewalSequence(worker.id()) <= attestations.getNewestSequence()
+            && (worker.status() != Worker.Status.DOWN || worker.getSlotCount() > 0));
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private boolean mayHaveRetiredTask(WorkerState worker) {
+    if (recordsWithoutRetiredTask.get(worker.id()) == worker.worker()) {
+      return false;
+    } else if (worker.worker().getRetiredIncarnationsCount() == 0) {
+      // Later scans then compare the reference, and do not load the record.
+      recordsWithoutRetiredTask.put(worker.id(), worker.worker());
+      return false;
+    }
+    return true;
+  }
+
+  private static boolean hasRetiredTask(WorkerState worker, SlotPage page) {
+    return page.slots().stream()
+        .anyMatch(assigned -> assigned.slot().getTask().getIncarnation() != worker.incarnation());
+  }
+
+  /** Updates the worker's status, and ends the tasks of {@code slots} whose lease has run out. */
+  private void expireWorker(
+      WorkerState worker, List<AssignedSlot> slots, PendingDeadlines deadlines) {
+    Transaction.Builder transaction = Transaction.newBuilder();
+    Set<Attestation> proof = new LinkedHashSet<>();
+    long renewalSequence = tip.getState().getRenewalSequence(worker.id());
+    if (worker.status() != Worker.Status.DOWN
+        && deadlines.checkLease(attestations, renewalSequence, Leases.DEFAULT_LEASE_MILLIS)) {
+      transaction.addPutWorkers(WorkerCommands.changeStatus(tip, worker, Worker.Status.DOWN));
+      proof.addAll(attestations.getProof(Leases.DEFAULT_LEASE_MILLIS));
+      counters.expiredWorkers.increment();
+    }
+    slots.forEach(assigned -> expireTasks(worker, assigned, transaction, proof, deadlines));
+    if (worker.isDeclaredOff() && transaction.getJobWritesCount() == worker.getSlotCount()) {
+      transaction.addDeletedWorkerIds(worker.id());
+    } else if (transaction.getPutWorkersCount() + transaction.getJobWritesCount() == 0) {
+      return;
+    }
+    // Neither a task with a short lease nor an extra slot may be placed on the silent worker.
+    if (transaction.getPutWorkersCount() == 0
+        && worker.status() == Worker.Status.READY
+        && attestations.isSilent(renewalSequence, Leases.MIN_LEASE_MILLIS)) {
+      transaction.addPutWorkers(worker.worker().toBuilder().setStatus(Worker.Status.DISCONNECTED));
+    }
+    tip.commitTransaction(transaction.addAllAttestations(proof).build());
+  }
+
+  /** Marks the slot's task once its job's {@code surge_after} has passed without a renewal. */
+  private void recordSilence(
+      JobState job, Slot slot, Transaction.Builder transaction, PendingDeadlines deadlines) {
+    long surgeAfterMillis = job.isVisible() ? job.getSpec().getSurgeAfterMs() : 0;
+    if (surgeAfterMillis == 0) {
+      return;
+    }
+    long renewalSequence = tip.getState().getRenewalSequence(slot.getTask());
+    if (slot.getTask().getSilentRenewalSequence() != renewalSequence
+        && deadlines.checkSilence(attestations, renewalSequence, surgeAfterMillis)) {
+      Slot.Builder marked = slot.toBuilder();
+      marked.getTaskBuilder().setSilentRenewalSequence(renewalSequence);
+      transaction.addJobWrites(
+          JobWrite.newBuilder()
+              .setName(job.name())
+              .addPutSlots(marked)
+              .addUnreportedSlotIndexes(slot.getIndex()));
+      queue.markDirty(job.name(), Lane.WORKERS);
+    }
+  }
+
+  private void expireTasks(
+      WorkerState worker,
+      AssignedSlot assigned,
+      Transaction.Builder transaction,
+      Set<Attestation> proof,
+      PendingDeadlines deadlines) {
+    List<TaskEnd> ends = new ArrayList<>(0);
+    for (Task task : Slots.getLiveTasks(assigned.slot())) {
+      if (task.getWorkerId() != worker.id()) {
+        continue;
+      }
+      if (worker.worker().getDeclaredOff()) {
+        ends.add(TaskEnds.createEnd(task, StopReason.WORKER_REMOVED, tip.getWallMillis()).build());
+      } else if (deadlines.checkLease(
+          attestations, tip.getState().getRenewalSequence(task), task.getLeaseMs())) {
+        ends.add(TaskEnds.createEnd(task, StopReason.LOST, tip.getWallMillis()).build());
+        proof.addAll(attestations.getProof(task.getLeaseMs()));
+      }
+    }
+    JobState job = tip.getState().findJob(assigned.jobName());
+    if (job == null) {
+      return;
+    }
+    if (ends.isEmpty()) {
+      recordSilence(job, assigned.slot(), transaction, deadlines);
+      return;
+    }
+    JobWrite.Builder write = JobWrite.newBuilder().setName(job.name());
+    Slot slot = assigned.slot();
+    for (TaskEnd end : ends) {
+      slot = TaskEnds.endTask(job, slot, end, write);
+      counters.lostTasks.increment();
+    }
+    transaction.addJobWrites(write.addPutSlots(slot));
+    queue.markDirty(job.name(), Lane.WORKERS);
+  }
+}

@@ -1,0 +1,217 @@
+package dev.tiller.core.placement;
+
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.TreeMultiset;
+import dev.tiller.core.decision.Tip;
+import dev.tiller.core.decision.Work;
+import dev.tiller.core.model.Placement;
+import dev.tiller.core.planner.Fit;
+import dev.tiller.core.state.WorkerState;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The jobs whose tasks fit nowhere, indexed by what they lack: a class of workers, and a size. A
+ * worker lists the narrow classes that it belongs to. The broad ones are too large for that, and
+ * are indexed by their smallest job instead.
+ */
+final class BlockedJobs {
+  private static final int MAX_NARROW_WORKER_COUNT = 128;
+  private static final int UPDATE_WORK = 30;
+  private static final int CLASS_VISIT_WORK = 10;
+
+  record Position(WorkerClass workerClass, FitTree.Node<WaitingJob> node) {}
+
+  private final Tip tip;
+  private final WorkerClassifier classifier;
+  private final Map<Placement, WorkerClass> classesByPlacement = new HashMap<>();
+  private final Long2ObjectMap<WorkerClass> classesById = new Long2ObjectOpenHashMap<>();
+  // Trees, because the hash sets of a class's workers would all grow in one step.
+  private final SetMultimap<Integer, WorkerClass> narrowClassesByWorker =
+      MultimapBuilder.hashKeys()
+          .treeSetValues(Comparator.<WorkerClass>comparingLong(workerClass -> workerClass.id))
+          .build();
+  private final FitTree<WorkerClass> broadClasses = new FitTree<>();
+  private final TreeMultiset<Long> ranks = TreeMultiset.create();
+  private long lastClassId;
+  // The work of matching one worker against every class.
+  private long totalMatchWork;
+
+  BlockedJobs(Tip tip, WorkerClassifier classifier) {
+    this.tip = tip;
+    this.classifier = classifier;
+  }
+
+  boolean isEmpty() {
+    return classesById.isEmpty();
+  }
+
+  boolean hasJobBefore(long rank) {
+    return !isEmpty() && ranks.elementSet().first() < rank;
+  }
+
+  /** Adds the job if it is absent, and {@code matchingWorkers} to its class, which it returns. */
+  WorkerClass addJob(WaitingJob job, BitSet matchingWorkers) {
+    if (job.position == null) {
+      Placement placement = job.getPlacement().toBuilder().clearSpread().build();
+      WorkerClass workerClass = classesByPlacement.computeIfAbsent(placement, this::createClass);
+      job.position =
+          new Position(workerClass, workerClass.jobs.addValue(job, job.demand, job.rank));
+      ranks.add(job.rank);
+      updateBroadClass(workerClass);
+    }
+    WorkerClass workerClass = job.position.workerClass();
+    if (workerClass.workerBits == null
+        && matchingWorkers.cardinality() <= MAX_NARROW_WORKER_COUNT) {
+      matchingWorkers.stream().forEach(workerId -> addWorker(workerClass, workerId));
+    } else {
+      makeBroad(workerClass).or(matchingWorkers);
+    }
+    return workerClass;
+  }
+
+  private WorkerClass createClass(Placement placement) {
+    WorkerClass workerClass = new WorkerClass(++lastClassId, placement);
+    classesById.put(workerClass.id, workerClass);
+    totalMatchWork += estimateMatchWork(workerClass);
+    classifier.addClass(workerClass.id, placement);
+    return workerClass;
+  }
+
+  void removeJob(WaitingJob job) {
+    if (job.position == null) {
+      return;
+    }
+    WorkerClass workerClass = job.position.workerClass();
+    workerClass.jobs.removeNode(job.position.node());
+    job.position = null;
+    ranks.remove(job.rank);
+    updateBroadClass(workerClass);
+    if (workerClass.jobs.findRoot() == null) {
+      unlistWorkers(workerClass);
+      classesByPlacement.remove(workerClass.placement);
+      classesById.remove(workerClass.id);
+      totalMatchWork -= estimateMatchWork(workerClass);
+      classifier.removeClass(workerClass.id);
+    }
+  }
+
+  /** Adds the worker to its classes. Returns false instead if that would pass {@code workLimit}. */
+  boolean matchWorker(WorkerState worker, long workLimit) {
+    if (tip.getWork() + totalMatchWork > workLimit) {
+      return false;
+    }
+    classesById.values().forEach(workerClass -> matchWorker(worker, workerClass, Long.MAX_VALUE));
+    return true;
+  }
+
+  /** The same for one class. */
+  boolean matchWorker(WorkerState worker, WorkerClass workerClass, long workLimit) {
+    int work = estimateMatchWork(workerClass);
+    if (tip.getWork() + work > workLimit) {
+      return false;
+    }
+    tip.addWork(work);
+    if (Fit.matchesPlacement(worker.info(), workerClass.placement)) {
+      addWorker(workerClass, worker.id());
+    }
+    return true;
+  }
+
+  private static int estimateMatchWork(WorkerClass workerClass) {
+    return CLASS_VISIT_WORK + Work.estimateMatch(workerClass.placement);
+  }
+
+  /** Ignores a class that no longer exists. */
+  void addWorker(long classId, int workerId) {
+    WorkerClass workerClass = classesById.get(classId);
+    if (workerClass != null) {
+      addWorker(workerClass, workerId);
+    }
+  }
+
+  private void addWorker(WorkerClass workerClass, int workerId) {
+    tip.addWork(1);
+    if (workerClass.workerBits != null
+        || workerClass.listedWorkerIds.size() > MAX_NARROW_WORKER_COUNT) {
+      makeBroad(workerClass).set(workerId);
+    } else if (workerClass.listedWorkerIds.add(workerId)) {
+      narrowClassesByWorker.put(workerId, workerClass);
+    }
+  }
+
+  void removeWorker(WorkerClass workerClass, int workerId) {
+    if (workerClass.workerBits != null) {
+      workerClass.workerBits.clear(workerId);
+    } else if (workerClass.listedWorkerIds.remove(workerId)) {
+      narrowClassesByWorker.remove(workerId, workerClass);
+    }
+  }
+
+  private BitSet makeBroad(WorkerClass workerClass) {
+    BitSet bits = workerClass.workerBits;
+    if (bits == null) {
+      bits = new BitSet();
+      workerClass.listedWorkerIds.forEach(bits::set);
+      unlistWorkers(workerClass);
+      workerClass.workerBits = bits;
+      updateBroadClass(workerClass);
+    }
+    return bits;
+  }
+
+  private void unlistWorkers(WorkerClass workerClass) {
+    tip.addWork(workerClass.listedWorkerIds.size());
+    workerClass.listedWorkerIds.forEach(id -> narrowClassesByWorker.remove(id, workerClass));
+    workerClass.listedWorkerIds.clear();
+  }
+
+  private void updateBroadClass(WorkerClass workerClass) {
+    tip.addWork(UPDATE_WORK);
+    if (workerClass.node != null) {
+      broadClasses.removeNode(workerClass.node);
+    }
+    FitTree.Node<WaitingJob> root = workerClass.jobs.findRoot();
+    workerClass.node =
+        root == null || workerClass.workerBits == null
+            ? null
+            : broadClasses.addValue(workerClass, root.getLeastDemand(), root.getLeastRank());
+  }
+
+  /**
+   * Returns the first job of the worker's classes that fits its free capacity, ranks before {@code
+   * beforeRank} and passes {@code filter}.
+   */
+  @Nullable WaitingJob findFirstFit(
+      WorkerState worker, long beforeRank, Predicate<WaitingJob> filter) {
+    var query = new FitTree.Query(Fit.getFreeResources(worker), beforeRank);
+    var search =
+        new Object() {
+          @Nullable WaitingJob first;
+
+          void visitClass(WorkerClass workerClass) {
+            WaitingJob job = workerClass.jobs.findFirstFit(query, filter);
+            first = job == null ? first : job;
+          }
+        };
+    broadClasses.visitFits(
+        query,
+        workerClass -> {
+          if (workerClass.containsWorker(worker.id())) {
+            search.visitClass(workerClass);
+          }
+        });
+    if (narrowClassesByWorker.containsKey(worker.id())) {
+      narrowClassesByWorker.get(worker.id()).forEach(search::visitClass);
+    }
+    tip.addWork(1 + query.visitCount);
+    return search.first;
+  }
+}

@@ -1,0 +1,191 @@
+package dev.tiller.core.placement;
+
+import dev.tiller.core.decision.ControllerCounters;
+import dev.tiller.core.decision.JobQueue;
+import dev.tiller.core.decision.Tip;
+import dev.tiller.core.decision.WorkQueue;
+import dev.tiller.core.model.EarlyPlan;
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.Plan;
+import dev.tiller.core.planner.Fit;
+import dev.tiller.core.planner.Ranks;
+import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.WorkerState;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The jobs that wait for workers, and the capacity that is kept for them. The reconciler adds its
+ * requests here, and the {@link Placer} serves them.
+ */
+public final class PlacementQueue {
+  final WorkQueue work;
+  final BlockedJobs blockedJobs;
+  final Holds holds;
+  final Searches searches;
+  final WaitingJobs waitingJobs;
+  final WakeUps wakeUps;
+  final Claims claims;
+  final ClaimChecks claimChecks;
+  final PendingOffers offers;
+
+  private final JobQueue jobQueue;
+  private final EvaluationDispatcher dispatcher;
+  private final WorkerClassifier classifier;
+  private final FaultyWorkers faultyWorkers;
+  private final EarlyPlans earlyPlans;
+  private final MoveSearches moveSearches;
+
+  public PlacementQueue(
+      Tip tip, JobQueue jobQueue, WorkQueue work, PlannerPool pool, ControllerCounters counters) {
+    this.jobQueue = jobQueue;
+    this.work = work;
+    dispatcher = new EvaluationDispatcher(tip, pool, counters);
+    classifier = new WorkerClassifier(tip, pool);
+    blockedJobs = new BlockedJobs(tip, classifier);
+    faultyWorkers = new FaultyWorkers(tip);
+    holds = new Holds(tip, this::requestSearch);
+    claims = new Claims(tip, work, this::retryRefusals);
+    offers = new PendingOffers(work);
+    claimChecks = new ClaimChecks(tip, claims, offers::addWorker);
+    earlyPlans = new EarlyPlans(tip);
+    searches =
+        new Searches(
+            tip, dispatcher, work, earlyPlans, holds, claimChecks, faultyWorkers, counters);
+    waitingJobs = new WaitingJobs(tip, searches, blockedJobs, holds, claims);
+    wakeUps =
+        new WakeUps(
+            tip, work, offers, waitingJobs, blockedJobs, classifier, holds, claims, faultyWorkers);
+    moveSearches = new MoveSearches(tip, dispatcher, jobQueue::markDirty);
+  }
+
+  public FaultyWorkers getFaultyWorkers() {
+    return faultyWorkers;
+  }
+
+  public int getPlanningJobCount() {
+    return dispatcher.size();
+  }
+
+  public int getBlockedJobCount() {
+    return waitingJobs.getBlockedCount();
+  }
+
+  /**
+   * Gives the job its rank, and claims capacity for it, while the reconciler has yet to visit all
+   * its vacancies. {@code vacancyCount} are those that it has found so far.
+   */
+  public void announceRequest(String jobName, JobSpec spec, int vacancyCount) {
+    waitingJobs.announceRequest(jobName, spec, vacancyCount);
+  }
+
+  /** Keeps room for a system job on the workers that have just joined, until its next request. */
+  public void claimNewWorkers(String jobName) {
+    WaitingJob job = waitingJobs.findJob(jobName);
+    if (job != null && job.isSystemJob) {
+      claims.addClaim(job);
+    }
+  }
+
+  /** Replaces the job's previous request and its announcement. Null is no request. */
+  public void setRequest(String jobName, @Nullable WorkerRequest request) {
+    WaitingJob job = waitingJobs.updateRequest(jobName, request);
+    if (job != null && job.isSystemJob) {
+      claims.setClaim(job, 0);
+    }
+  }
+
+  /** Records that the job is a running system job, or with a null {@code spec} that it is not. */
+  public void setSystemJob(String jobName, @Nullable JobSpec spec) {
+    if (waitingJobs.setSystemJob(jobName, spec)) {
+      waitingJobs.updateRequest(jobName, null);
+    }
+  }
+
+  /**
+   * Returns whether the free capacity of {@code worker} is kept for a blocked job that is first.
+   */
+  public boolean isReserved(WorkerState worker, JobState job) {
+    long rank = computeRank(job);
+    return Fit.isHeldAgainst(worker, job.name(), rank) || wakeUps.hasPendingOffer(worker, rank);
+  }
+
+  /** See {@link ClaimChecks#admitTask}. */
+  public boolean admitTask(JobState job, NewTask task, long workLimit) {
+    long rank = computeRank(job);
+    if (!claims.hasClaimBefore(rank)) {
+      return true;
+    }
+    wakeUps.pollChanges();
+    return claimChecks.admitTask(task, waitingJobs.findJob(job.name()), rank, workLimit);
+  }
+
+  private long computeRank(JobState job) {
+    JobSpec spec = job.getSpec();
+    return Ranks.createRank(
+        spec.getPriority(),
+        spec.getType() == JobType.SYSTEM,
+        waitingJobs.findWaitingSinceMicros(job));
+  }
+
+  /** Blocked jobs get what the claim has left in the order of their ranks. */
+  private void retryRefusals(Claim claim) {
+    claim.refusedJobNames.forEach(this::requestSearch);
+    BitSet workerIds = claim.refusedWorkerIds;
+    claim.fits.collectUsableWorkers(workerIds);
+    wakeUps.enqueueWorkers(workerIds);
+  }
+
+  /**
+   * Returns the job's tasks that belong on another worker. If it returns null, the job is marked
+   * dirty once the answer is known. An answer is kept while {@code key} stays the same.
+   */
+  public @Nullable Moves findMoves(JobState job, long key) {
+    return moveSearches.findMoves(job, key);
+  }
+
+  public void forgetMoves(String jobName) {
+    moveSearches.forgetMoves(jobName);
+  }
+
+  public void addEarlyPlan(int serverId, EarlyPlan plan) {
+    dispatcher.recordEarlyPlan(serverId);
+    earlyPlans.addPlan(plan);
+  }
+
+  public void addPlan(Plan plan) {
+    dispatcher.acceptPlan(plan);
+  }
+
+  /** Lets the job be planned again, after decisions about it were discarded. */
+  public void retryJob(String jobName) {
+    requestSearch(jobName);
+    jobQueue.markDirty(jobName);
+  }
+
+  private void requestSearch(String jobName) {
+    WaitingJob job = waitingJobs.findJob(jobName);
+    if (job != null) {
+      searches.requestSearch(job);
+    }
+  }
+
+  public void abandonEvaluations(int serverId) {
+    dispatcher.abandonEvaluations(serverId);
+  }
+
+  public void handleTimers() {
+    dispatcher.expireEvaluations();
+    earlyPlans.expirePlans();
+    faultyWorkers.retryWorkers();
+    classifier.pollTimedOutWorkers().stream().forEach(offers::addWorker);
+  }
+
+  /** Sends this step's work to the planners. Returns whether an answer is already there. */
+  public boolean flush() {
+    int outstandingCount = dispatcher.size();
+    dispatcher.flush();
+    return classifier.flush() || dispatcher.size() < outstandingCount;
+  }
+}

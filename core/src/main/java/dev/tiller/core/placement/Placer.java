@@ -1,0 +1,289 @@
+package dev.tiller.core.placement;
+
+import dev.tiller.core.decision.ControllerCounters;
+import dev.tiller.core.decision.JobQueue;
+import dev.tiller.core.decision.Tip;
+import dev.tiller.core.decision.Work;
+import dev.tiller.core.decision.WorkQueue;
+import dev.tiller.core.model.Plan;
+import dev.tiller.core.state.WorkerState;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds workers for the slots that reconciliation leaves without one. Planners do every search;
+ * this thread checks their plans, and offers freed capacity to the jobs that fit nowhere.
+ */
+public final class Placer {
+  /** The reconciler, as the placer sees it. */
+  public interface Client {
+    /**
+     * Starts the job's waiting slots on those of {@code workerIds} that pass every check against
+     * the tip. Returns the slots that still wait, or null if there is none.
+     */
+    @Nullable WorkerRequest fillSlots(String jobName, List<Integer> workerIds);
+
+    /** Runs {@code action}. If it throws, its writes are rolled back and the job is repaired. */
+    void runGuarded(String jobName, Runnable action);
+  }
+
+  private static final int CHECK_WORK_PER_UNIT = Work.MILLISECOND;
+  private static final int MAX_CONFLICT_COUNT = 1024;
+
+  /** Kinds of work that take turns. Each does one unit, and returns false if it has none. */
+  private static final class Rotation {
+    private final List<BooleanSupplier> kinds;
+    private int turn;
+
+    Rotation(BooleanSupplier... kinds) {
+      this.kinds = List.of(kinds);
+    }
+
+    boolean runUnit() {
+      for (int attempt = 0; attempt < kinds.size(); attempt++) {
+        turn = (turn + 1) % kinds.size();
+        if (kinds.get(turn).getAsBoolean()) {
+          return true;
+        }
+      }
+      return false;
+    }
+  }
+
+  private final Tip tip;
+  private final Client client;
+  private final WorkQueue work;
+  private final ControllerCounters counters;
+  private final Searches searches;
+  private final WaitingJobs waitingJobs;
+  private final Holds holds;
+  private final Claims claims;
+  private final ClaimChecks claimChecks;
+  private final PendingOffers offers;
+  private final WakeUps wakeUps;
+  private final PreemptionDeferrals deferrals;
+  private final Shortages shortages;
+  private final Rotation smallWork;
+
+  public Placer(
+      Tip tip,
+      JobQueue jobQueue,
+      PlacementQueue queue,
+      Client client,
+      ControllerCounters counters) {
+    this.tip = tip;
+    this.client = client;
+    this.counters = counters;
+    work = queue.work;
+    searches = queue.searches;
+    waitingJobs = queue.waitingJobs;
+    holds = queue.holds;
+    claims = queue.claims;
+    wakeUps = queue.wakeUps;
+    var preemptions = new Preemptions(tip, holds, jobQueue::markDirty);
+    claimChecks = queue.claimChecks;
+    offers = queue.offers;
+    deferrals = new PreemptionDeferrals(tip, offers);
+    shortages = new Shortages(tip, queue, preemptions, deferrals);
+    smallWork =
+        new Rotation(
+            () -> wakeUps.applyNextMatch() || wakeUps.assignWorkers(),
+            () -> wakeRefusedJob() || searches.startDueSearch(false),
+            () -> checkNextHold() || recheckShortage());
+  }
+
+  /** Does one unit of the work that waits in no fair queue. Returns false if there was none. */
+  public boolean runUnit() {
+    wakeUps.pollChanges();
+    return smallWork.runUnit();
+  }
+
+  /** Returns false if no periodic search is due. */
+  public boolean startPeriodicSearch() {
+    wakeUps.pollChanges();
+    return searches.startDueSearch(true);
+  }
+
+  /** Reads the changes of workers, which would otherwise accumulate while entries are full. */
+  public boolean pollWorkerChanges() {
+    wakeUps.pollChanges();
+    return true;
+  }
+
+  public boolean takeStep(PlacementStep step) {
+    switch (step) {
+      case QueuedPlan plan -> applyPlan(plan);
+      case PendingOffers.QueuedOffer offer -> makeOffer(offer);
+      case Claims.QueuedSurvey survey -> {
+        wakeUps.pollChanges();
+        claims.runSurveyStep(survey);
+      }
+    }
+    return true;
+  }
+
+  /** Checks one unit of the plan's placements, and queues it again for the rest. */
+  private void applyPlan(QueuedPlan queued) {
+    wakeUps.pollChanges();
+    WaitingJob job = queued.job;
+    Plan plan = queued.plan;
+    int endIndex = findUnitEnd(job, plan.getWorkerIdsList(), queued.appliedCount);
+    if (!Searches.isAwaited(job, plan)) {
+      return;
+    }
+    boolean isLast = endIndex == plan.getWorkerIdsCount();
+    client.runGuarded(
+        job.name,
+        () -> {
+          List<Integer> workerIds = plan.getWorkerIdsList().subList(queued.appliedCount, endIndex);
+          int placedCount = offerWorkers(job, workerIds);
+          if (!Searches.isAwaited(job, plan)) {
+            return;
+          }
+          if (placedCount < workerIds.size() && !job.isSystemJob) {
+            counters.placementConflicts.add(workerIds.size() - placedCount);
+            recordConflicts(job, workerIds, placedCount);
+          }
+          if (isLast) {
+            finishPlan(job, plan);
+          }
+        });
+    if (!isLast) {
+      queued.appliedCount = endIndex;
+      work.addItem(job.name, queued);
+    }
+  }
+
+  /** Returns the end of the placements from {@code startIndex} that one step may check. */
+  private int findUnitEnd(WaitingJob job, List<Integer> workerIds, int startIndex) {
+    int indexLimit = Math.min(workerIds.size(), startIndex + QueuedPlan.PLACEMENTS_PER_UNIT);
+    int index = startIndex;
+    for (int checkWork = 0; index < indexLimit && checkWork < CHECK_WORK_PER_UNIT; index++) {
+      checkWork +=
+          Work.estimatePlacement(
+                  job.request.spec(), tip.getState().findWorker(workerIds.get(index)))
+              + claims.estimateCheck(job, workerIds.get(index));
+    }
+    return index;
+  }
+
+  /** Returns how many tasks were placed. */
+  private int offerWorkers(WaitingJob job, List<Integer> workerIds) {
+    long lastTaskId = tip.getState().getLastTaskId();
+    WorkerRequest remaining = client.fillSlots(job.name, workerIds);
+    int placedCount = (int) (tip.getState().getLastTaskId() - lastTaskId);
+    if (remaining != null && placedCount > 0) {
+      job.recordPlacements(tip.getSequence(), workerIds);
+    }
+    waitingJobs.updateRequest(job.name, remaining);
+    return placedCount;
+  }
+
+  private void recordConflicts(WaitingJob job, List<Integer> workerIds, int placedCount) {
+    for (int workerId : workerIds) {
+      WorkerState worker = tip.getState().findWorker(workerId);
+      if (placedCount == 0
+          || worker == null
+          || job.countFits(worker) == 0
+          || !job.acceptsWorker(tip, worker)
+          || wakeUps.hasPendingOffer(worker, job.rank)) {
+        job.conflictingWorkerIds.add(workerId);
+      }
+    }
+  }
+
+  private void finishPlan(WaitingJob job, Plan plan) {
+    job.forgetPlacements(plan.getSequence() - WaitingJob.MAX_PLANNER_LAG);
+    job.hasSearchError = !plan.getError().isEmpty();
+    claimChecks.finishSearch(job);
+    IntList conflictingIds =
+        plan.hasShortage() ? new IntArrayList(job.conflictingWorkerIds) : IntList.of();
+    NextSearch next = NextSearch.NOW;
+    if (job.hasSearchError) {
+      shortages.recordReason(job, "the search for workers failed: " + plan.getError(), true);
+      next = NextSearch.createRetry(job, tip.getNowNanos());
+    } else if (plan.hasShortage()) {
+      next = shortages.blockJob(job, plan);
+    } else if (job.conflictingWorkerIds.size() > MAX_CONFLICT_COUNT) {
+      // The planners' snapshots need time to catch up.
+      job.conflictingWorkerIds.clear();
+      next = NextSearch.SHORTLY;
+    }
+    waitingJobs.updateIndexes(job);
+    searches.finishSearch(job, next);
+    if (plan.hasShortage() && job.deferral != null) {
+      deferrals.addRecheck(job, plan, conflictingIds);
+    }
+  }
+
+  /** Preempts as soon as the offers that deferred a preemption are decided, if it is needed. */
+  @SuppressWarnings("ReferenceEquality")
+  private boolean recheckShortage() {
+    PreemptionDeferrals.Recheck recheck = deferrals.pollRecheck();
+    if (recheck != null && recheck.job().search == recheck.search()) {
+      WaitingJob job = recheck.job();
+      long startCost = work.readOwnCost();
+      job.conflictingWorkerIds.addAll(recheck.conflictingWorkerIds());
+      client.runGuarded(
+          job.name, () -> searches.finishSearch(job, shortages.blockJob(job, recheck.plan())));
+      work.chargeJob(job.name, work.readOwnCost() - startCost);
+    }
+    return recheck != null;
+  }
+
+  private boolean wakeRefusedJob() {
+    WaitingJob job = claimChecks.pollDueJob();
+    if (job != null) {
+      searches.requestSearch(job);
+    }
+    return job != null;
+  }
+
+  private void makeOffer(PendingOffers.QueuedOffer queued) {
+    WakeUps.Offer offer = wakeUps.findOffer(queued);
+    if (offer == null) {
+      return;
+    }
+    WaitingJob job = offer.job();
+    long lastTaskId = tip.getState().getLastTaskId();
+    List<Integer> offeredIds = Collections.nCopies(offer.taskCount(), offer.worker().id());
+    List<Integer> workerIds = offeredIds.subList(0, findUnitEnd(job, offeredIds, 0));
+    client.runGuarded(job.name, () -> offerWorkers(job, workerIds));
+    int placedCount = (int) (tip.getState().getLastTaskId() - lastTaskId);
+    offers.recordPlacements(offer.worker(), job.demand, Math.min(placedCount, workerIds.size()));
+    if (placedCount == 0) {
+      wakeUps.declineOffer(offer);
+    } else if (job.isUnsatisfiable && job.isBlocked() && job.getTaskCount() > 0) {
+      job.isUnsatisfiable = false;
+      searches.requestSearch(job);
+    }
+  }
+
+  private boolean checkNextHold() {
+    WorkerState held = holds.pollUncheckedWorker();
+    if (held == null) {
+      return false;
+    }
+    String jobName = held.worker().getHold().getJobName();
+    if (waitingJobs.findJob(jobName) == null) {
+      // A new leader may not have reconciled the job yet.
+      client.runGuarded(jobName, () -> resumeJob(jobName));
+    }
+    // The job gets its offer first, after which the worker is checked again.
+    if (!offers.containsWorker(held.id())) {
+      holds.checkHold(held, waitingJobs.findJob(jobName));
+    }
+    return true;
+  }
+
+  private void resumeJob(String jobName) {
+    WorkerRequest request = client.fillSlots(jobName, List.of());
+    if (request != null) {
+      waitingJobs.updateRequest(jobName, request);
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package dev.tiller.core.placement;
+
+import dev.tiller.core.model.Placement;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The workers that pass one set of constraints, and the blocked jobs that wait for them. A worker
+ * that has since changed or left stays a member until an offer of it fails.
+ */
+final class WorkerClass {
+  final long id;
+  final Placement placement;
+  final FitTree<WaitingJob> jobs = new FitTree<>();
+
+  /** The members of a narrow class; empty for a broad one. */
+  final IntSet listedWorkerIds = new IntOpenHashSet(0);
+
+  /** The members of a broad class. */
+  @Nullable BitSet workerBits;
+
+  /** A broad class's position among the others. */
+  FitTree.@Nullable Node<WorkerClass> node;
+
+  WorkerClass(long id, Placement placement) {
+    this.id = id;
+    this.placement = placement;
+  }
+
+  boolean containsWorker(int workerId) {
+    return workerBits == null ? listedWorkerIds.contains(workerId) : workerBits.get(workerId);
+  }
+
+  int countWorkers() {
+    return workerBits == null ? listedWorkerIds.size() : workerBits.cardinality();
+  }
+}

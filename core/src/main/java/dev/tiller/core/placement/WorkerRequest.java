@@ -1,0 +1,24 @@
+package dev.tiller.core.placement;
+
+import dev.tiller.core.model.JobSpec;
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/**
+ * A job's slots that need a worker.
+ *
+ * @param spec the spec that those slots are to run, with the job's current priority
+ * @param taskCount all such slots, however many
+ * @param avoidedWorkerIds used only if a task fits nowhere else
+ * @param failedWorkerIds where slots have failed that have one attempt left
+ * @param isPinned the slots have volumes, and {@code spec} is constrained to their workers
+ * @param mayUseWorker for a system job, accepts only the workers of those slots
+ */
+public record WorkerRequest(
+    String jobName,
+    JobSpec spec,
+    int taskCount,
+    List<Integer> avoidedWorkerIds,
+    List<Integer> failedWorkerIds,
+    boolean isPinned,
+    IntPredicate mayUseWorker) {}

@@ -1,0 +1,175 @@
+package dev.tiller.core.reconcile;
+
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.Rollout;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides from one count of unavailable slots how many available tasks may stop, and how many extra
+ * slots a job needs. Rollouts, drains, moves and scale-downs all draw on it.
+ */
+final class AvailabilityBudget {
+  private final JobGoal goal;
+  private final JobSpec spec;
+  private final SlotTable table;
+  // Available extra slots that stand in for silent ones, and the remaining available ones.
+  private final int substituteCount;
+  private final int spareCount;
+  private final int surgeCount;
+  private int stoppedCount;
+  private int updatedCount;
+
+  private AvailabilityBudget(JobGoal goal, SlotTable table) {
+    this.goal = goal;
+    this.spec = goal.getSpec();
+    this.table = table;
+    int availableExtraCount = table.getCount(SlotFlag.EXTRA_AVAILABLE);
+    this.substituteCount = Math.min(availableExtraCount, table.getCount(SlotFlag.SILENT));
+    this.spareCount = availableExtraCount - substituteCount;
+    this.surgeCount = countSurgeSlots();
+  }
+
+  /**
+   * Makes {@code table} current, with the extra slots that the job needs now. Returns null if the
+   * classifier's work reached {@code workLimit} first.
+   */
+  static @Nullable AvailabilityBudget compute(
+      JobGoal goal, SlotTable table, SlotClassifier classifier, long workLimit) {
+    if (!table.refreshSlots(classifier, workLimit)) {
+      return null;
+    }
+    var budget = new AvailabilityBudget(goal, table);
+    int extraCount = budget.countExtraSlots();
+    if (extraCount == table.getExtraCount()) {
+      return budget;
+    }
+    table.setExtraCount(extraCount);
+    return table.refreshSlots(classifier, workLimit) ? new AvailabilityBudget(goal, table) : null;
+  }
+
+  private int countExtraSlots() {
+    int extraCount = surgeCount + table.getCount(SlotFlag.SILENT);
+    for (int index = table.findNext(SlotFlag.EXTRA_SILENT, 0);
+        index >= 0 && index < spec.getCount() + extraCount;
+        index = table.findNext(SlotFlag.EXTRA_SILENT, index + 1)) {
+      extraCount++;
+    }
+    return extraCount;
+  }
+
+  /** Returns how many more slots the rollout may take, available or not. */
+  int getRolloutAllowance() {
+    Rollout rollout = goal.job().job().getRollout();
+    if (rollout.getStatus() == Rollout.Status.FAILED) {
+      return 0;
+    }
+    return rollout.getPromoted()
+        ? Integer.MAX_VALUE
+        : Math.max(
+            0, spec.getUpdate().getCanary() - table.getCount(SlotFlag.UPDATE_BEGUN) - updatedCount);
+  }
+
+  /** Returns whether the rollout may stop one more available task. */
+  boolean allowsUpdate() {
+    return getRolloutAllowance() > 0 && allowsStop(getUpdateLimit());
+  }
+
+  /** Returns whether a drain or a move may stop one more available task. */
+  boolean allowsMove() {
+    return allowsStop(spec.getMaxUnavailable());
+  }
+
+  /** Records that an available task was told to stop. */
+  void recordStop() {
+    stoppedCount++;
+  }
+
+  /** Records that the rollout took a slot. */
+  void recordUpdate() {
+    updatedCount++;
+  }
+
+  /**
+   * Returns the end of the indexes with {@code flag} whose tasks may stop. An extra slot's task is
+   * left alone while it covers for a regular slot that waits to stop.
+   */
+  int getIndexLimit(SlotFlag flag) {
+    boolean onlyExtraSlots =
+        table.getCount(SlotFlag.SILENT) > 0 && table.findNext(flag, 0) >= spec.getCount();
+    return onlyExtraSlots || table.getExtraCount() == 0 ? Integer.MAX_VALUE : spec.getCount();
+  }
+
+  /** Returns how many unavailable slots no extra slot covers for. */
+  int countMissingSlots() {
+    return Math.max(0, getUnavailableCount() - spareCount);
+  }
+
+  /** A scale-down keeps an available task only for a slot whose own task is on its way. */
+  int countSlotsKeptByScaleDown() {
+    boolean blocked = !goal.job().job().getBlockedReason().isEmpty();
+    int startingCount =
+        table.getCount(SlotFlag.STARTING) + stoppedCount + (blocked ? 0 : table.countVacancies());
+    return Math.clamp(
+        countMissingSlots() - table.getCount(SlotFlag.SURPLUS_EXTRA), 0, startingCount);
+  }
+
+  /** Says why the rollout stops no further available task; null if it has none to stop, or may. */
+  @Nullable String describeUpdateWait() {
+    return countWaitingUpdates() == 0 ? null : describeWait("max_parallel", getUpdateLimit());
+  }
+
+  /** The same for a drain or a move. */
+  @Nullable String describeMoveWait() {
+    return describeWait("max_unavailable", spec.getMaxUnavailable());
+  }
+
+  private @Nullable String describeWait(String limitName, int limit) {
+    if (allowsStop(limit)) {
+      return null;
+    }
+    if (spareCount < surgeCount) {
+      return "%d of %d extra slots are healthy, and max_surge is %d"
+          .formatted(spareCount, surgeCount, spec.getUpdate().getMaxSurge());
+    }
+    return "%d of %d slots are unavailable, and %s is %d"
+        .formatted(getUnavailableCount(), table.getCount(SlotFlag.REGULAR), limitName, limit);
+  }
+
+  /**
+   * With {@code max_surge}, a task stops only once an extra slot covers for it, or all are healthy.
+   */
+  private boolean allowsStop(int limit) {
+    int allowedCount = spareCount < surgeCount ? spareCount : Math.max(limit, spareCount);
+    return getUnavailableCount() < allowedCount;
+  }
+
+  private int getUnavailableCount() {
+    return table.getCount(SlotFlag.UNAVAILABLE) - substituteCount + stoppedCount;
+  }
+
+  private int getUpdateLimit() {
+    int maxParallel = spec.getUpdate().getMaxParallel();
+    return maxParallel == 0 ? Integer.MAX_VALUE : maxParallel;
+  }
+
+  private int countSurgeSlots() {
+    int maxSurge = Math.min(spec.getUpdate().getMaxSurge(), spec.getCount());
+    if (maxSurge == 0 || !goal.active()) {
+      return 0;
+    }
+    int waitingCount =
+        countWaitingUpdates()
+            + countWaitingSlots(SlotFlag.DRAINING)
+            + countWaitingSlots(SlotFlag.MISPLACED)
+            + countWaitingSlots(SlotFlag.UNBALANCED);
+    return waitingCount == 0 ? 0 : Math.min(maxSurge, waitingCount + getUnavailableCount());
+  }
+
+  private int countWaitingUpdates() {
+    return Math.min(getRolloutAllowance(), countWaitingSlots(SlotFlag.OUTDATED));
+  }
+
+  private int countWaitingSlots(SlotFlag flag) {
+    return table.findNext(flag, 0) < getIndexLimit(flag) ? table.getCount(flag) : 0;
+  }
+}

@@ -1,0 +1,109 @@
+package dev.tiller.core.reconcile;
+
+import dev.tiller.core.decision.JobQueue;
+import dev.tiller.core.decision.Tip;
+import dev.tiller.core.model.Job;
+import dev.tiller.core.model.JobSpecs;
+import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.JobWrite;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.JobState;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Evaluates one job's {@code depends_on}. */
+final class Dependencies {
+  private final ClusterState state;
+  private final JobState job;
+  private final List<String> awaitedChildren = new ArrayList<>();
+  private final List<String> watchedNames = new ArrayList<>();
+  private @Nullable String waitReason;
+  private @Nullable String failureReason;
+
+  private Dependencies(ClusterState state, JobState job) {
+    this.state = state;
+    this.job = job;
+  }
+
+  /**
+   * Records what {@code job} waits for, or that its dependencies are met, and queues it again for
+   * when that changes.
+   *
+   * @return why the job must fail, in which case nothing was recorded; or null
+   */
+  static @Nullable String checkDependencies(Tip tip, JobQueue queue, JobState job) {
+    var check = new Dependencies(tip.getState(), job);
+    job.getSpec().getDependsOnList().forEach(check::checkDependency);
+    if (check.failureReason != null) {
+      return check.failureReason;
+    }
+    Job.Builder record = job.job().toBuilder().clearAwaitedChildren();
+    if (check.waitReason == null) {
+      record.setDependenciesMet(true).clearBlockedReason();
+      queue.markDirty(job.name());
+    } else {
+      record.addAllAwaitedChildren(check.awaitedChildren).setBlockedReason(check.waitReason);
+      check.watchedNames.forEach(name -> queue.watchJob(name, job.name()));
+    }
+    if (!record.build().equals(job.job())) {
+      tip.commitTransaction(JobWrite.newBuilder().setName(job.name()).setJob(record));
+    }
+    return null;
+  }
+
+  private void checkDependency(String name) {
+    watchedNames.add(name);
+    JobState dependency = state.findVisibleJob(name);
+    if (dependency == null) {
+      recordWait("waiting for job %s, which does not exist".formatted(name));
+    } else if (JobSpecs.isTemplate(dependency.getSpec())) {
+      checkTemplate(dependency);
+    } else if (dependency.getSpec().getType() != JobType.BATCH) {
+      failureReason = "dependency %s is not a batch job".formatted(name);
+    } else if (dependency.job().getStopped() || dependency.job().getFailed()) {
+      failureReason = "dependency %s failed or was stopped".formatted(name);
+    } else if (dependency.job().getFinishedAtMs() == 0) {
+      recordWait("waiting for job %s to complete".formatted(name));
+    }
+  }
+
+  private void checkTemplate(JobState template) {
+    String childName = findAwaitedChild(template);
+    if (childName == null) {
+      long scheduledAtMillis = job.job().getScheduledAtMs();
+      String skipReason = Templates.findSkipReason(state, template, scheduledAtMillis);
+      if (skipReason != null) {
+        failureReason =
+            "dependency %s has no run for this time: %s".formatted(template.name(), skipReason);
+        return;
+      }
+      childName = Templates.findChildFor(state, template, scheduledAtMillis);
+    }
+    if (childName != null) {
+      awaitedChildren.add(childName);
+      checkDependency(childName);
+    } else if (template.job().getStopped()) {
+      failureReason = "dependency %s failed or was stopped".formatted(template.name());
+    } else {
+      recordWait("waiting for job %s to launch".formatted(template.name()));
+    }
+  }
+
+  /** A choice lasts as long as the child exists, so that later launches do not replace it. */
+  private @Nullable String findAwaitedChild(JobState template) {
+    for (String name : job.job().getAwaitedChildrenList()) {
+      if (template.name().equals(JobSpecs.findTemplateName(name))
+          && state.findVisibleJob(name) != null) {
+        return name;
+      }
+    }
+    return null;
+  }
+
+  private void recordWait(String reason) {
+    if (waitReason == null) {
+      waitReason = reason;
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package dev.tiller.core.reconcile;
+
+import dev.tiller.core.decision.JobQueue;
+import dev.tiller.core.decision.StepKind;
+import dev.tiller.core.decision.Steps;
+import dev.tiller.core.decision.Tip;
+import dev.tiller.core.placement.Placer;
+import dev.tiller.core.placement.WorkerRequest;
+import dev.tiller.core.state.JobState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the reconciler. A job whose records make it throw is repaired or set aside; others go on.
+ */
+public final class GuardedReconciler implements Placer.Client {
+  private final Tip tip;
+  private final JobQueue queue;
+  private final Steps steps;
+  private final Reconciler reconciler;
+
+  public GuardedReconciler(Tip tip, JobQueue queue, Steps steps, Reconciler reconciler) {
+    this.tip = tip;
+    this.queue = queue;
+    this.steps = steps;
+    this.reconciler = reconciler;
+  }
+
+  /** Takes one step. Returns false if {@code jobName} is null. */
+  public boolean reconcileJob(@Nullable String jobName) {
+    if (jobName == null) {
+      return false;
+    }
+    steps.beginStep(jobName);
+    queue.unwatchJobs(jobName);
+    runGuarded(jobName, () -> reconciler.reconcileJob(jobName));
+    steps.endStep(StepKind.RECONCILIATION);
+    return true;
+  }
+
+  @Override
+  public @Nullable WorkerRequest fillSlots(String jobName, List<Integer> workerIds) {
+    return reconciler.fillSlots(jobName, workerIds);
+  }
+
+  @Override
+  public void runGuarded(String jobName, Runnable action) {
+    steps.setSubject(jobName);
+    String failure = steps.tryDecision(action);
+    if (failure == null) {
+      return;
+    }
+    reconciler.forgetJob(jobName);
+    JobState job = tip.getState().findJob(jobName);
+    if (job == null || !job.job().getQuarantineReason().isEmpty()) {
+      return;
+    }
+    if (!JobRepair.repairJob(tip, job)) {
+      JobRepair.quarantineJob(tip, job, failure);
+    }
+    queue.markDirty(jobName);
+  }
+}

@@ -1,0 +1,143 @@
+package dev.tiller.core.reconcile;
+
+import dev.tiller.core.decision.TaskEnds;
+import dev.tiller.core.decision.Work;
+import dev.tiller.core.model.Job;
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobSpecs;
+import dev.tiller.core.model.JobVersion;
+import dev.tiller.core.model.Rollout;
+import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.SlotOrBuilder;
+import dev.tiller.core.model.StopReason;
+import dev.tiller.core.model.TaskEnd;
+import dev.tiller.core.model.Volumes;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.WorkerState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a job's slots are to run.
+ *
+ * @param active false if the job is to have no task
+ * @param target the current version
+ * @param fallback the version for a slot that the rollout has not reached
+ */
+public record JobGoal(
+    JobState job, boolean active, JobStrategy strategy, JobVersion target, JobVersion fallback) {
+
+  static JobGoal of(JobState job) {
+    Job record = job.job();
+    JobVersion target = job.isVisible() ? job.getCurrentVersion() : JobVersion.getDefaultInstance();
+    JobSpec spec = target.getSpec();
+    boolean active =
+        job.isVisible()
+            && !record.getStopped()
+            && record.getFinishedAtMs() == 0
+            && !JobSpecs.isTemplate(spec)
+            && (spec.getDependsOnCount() == 0 || record.getDependenciesMet());
+    // Until a revision is promoted, and after it has failed, it gets no further slots.
+    Rollout rollout = record.getRollout();
+    boolean held = !rollout.getPromoted() || rollout.getStatus() == Rollout.Status.FAILED;
+    JobVersion stable = held ? job.findVersion(record.getStableVersion()) : null;
+    JobVersion fallback =
+        stable != null && stable.getSpec().getType() == spec.getType()
+            ? withPriority(stable, spec.getPriority())
+            : target;
+    return new JobGoal(job, active, JobStrategy.forType(spec.getType()), target, fallback);
+  }
+
+  /** A job has one priority, the current one. With another it could preempt its own tasks. */
+  private static JobVersion withPriority(JobVersion version, int priority) {
+    return version.getSpec().getPriority() == priority
+        ? version
+        : version.toBuilder().setSpec(version.getSpec().toBuilder().setPriority(priority)).build();
+  }
+
+  /** {@code edited} must differ from this goal's job only in its slots. */
+  JobGoal withJob(JobState edited) {
+    return new JobGoal(edited, active, strategy, target, fallback);
+  }
+
+  /** Returns the {@link Work} of classifying one slot. */
+  int estimateClassificationWork() {
+    return Work.SLOT_CLASSIFICATION + Work.estimateMatch(getSpec().getPlacement());
+  }
+
+  public JobSpec getSpec() {
+    return target.getSpec();
+  }
+
+  JobVersion getVacancyVersion(SlotFlag vacancyFlag) {
+    return vacancyFlag == SlotFlag.STABLE_VACANCY ? fallback : target;
+  }
+
+  /** Returns whether new slots get another revision than the target's. */
+  boolean isHeld() {
+    return fallback.getRevision() != target.getRevision();
+  }
+
+  /** Returns the worker on which an empty slot stays if it fits there, or -1. */
+  int findOwnWorkerId(ClusterState state, int index, @Nullable Slot slot) {
+    if (strategy.hasSlotPerWorker()) {
+      return index;
+    }
+    if (slot != null && isPinned(slot)) {
+      WorkerState worker = state.findWorker(slot.getVolume().getWorkerName());
+      return worker == null ? -1 : worker.id();
+    }
+    if (slot == null || !slot.hasLastEnd() || isAvoidingWorker(slot)) {
+      return -1;
+    }
+    TaskEnd end = slot.getLastEnd();
+    boolean stays =
+        end.getReason() == StopReason.LEASE_EXPIRED
+            || end.getReason() == StopReason.LOST
+            || TaskEnds.isFailure(end.getReason(), getSpec().getType());
+    return stays ? end.getWorkerId() : -1;
+  }
+
+  /** Returns how many vacancies one pass examines. Pinned ones cannot stand in for each other. */
+  int getVacancyWindow() {
+    return Volumes.hasSlotVolume(getSpec()) ? 16 * JobEdit.MAX_SLOT_COUNT : JobEdit.MAX_SLOT_COUNT;
+  }
+
+  /** Returns whether the slot's volume keeps it on one worker. */
+  public boolean isPinned(@Nullable Slot slot) {
+    return slot != null && isPinned(slot, getSpec());
+  }
+
+  /** Returns whether a task of {@code spec} cannot start, because its worker lacks the volume. */
+  public boolean isVolumeMissing(ClusterState state, SlotOrBuilder slot, JobSpec spec) {
+    if (!slot.getVolume().getMissing() || !Volumes.hasSlotVolume(spec)) {
+      return false;
+    }
+    WorkerState worker = strategy.hasSlotPerWorker() ? state.findWorker(slot.getIndex()) : null;
+    return worker == null || Volumes.isOnWorker(slot, worker.info());
+  }
+
+  /** A system job's slot has one worker anyway; see {@link SystemVolumes}. */
+  public boolean isPinned(SlotOrBuilder slot, JobSpec spec) {
+    return slot.hasVolume() && Volumes.hasSlotVolume(spec) && !strategy.hasSlotPerWorker();
+  }
+
+  /** Returns whether an empty slot prefers any worker to that of its last task. */
+  boolean isAvoidingWorker(Slot slot) {
+    return slot.getLastEnd().getReason() == StopReason.WORKER_STOPPED
+        || slot.getWorkerFailureCount()
+            >= Math.max(1, getSpec().getRestart().getAttemptsPerWorker())
+        || isOnLastAttempt(slot);
+  }
+
+  /** One faulty worker must not use up all attempts, unless the job asks for all on one worker. */
+  boolean isOnLastAttempt(Slot slot) {
+    int maxAttempts = TaskEnds.getMaxAttempts(job, slot);
+    return !strategy.hasSlotPerWorker()
+        && slot.getWorkerFailureCount() > 0
+        && (slot.getLastEnd().getRevision() == target.getRevision()
+            || slot.getLastEnd().getRevision() == fallback.getRevision())
+        && slot.getFailureCount() == maxAttempts - 1
+        && getSpec().getRestart().getAttemptsPerWorker() <= maxAttempts;
+  }
+}

@@ -1,0 +1,119 @@
+package dev.tiller.core.reconcile;
+
+import dev.tiller.core.decision.JobQueue;
+import dev.tiller.core.decision.Lane;
+import dev.tiller.core.decision.TaskEnds;
+import dev.tiller.core.decision.Tip;
+import dev.tiller.core.model.Incident;
+import dev.tiller.core.model.JobWrite;
+import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.Slots;
+import dev.tiller.core.model.StopReason;
+import dev.tiller.core.model.Task;
+import dev.tiller.core.model.Transaction;
+import dev.tiller.core.state.JobDamage;
+import dev.tiller.core.state.JobState;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Repairs or quarantines a job whose primary records break an invariant. */
+public final class JobRepair {
+  /** Keeps a repair within an entry. The scrubber's next pass finds the remaining damage. */
+  private static final int MAX_REPAIR_BYTES = 2 << 20;
+
+  private JobRepair() {}
+
+  /** Returns whether {@code job} was damaged. */
+  public static boolean repairJob(Tip tip, JobState job) {
+    JobDamage damage = JobDamage.findDamage(tip.getState(), job);
+    if (damage == null) {
+      return false;
+    }
+    JobWrite.Builder write = JobWrite.newBuilder().setName(job.name());
+    switch (damage.kind()) {
+      case MISSING_JOB -> write.setJob(job.job().toBuilder().setVersion(1).setPurged(true));
+      case DUPLICATE_TASK -> rewriteSlots(job, write, JobRepair::stopDuplicateTasks);
+      case MISSING_SPEC, MISSING_WORKER -> {
+        quarantineJob(tip, job, damage.detail());
+        return true;
+      }
+    }
+    commitRepair(tip, write);
+    tip.recordIncident(Incident.Kind.PRIMARY_REPAIRED, "job:" + job.name(), damage.detail());
+    return true;
+  }
+
+  public static void quarantineJob(Tip tip, JobState job, String reason) {
+    commitRepair(
+        tip,
+        JobWrite.newBuilder()
+            .setName(job.name())
+            .setJob(job.job().toBuilder().setQuarantineReason(reason)));
+    tip.recordIncident(Incident.Kind.JOB_QUARANTINED, "job:" + job.name(), reason);
+  }
+
+  /** Completes the stops that were ordered before the quarantine, whose capacity others await. */
+  static void endShutdownDelays(Tip tip, JobQueue queue, JobState job) {
+    JobWrite.Builder write = JobWrite.newBuilder().setName(job.name());
+    long wallMillis = tip.getWallMillis();
+    tip.addWork(job.slots().size());
+    rewriteSlots(
+        job,
+        write,
+        tasks -> {
+          boolean changed = TaskEnds.endShutdownDelays(tasks, wallMillis);
+          for (Task task : tasks) {
+            if (task.getShutdownDelayMs() > 0) {
+              queue.markDirtyAfter(job.name(), TaskEnds.getRemainingDelayMillis(task, wallMillis));
+            }
+          }
+          return changed;
+        });
+    if (write.getPutSlotsCount() > 0) {
+      commitRepair(tip, write);
+      // The write may have been full.
+      queue.markDirty(job.name(), Lane.TIMERS);
+    }
+  }
+
+  /** Forgets the tasks that no worker can report or lose, when a user ends the quarantine. */
+  public static void dropUnreachableTasks(Tip tip, JobState job) {
+    JobWrite.Builder write = JobWrite.newBuilder().setName(job.name());
+    rewriteSlots(
+        job, write, tasks -> tasks.removeIf(task -> !JobDamage.hasWorker(tip.getState(), task)));
+    commitRepair(tip, write);
+  }
+
+  /** Keeps the newest of a slot's {@code tasks}, which has the highest fencing token. */
+  private static boolean stopDuplicateTasks(List<Task> tasks) {
+    if (tasks.size() < 2
+        || tasks.subList(0, tasks.size() - 1).stream().allMatch(Slots::isStopping)) {
+      return false;
+    }
+    tasks.sort(Comparator.comparingLong(Task::getId));
+    for (int index = 0; index < tasks.size() - 1; index++) {
+      tasks.set(index, tasks.get(index).toBuilder().setStopReason(StopReason.DUPLICATE).build());
+    }
+    return true;
+  }
+
+  /** {@code editTasks} edits a slot's live tasks in place, and returns whether it changed them. */
+  private static void rewriteSlots(
+      JobState job, JobWrite.Builder write, Predicate<List<Task>> editTasks) {
+    int writeBytes = 0;
+    for (Slot slot : job.slots().toList()) {
+      List<Task> tasks = new ArrayList<>(Slots.getLiveTasks(slot));
+      if (writeBytes < MAX_REPAIR_BYTES && editTasks.test(tasks)) {
+        Slot repaired = Slots.replaceLiveTasks(slot, tasks).build();
+        write.addPutSlots(repaired);
+        writeBytes += repaired.getSerializedSize();
+      }
+    }
+  }
+
+  private static void commitRepair(Tip tip, JobWrite.Builder write) {
+    tip.commitTransaction(Transaction.newBuilder().setRepair(true).addJobWrites(write).build());
+  }
+}

@@ -1,0 +1,389 @@
+package dev.tiller.core.reconcile;
+
+import static dev.tiller.core.reconcile.SlotFlag.ABANDONED;
+import static dev.tiller.core.reconcile.SlotFlag.AWAITED;
+import static dev.tiller.core.reconcile.SlotFlag.BACKING_OFF;
+import static dev.tiller.core.reconcile.SlotFlag.COMPLETED;
+import static dev.tiller.core.reconcile.SlotFlag.DRAINING;
+import static dev.tiller.core.reconcile.SlotFlag.EVICTED;
+import static dev.tiller.core.reconcile.SlotFlag.EXTRA_AVAILABLE;
+import static dev.tiller.core.reconcile.SlotFlag.EXTRA_SILENT;
+import static dev.tiller.core.reconcile.SlotFlag.EXTRA_UPDATED;
+import static dev.tiller.core.reconcile.SlotFlag.FAILING;
+import static dev.tiller.core.reconcile.SlotFlag.FAILING_EXEMPT;
+import static dev.tiller.core.reconcile.SlotFlag.LIVE;
+import static dev.tiller.core.reconcile.SlotFlag.LOCAL_VACANCY;
+import static dev.tiller.core.reconcile.SlotFlag.MISPLACED;
+import static dev.tiller.core.reconcile.SlotFlag.OBSOLETE;
+import static dev.tiller.core.reconcile.SlotFlag.OUTDATED;
+import static dev.tiller.core.reconcile.SlotFlag.OUTDATED_UNAVAILABLE;
+import static dev.tiller.core.reconcile.SlotFlag.REGULAR;
+import static dev.tiller.core.reconcile.SlotFlag.REPLACEABLE;
+import static dev.tiller.core.reconcile.SlotFlag.SIGNAL_DUE;
+import static dev.tiller.core.reconcile.SlotFlag.SILENT;
+import static dev.tiller.core.reconcile.SlotFlag.STABLE_VACANCY;
+import static dev.tiller.core.reconcile.SlotFlag.STARTING;
+import static dev.tiller.core.reconcile.SlotFlag.SURPLUS;
+import static dev.tiller.core.reconcile.SlotFlag.SURPLUS_AVAILABLE;
+import static dev.tiller.core.reconcile.SlotFlag.SURPLUS_EXTRA;
+import static dev.tiller.core.reconcile.SlotFlag.TARGET_VACANCY;
+import static dev.tiller.core.reconcile.SlotFlag.UNAVAILABLE;
+import static dev.tiller.core.reconcile.SlotFlag.UNBALANCED;
+import static dev.tiller.core.reconcile.SlotFlag.UNREACHABLE;
+import static dev.tiller.core.reconcile.SlotFlag.UPDATED;
+import static dev.tiller.core.reconcile.SlotFlag.UPDATE_BEGUN;
+
+import dev.tiller.core.decision.ExpeditedStops;
+import dev.tiller.core.decision.TaskEnds;
+import dev.tiller.core.decision.Work;
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobSpecs;
+import dev.tiller.core.model.JobVersion;
+import dev.tiller.core.model.RestartPolicy;
+import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.Slots;
+import dev.tiller.core.model.StopReason;
+import dev.tiller.core.model.Task;
+import dev.tiller.core.model.TaskEnd;
+import dev.tiller.core.model.Volumes;
+import dev.tiller.core.model.Worker;
+import dev.tiller.core.placement.Moves;
+import dev.tiller.core.planner.Fit;
+import dev.tiller.core.reconcile.JobStrategy.Departure;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.IntTrie;
+import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.WorkerState;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Computes the flags of one slot from one state. It reads no other slot of the job. */
+final class SlotClassifier {
+  /** A rollout fails once one slot has failed this often in a row with the new revision. */
+  private static final int ROLLOUT_FAILURE_COUNT = 3;
+
+  private static final long REGULAR_ONLY_FLAGS =
+      SlotFlag.createMask(
+          UNAVAILABLE, STARTING, UPDATE_BEGUN, UPDATED, AWAITED, SILENT, COMPLETED, ABANDONED);
+
+  /**
+   * Everything that flags depend on, other than the slot, its worker, the counts and the time.
+   *
+   * @param rebalanceSequence not 0 once the moves of that rebalance are known
+   */
+  record Inputs(
+      boolean active,
+      boolean purged,
+      boolean stopForced,
+      long targetRevision,
+      long fallbackRevision,
+      long rolloutVersion,
+      RestartPolicy restart,
+      boolean surgesAfterSilence,
+      long rebalanceSequence) {}
+
+  private final ClusterState state;
+  private final JobGoal goal;
+  private final JobState job;
+  private final JobSpec spec;
+  private final JobStrategy strategy;
+  private final Moves moves;
+  private final Inputs inputs;
+  private final long nowNanos;
+  private final long wallMillis;
+  private final int workPerSlot;
+  private long work;
+  private long delayMillis;
+
+  /** {@code moves} are those of the job's rebalance, if they are known. */
+  SlotClassifier(
+      ClusterState state, JobGoal goal, @Nullable Moves moves, long nowNanos, long wallMillis) {
+    this.state = state;
+    this.goal = goal;
+    this.job = goal.job();
+    this.spec = goal.getSpec();
+    this.strategy = goal.strategy();
+    this.moves = moves == null ? Moves.NONE : moves;
+    this.nowNanos = nowNanos;
+    this.wallMillis = wallMillis;
+    this.workPerSlot = goal.estimateClassificationWork();
+    this.inputs =
+        new Inputs(
+            goal.active(),
+            job.job().getPurged(),
+            job.job().getStopForced(),
+            goal.target().getRevision(),
+            goal.fallback().getRevision(),
+            job.job().getRollout().getVersion(),
+            spec.getRestart(),
+            spec.getSurgeAfterMs() > 0,
+            moves == null ? 0 : job.job().getRebalanceSequence());
+  }
+
+  Inputs getInputs() {
+    return inputs;
+  }
+
+  IntTrie<Slot> getSlots() {
+    return job.slots();
+  }
+
+  /** Returns how many slots from index 0 up are regular, whatever the workers. */
+  int getRegularCount() {
+    return goal.active() ? spec.getCount() : 0;
+  }
+
+  /** Visits the index of each slot that a worker may add to the job. */
+  void forEachWorkerSlot(IntConsumer action) {
+    if (goal.active() && strategy.hasSlotPerWorker()) {
+      state.getWorkers().forEachChangedKey(IntTrie.empty(), action);
+    }
+  }
+
+  long getNowNanos() {
+    return nowNanos;
+  }
+
+  /** Returns the {@link Work} of all classifications so far. */
+  long getWork() {
+    return work;
+  }
+
+  /** Returns the time for which the last classification holds, or Long.MAX_VALUE. */
+  long getDelayMillis() {
+    return delayMillis;
+  }
+
+  long classifySlot(int index, int extraCount) {
+    work += workPerSlot;
+    delayMillis = Long.MAX_VALUE;
+    Slot slot = job.slots().get(index);
+    long flags = slot != null && slot.hasTask() ? LIVE.mask | classifyShutdown(slot) : 0;
+    if (!goal.active()) {
+      return flags | SURPLUS.maskIf(slot != null && isRemovable(slot, inputs.purged()));
+    }
+    if (strategy.isRegular(state, spec, index, slot)) {
+      return flags | REGULAR.mask | applyExemption(slot, classifyDesiredSlot(index, slot));
+    }
+    if (!strategy.movesTasks() || index >= spec.getCount() + extraCount) {
+      return flags | (slot == null ? 0 : classifySurplusSlot(slot));
+    }
+    long desired = classifyDesiredSlot(index, slot);
+    return flags
+        | (desired & ~REGULAR_ONLY_FLAGS)
+        | EXTRA_AVAILABLE.maskIf(!UNAVAILABLE.isIn(desired))
+        | SlotFlag.EXTRA_UNMARKED.maskIf(
+            slot != null
+                && slot.hasTask()
+                && !slot.getTask().getExtra()
+                && !Slots.isStopping(slot.getTask()))
+        | EXTRA_UPDATED.maskIf(UPDATED.isIn(desired))
+        | EXTRA_SILENT.maskIf(SILENT.isIn(desired));
+  }
+
+  private long classifyShutdown(Slot slot) {
+    long flags =
+        SIGNAL_DUE.maskIf(inputs.stopForced() && ExpeditedStops.hasLongStop(state, job, slot));
+    for (int index = 0; index <= slot.getPredecessorsCount(); index++) {
+      Task task = index == 0 ? slot.getTask() : slot.getPredecessors(index - 1);
+      if (task.getShutdownDelayMs() > 0) {
+        flags |= SIGNAL_DUE.maskIf(isOver(TaskEnds.getRemainingDelayMillis(task, wallMillis)));
+      }
+    }
+    return flags;
+  }
+
+  private static boolean isRemovable(Slot slot, boolean deletesRecord) {
+    return slot.hasTask()
+        ? !Slots.isStopping(slot.getTask())
+        : deletesRecord && !Volumes.hasOnlyVolume(slot);
+  }
+
+  private long classifySurplusSlot(Slot slot) {
+    Task task = slot.getTask();
+    long flags = EXTRA_SILENT.maskIf(slot.hasTask() && isSilent(task));
+    if (!isRemovable(slot, !isCompleted(slot))) {
+      return flags;
+    }
+    WorkerState worker = slot.hasTask() ? state.findWorker(task.getWorkerId()) : null;
+    boolean mayStay =
+        strategy.movesTasks()
+            && task.getHealthy()
+            && worker != null
+            && isReachable(worker, task)
+            && !isPastDrainDeadline(worker)
+            && job.findRevision(task.getRevision()) != null;
+    SlotFlag keptFlag = task.getExtra() ? SURPLUS_EXTRA : SURPLUS_AVAILABLE;
+    return flags | (mayStay ? keptFlag : SURPLUS).mask;
+  }
+
+  private long classifyDesiredSlot(int index, @Nullable Slot slot) {
+    long flags;
+    if (slot == null) {
+      flags = UNAVAILABLE.mask | classifyVacancy(index, null, goal.fallback());
+    } else if (!slot.hasTask()) {
+      flags = UNAVAILABLE.mask | classifyEmptySlot(slot, slot.getLastEnd());
+    } else {
+      Task task = slot.getTask();
+      WorkerState worker = state.findWorker(task.getWorkerId());
+      boolean reachable = worker != null && isReachable(worker, task);
+      flags =
+          Slots.isStopping(task)
+              ? classifyStoppingTask(slot, task) | STARTING.maskIf(reachable)
+              : classifyActiveTask(task, worker, reachable);
+      flags |= reachable ? 0 : UNREACHABLE.mask | SILENT.maskIf(isSilent(task));
+    }
+    // Only a task that keeps its old revision until its worker is drained has neither flag.
+    boolean pending = UNAVAILABLE.isIn(flags) || OUTDATED.isIn(flags);
+    return flags | AWAITED.maskIf(pending && !SILENT.isIn(flags));
+  }
+
+  /** An exempt slot holds up the rollout only until its first new task is healthy or has failed. */
+  private long applyExemption(@Nullable Slot slot, long flags) {
+    if (!UNAVAILABLE.isIn(flags) || !strategy.isExempt(job, slot)) {
+      return flags;
+    }
+    boolean failed = slot != null && slot.getFailureCount() > 0 && isInRollout(slot.getLastEnd());
+    boolean failing =
+        FAILING.isIn(flags)
+            || (slot != null && failed && slot.getFailureCount() >= ROLLOUT_FAILURE_COUNT);
+    // A failing slot is no canary, so that another worker is tried.
+    return (flags
+            & ~(UNAVAILABLE.mask | FAILING.mask | AWAITED.mask | UPDATE_BEGUN.maskIf(failing)))
+        | AWAITED.maskIf(STARTING.isIn(flags) && !failed)
+        | FAILING_EXEMPT.maskIf(failing);
+  }
+
+  private long classifyStoppingTask(Slot slot, Task task) {
+    StopReason reason = task.getStopReason();
+    // A batch task that is told to stop may still complete, and must not run again then.
+    boolean replaceable =
+        (reason == StopReason.SCALED_DOWN || reason == StopReason.JOB_STOPPED)
+            && !goal.isHeld()
+            && !(strategy.runsToCompletion() && task.getRevision() == inputs.targetRevision())
+            && !isCompleted(slot);
+    return UNAVAILABLE.mask
+        | UPDATE_BEGUN.maskIf(reason == StopReason.UPDATED)
+        | REPLACEABLE.maskIf(replaceable);
+  }
+
+  private long classifyActiveTask(Task task, @Nullable WorkerState worker, boolean reachable) {
+    boolean isTarget = task.getRevision() == inputs.targetRevision();
+    boolean available = reachable && task.getHealthy();
+    long flags =
+        UNAVAILABLE.maskIf(!available)
+            | STARTING.maskIf(reachable && !available)
+            | UPDATE_BEGUN.maskIf(isTarget)
+            | UPDATED.maskIf(isTarget && available);
+    // A task of a purged job with the same name is no part of this job's rollout.
+    JobVersion version = isTarget ? goal.target() : job.findRevision(task.getRevision());
+    if (version == null || (!isTarget && !job.job().hasRollout())) {
+      return flags | OBSOLETE.mask;
+    }
+    if (worker != null && isPastDrainDeadline(worker)) {
+      return flags | EVICTED.mask;
+    }
+    if (worker == null || !reachable) {
+      return flags;
+    }
+    if (!isTarget) {
+      work += Work.estimateMatch(version.getSpec().getPlacement());
+    }
+    Departure departure = worker.isDraining() ? strategy.getDrainDeparture(state, worker) : null;
+    if (departure == Departure.WITHIN_BUDGET && Volumes.hasSlotVolume(version.getSpec())) {
+      departure = Departure.AT_DEADLINE;
+    }
+    long move = 0;
+    if (departure == Departure.NOW || departure == Departure.WITHIN_BUDGET) {
+      move = DRAINING.mask;
+    } else if (!strategy.hasSlotPerWorker()
+        && !Fit.matchesPlacement(worker, JobSpecs.getEffectivePlacement(version.getSpec()))) {
+      move = MISPLACED.mask;
+    } else if (moves.contains(task.getId())) {
+      move = UNBALANCED.mask;
+    }
+    if (move != 0 && !(available && strategy.movesTasks())) {
+      return flags | EVICTED.mask;
+    }
+    if (isTarget || departure == Departure.AT_DEADLINE) {
+      return flags | move;
+    }
+    return flags | move | (available ? OUTDATED.mask : OUTDATED_UNAVAILABLE.mask);
+  }
+
+  private long classifyEmptySlot(Slot slot, TaskEnd end) {
+    if (isCompleted(slot)) {
+      return COMPLETED.mask;
+    }
+    boolean isTarget = end.getRevision() == inputs.targetRevision();
+    boolean updating = isTarget || end.getReason() == StopReason.UPDATED;
+    long flags = UPDATE_BEGUN.maskIf(updating);
+    JobVersion version = updating ? goal.target() : goal.fallback();
+    if (slot.getFailureCount() > 0 && end.getRevision() == version.getRevision()) {
+      // A rollout gives each slot of its revision another attempt.
+      boolean abandoned =
+          (isInRollout(end) || !isTarget) && TaskEnds.hasExhaustedAttempts(job, slot);
+      flags |=
+          FAILING.maskIf(
+              isInRollout(end) && (abandoned || slot.getFailureCount() >= ROLLOUT_FAILURE_COUNT));
+      if (abandoned) {
+        return flags | ABANDONED.mask;
+      }
+      if (!isOver(getRemainingBackoffMillis(slot, inputs.restart()))) {
+        return flags | BACKING_OFF.mask;
+      }
+    }
+    return flags | classifyVacancy(slot.getIndex(), slot, version);
+  }
+
+  private long classifyVacancy(int index, @Nullable Slot slot, JobVersion version) {
+    work += slot != null && slot.hasVolume() ? Work.WORKER_LOOKUP_BY_NAME : 0;
+    if (slot != null && goal.isVolumeMissing(state, slot, version.getSpec())) {
+      return SlotFlag.VOLUME_MISSING.mask;
+    }
+    return (version.getRevision() == inputs.targetRevision() ? TARGET_VACANCY : STABLE_VACANCY).mask
+        | LOCAL_VACANCY.maskIf(goal.findOwnWorkerId(state, index, slot) >= 0);
+  }
+
+  private boolean isInRollout(TaskEnd end) {
+    return end.getRevision() == inputs.targetRevision()
+        && end.getJobVersion() >= inputs.rolloutVersion();
+  }
+
+  private boolean isCompleted(Slot slot) {
+    return strategy.runsToCompletion()
+        && slot.getLastEnd().getReason() == StopReason.COMPLETED
+        && slot.getLastEnd().getRevision() == inputs.targetRevision();
+  }
+
+  private static boolean isReachable(WorkerState worker, Task task) {
+    return worker.status() == Worker.Status.READY && worker.incarnation() == task.getIncarnation();
+  }
+
+  private boolean isSilent(Task task) {
+    return inputs.surgesAfterSilence()
+        && task.getSilentRenewalSequence() != 0
+        && task.getSilentRenewalSequence() == state.getRenewalSequence(task);
+  }
+
+  private boolean isPastDrainDeadline(WorkerState worker) {
+    return worker.isDraining() && isOver(worker.worker().getDrainDeadlineAtMs() - wallMillis);
+  }
+
+  /** Returns whether a wait is over. If it is not, the slot is classified again at its end. */
+  private boolean isOver(long remainingMillis) {
+    if (remainingMillis > 0) {
+      delayMillis = Math.min(delayMillis, remainingMillis);
+    }
+    return remainingMillis <= 0;
+  }
+
+  private long getRemainingBackoffMillis(Slot slot, RestartPolicy restart) {
+    long elapsedMillis = wallMillis - slot.getLastEnd().getEndedAtMs();
+    if (elapsedMillis < 0 || !TaskEnds.isFailure(slot.getLastEnd().getReason(), spec.getType())) {
+      return 0;
+    }
+    int doublings = Math.min(slot.getFailureCount() - 1, 20);
+    return Math.min(restart.getDelayMs() << doublings, restart.getMaxDelayMs()) - elapsedMillis;
+  }
+}

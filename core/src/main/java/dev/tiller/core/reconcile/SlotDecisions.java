@@ -1,0 +1,308 @@
+package dev.tiller.core.reconcile;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.tiller.core.decision.JobQueue;
+import dev.tiller.core.decision.Tip;
+import dev.tiller.core.model.JobSpecs;
+import dev.tiller.core.model.JobVersion;
+import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.StopReason;
+import dev.tiller.core.model.Task;
+import dev.tiller.core.placement.Moves;
+import dev.tiller.core.placement.WorkerRequest;
+import dev.tiller.core.planner.Fit;
+import dev.tiller.core.state.WorkerState;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/** Adds to one edit what a job's flagged slots need, until the edit is full. */
+final class SlotDecisions {
+  /** By this time a vacancy has a worker, or its job is blocked. */
+  private static final int PLANNING_MILLIS = 100;
+
+  private final Tip tip;
+  private final JobQueue queue;
+  private final JobGoal goal;
+  private final TrackedJob tracked;
+  private final SlotTable table;
+  private final JobEdit edit;
+
+  SlotDecisions(Tip tip, JobQueue queue, JobGoal goal, TrackedJob tracked, JobEdit edit) {
+    this.tip = tip;
+    this.queue = queue;
+    this.goal = goal;
+    this.tracked = tracked;
+    this.table = tracked.table;
+    this.edit = edit;
+  }
+
+  void endShutdownDelays() {
+    forEachSlot(SlotFlag.SIGNAL_DUE, edit::endShutdownDelays);
+  }
+
+  /** Makes the stops that need no replacement, or cannot wait for one. */
+  void stopUnwantedTasks(AvailabilityBudget budget) {
+    StopReason reason = goal.active() ? goal.strategy().getSurplusReason() : StopReason.JOB_STOPPED;
+    forEachSlot(
+        SlotFlag.SURPLUS,
+        slot -> {
+          if (slot.hasTask()) {
+            edit.stopTask(slot, reason);
+          } else {
+            edit.deleteSlot(slot);
+          }
+        });
+    forEachSlot(SlotFlag.EVICTED, slot -> evictTask(slot, budget));
+    // A scale-down frees its capacity before an update needs it.
+    stopAvailableSurplus(
+        SlotFlag.SURPLUS_AVAILABLE, budget.countSlotsKeptByScaleDown(), tracked.scaleDown, true);
+  }
+
+  /**
+   * Ends the extra slots that cover for no slot. Call it after every other stop. While a slot finds
+   * no worker they last only for the progress deadline, because they may hold the only capacity.
+   */
+  void stopExtraTasks(AvailabilityBudget budget) {
+    stopAvailableSurplus(
+        SlotFlag.SURPLUS_EXTRA,
+        budget.countMissingSlots(),
+        tracked.extraSlots,
+        table.countVacancies() > 0);
+  }
+
+  void markExtraTasks() {
+    forEachSlot(SlotFlag.EXTRA_UNMARKED, edit::markExtraTask);
+  }
+
+  /** Stops the highest, and keeps {@code keptCount}: if {@code limited}, until the deadline. */
+  private void stopAvailableSurplus(
+      SlotFlag flag, int keptCount, TrackedJob.Deadline deadline, boolean limited) {
+    int surplusCount = table.getCount(flag);
+    boolean keeps = surplusCount > 0 && keptCount > 0;
+    int stopCount = surplusCount - (isOverdue(deadline, keeps && limited) ? 0 : keptCount);
+    for (int index = Integer.MAX_VALUE; stopCount > 0 && !edit.isFull(); stopCount--) {
+      index = table.findPrevious(flag, index - 1);
+      if (!edit.hasEdited(index)) {
+        edit.stopTask(getSlot(index), StopReason.SCALED_DOWN);
+      }
+    }
+    if (keeps && table.countVacancies() > 0 && goal.job().job().getBlockedReason().isEmpty()) {
+      queue.markDirtyAfter(goal.job().name(), PLANNING_MILLIS);
+    }
+  }
+
+  /** Stops the available tasks that are to run on another worker, within the budget. */
+  void moveTasks(AvailabilityBudget budget) {
+    Consumer<Slot> moveTask = slot -> evictTask(slot, budget);
+    forEachSlot(SlotFlag.DRAINING, budget, budget::allowsMove, moveTask);
+    // Constraints outrank availability once the moves have made no progress for the deadline.
+    boolean misplaced = table.getCount(SlotFlag.MISPLACED) > 0;
+    if (budget.allowsMove()) {
+      tracked.misplacement.reset();
+    }
+    boolean overdue = isOverdue(tracked.misplacement, misplaced);
+    forEachSlot(SlotFlag.MISPLACED, budget, () -> overdue || budget.allowsMove(), moveTask);
+    forEachSlot(SlotFlag.UNBALANCED, budget, budget::allowsMove, moveTask);
+  }
+
+  /** Gives the target version to the slots that may have it. {@code moves} leave their workers. */
+  void updateTasks(AvailabilityBudget budget, Moves moves) {
+    Consumer<Slot> updateTask =
+        slot -> {
+          recordStop(slot, budget);
+          budget.recordUpdate();
+          if (moves.contains(slot.getTask().getId()) || !edit.replaceTask(slot, goal.target())) {
+            edit.stopTask(slot, StopReason.UPDATED);
+          }
+        };
+    forEachSlot(SlotFlag.OBSOLETE, updateTask);
+    forEachSlot(
+        SlotFlag.OUTDATED_UNAVAILABLE,
+        Integer.MAX_VALUE,
+        () -> budget.getRolloutAllowance() > 0,
+        updateTask);
+    forEachSlot(SlotFlag.OUTDATED, budget, budget::allowsUpdate, updateTask);
+  }
+
+  /**
+   * Starts the tasks that need no search for a worker, in at most {@code vacancyLimit} vacancies.
+   */
+  void startLocalTasks(int vacancyLimit) {
+    forEachSlot(
+        SlotFlag.REPLACEABLE,
+        slot -> {
+          if (!edit.replaceTask(slot, goal.target())) {
+            table.clearFlag(slot.getIndex(), SlotFlag.REPLACEABLE);
+          }
+        });
+    for (int index = table.findNext(SlotFlag.LOCAL_VACANCY, 0), count = 0;
+        index >= 0 && count < vacancyLimit && !edit.isFull();
+        count++, index = table.findNext(SlotFlag.LOCAL_VACANCY, index + 1)) {
+      startOnOwnWorker(index);
+    }
+  }
+
+  /** Starts the job's task on each of {@code workerIds} whose slot is a vacancy. */
+  void fillWorkerSlots(SlotClassifier classifier, List<Integer> workerIds) {
+    for (int workerId : workerIds) {
+      table.refreshSlot(classifier, workerId);
+      if (table.hasFlag(workerId, SlotFlag.LOCAL_VACANCY) && !edit.hasEdited(workerId)) {
+        startOnOwnWorker(workerId);
+      }
+    }
+  }
+
+  /**
+   * Fills vacancies below {@code indexLimit}, each on its own worker or on one of {@code
+   * workerIds}.
+   */
+  void fillVacancies(SlotClassifier classifier, List<Integer> workerIds, int indexLimit) {
+    Deque<Integer> offered = new ArrayDeque<>(workerIds);
+    SlotFlag flag = table.getFirstVacancyFlag();
+    BooleanSupplier fillsLastAttempts = Suppliers.memoize(this::requestsLastAttempts)::get;
+    Supplier<Multiset<String>> offeredNames = Suppliers.memoize(() -> collectWorkerNames(offered));
+    // A start on the slot's own worker uses no offer, so the offers alone do not bound the edit.
+    int maxWrittenCount = JobEdit.MAX_SLOT_COUNT + 2 * workerIds.size();
+    boolean needsPass = false;
+    int index = table.findNext(flag, 0);
+    for (int count = 0;
+        index >= 0
+            && index < indexLimit
+            && !offered.isEmpty()
+            && edit.getWrittenSlots().size() < maxWrittenCount
+            && count < workerIds.size() + goal.getVacancyWindow();
+        count++, index = table.findNext(flag, index + 1)) {
+      Slot slot = goal.job().slots().get(index);
+      // Once the edit is full, each offer admits one pinned slot. The next pass starts the others.
+      if (edit.isFull()
+          && slot != null
+          && goal.isPinned(slot)
+          && (table.isStale(index) || table.hasFlag(index, SlotFlag.LOCAL_VACANCY))
+          && !offeredNames.get().remove(slot.getVolume().getWorkerName())) {
+        needsPass = true;
+        continue;
+      }
+      if (table.isStale(index)) {
+        table.refreshSlot(classifier, index);
+      }
+      boolean needsWorker =
+          table.hasFlag(index, flag)
+              && !(table.hasFlag(index, SlotFlag.LOCAL_VACANCY) && startOnOwnWorker(index));
+      if (needsWorker && goal.isPinned(slot)) {
+        needsWorker = false;
+        if (offered.remove(goal.findOwnWorkerId(tip.getState(), index, slot))) {
+          startOnOwnWorker(index);
+        }
+      }
+      if (needsWorker && slot != null && goal.isOnLastAttempt(slot)) {
+        needsWorker = fillsLastAttempts.getAsBoolean();
+      }
+      while (needsWorker && !offered.isEmpty()) {
+        needsWorker = !edit.startTask(index, getVacancyVersion(index), offered.remove());
+      }
+    }
+    if (needsPass) {
+      queue.markDirty(goal.job().name());
+    }
+  }
+
+  private Multiset<String> collectWorkerNames(Collection<Integer> workerIds) {
+    return workerIds.stream()
+        .map(workerId -> tip.getState().findWorker(workerId))
+        .filter(Objects::nonNull)
+        .map(worker -> worker.info().getName())
+        .collect(Collectors.toCollection(HashMultiset::create));
+  }
+
+  /** Otherwise the offered workers were chosen without regard to where a slot has failed. */
+  private boolean requestsLastAttempts() {
+    WorkerRequest request = WorkerRequests.createRequest(tip, goal, table);
+    return request != null && !request.failedWorkerIds().isEmpty();
+  }
+
+  private boolean startOnOwnWorker(int index) {
+    Slot slot = goal.job().slots().get(index);
+    int workerId = goal.findOwnWorkerId(tip.getState(), index, slot);
+    if (!edit.mustLeave(slot, workerId)
+        && edit.startTask(index, getVacancyVersion(index), workerId)) {
+      return true;
+    }
+    table.clearFlag(index, SlotFlag.LOCAL_VACANCY);
+    return false;
+  }
+
+  private JobVersion getVacancyVersion(int index) {
+    return table.hasFlag(index, SlotFlag.STABLE_VACANCY) ? goal.fallback() : goal.target();
+  }
+
+  private void evictTask(Slot slot, AvailabilityBudget budget) {
+    recordStop(slot, budget);
+    edit.stopTask(slot, getEvictionReason(slot.getTask()));
+  }
+
+  private StopReason getEvictionReason(Task task) {
+    WorkerState worker = Objects.requireNonNull(tip.getState().findWorker(task.getWorkerId()));
+    if (worker.isDraining()) {
+      return StopReason.DRAINED;
+    }
+    JobVersion version = Objects.requireNonNull(goal.job().findRevision(task.getRevision()));
+    return Fit.matchesPlacement(worker.info(), JobSpecs.getEffectivePlacement(version.getSpec()))
+        ? StopReason.REBALANCED
+        : StopReason.WORKER_INELIGIBLE;
+  }
+
+  private void recordStop(Slot slot, AvailabilityBudget budget) {
+    if (slot.getTask().getHealthy() && !table.hasFlag(slot.getIndex(), SlotFlag.UNREACHABLE)) {
+      budget.recordStop();
+    }
+  }
+
+  /** Returns whether {@code condition} has held for the job's progress deadline. */
+  private boolean isOverdue(TrackedJob.Deadline deadline, boolean condition) {
+    if (!condition) {
+      deadline.reset();
+      return false;
+    }
+    long remainingMillis =
+        deadline.getRemainingMillis(
+            tip.getNowNanos(), goal.getSpec().getUpdate().getProgressDeadlineMs());
+    if (remainingMillis > 0) {
+      queue.markDirtyAfter(goal.job().name(), remainingMillis);
+    }
+    return remainingMillis <= 0;
+  }
+
+  private void forEachSlot(SlotFlag flag, Consumer<Slot> action) {
+    forEachSlot(flag, Integer.MAX_VALUE, () -> true, action);
+  }
+
+  private void forEachSlot(
+      SlotFlag flag, AvailabilityBudget budget, BooleanSupplier condition, Consumer<Slot> action) {
+    forEachSlot(flag, budget.getIndexLimit(flag), condition, action);
+  }
+
+  /** Visits the unedited slots with {@code flag}, lowest first, while {@code condition} holds. */
+  private void forEachSlot(
+      SlotFlag flag, int indexLimit, BooleanSupplier condition, Consumer<Slot> action) {
+    for (int index = table.findNext(flag, 0);
+        index >= 0 && index < indexLimit && !edit.isFull() && condition.getAsBoolean();
+        index = table.findNext(flag, index + 1)) {
+      if (!edit.hasEdited(index)) {
+        action.accept(getSlot(index));
+      }
+    }
+  }
+
+  private Slot getSlot(int index) {
+    return Objects.requireNonNull(goal.job().slots().get(index));
+  }
+}

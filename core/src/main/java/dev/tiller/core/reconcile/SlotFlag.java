@@ -1,0 +1,103 @@
+package dev.tiller.core.reconcile;
+
+/**
+ * What is true of one slot. A regular slot is one that the spec asks for; an extra slot is one that
+ * the job needs for a while beyond those; any other is surplus. A slot is available while its task
+ * is healthy, is not told to stop, and is on a worker that renews its lease.
+ */
+enum SlotFlag {
+  /** It has a live task. */
+  LIVE,
+  /** The {@code shutdown_delay} of one of its tasks has ended, or its stop is to be expedited. */
+  SIGNAL_DUE,
+
+  // Regular slots.
+  REGULAR,
+  /** It counts against the availability budget. */
+  UNAVAILABLE,
+  /** Its task is starting, or is stopping and will get a successor. */
+  STARTING,
+  /** It has given up its old task for the target revision. */
+  UPDATE_BEGUN,
+  /** It is available with the target revision. */
+  UPDATED,
+  /** The rollout cannot succeed before this slot changes. */
+  AWAITED,
+  /** A majority has not heard its worker for {@code surge_after}. */
+  SILENT,
+  COMPLETED,
+  /** It has used up its restart attempts. */
+  ABANDONED,
+
+  // Slots from count up.
+  EXTRA_AVAILABLE,
+  EXTRA_UPDATED,
+  EXTRA_SILENT,
+  /** It is an extra slot whose task was started for a regular one, before a scale-down. */
+  EXTRA_UNMARKED,
+  /** Its task is to stop, or its record is to be deleted. */
+  SURPLUS,
+  /** A scale-down removed it, but it may be kept while a regular slot is starting. */
+  SURPLUS_AVAILABLE,
+  /** It was an extra slot, and may be kept while a regular slot is unavailable. */
+  SURPLUS_EXTRA,
+
+  // Regular and extra slots whose task is to stop without regard to the budget.
+  /** It must leave its worker. */
+  EVICTED,
+  /** It runs another revision, and no rollout governs its replacement. */
+  OBSOLETE,
+  /** It runs another revision, and is unavailable. */
+  OUTDATED_UNAVAILABLE,
+
+  // Regular and extra slots that are available, and whose task is to stop within the budget.
+  OUTDATED,
+  DRAINING,
+  /** Its worker no longer satisfies the constraints. */
+  MISPLACED,
+  /** A rebalance moves it. */
+  UNBALANCED,
+
+  // Other regular and extra slots.
+  /** Its worker does not renew, so an order to stop would have no effect. */
+  UNREACHABLE,
+  /** Its task is stopping, and a successor on the same worker has not been tried. */
+  REPLACEABLE,
+  BACKING_OFF,
+  /** It keeps failing with the target revision. */
+  FAILING,
+  /** The same, but it was unavailable before its system job's rollout began. */
+  FAILING_EXEMPT,
+  /** It would be a vacancy, but its worker lacks its volume. */
+  VOLUME_MISSING,
+  /** It needs a task of the target version. */
+  TARGET_VACANCY,
+  /** It needs a task of the stable version, because the target may take no further slot. */
+  STABLE_VACANCY,
+  /** It is a vacancy whose own worker has not been tried. */
+  LOCAL_VACANCY;
+
+  static final int COUNT = values().length;
+
+  @SuppressWarnings("EnumOrdinal")
+  final int bitIndex = ordinal();
+
+  final long mask = 1L << bitIndex;
+
+  /** Returns this flag's mask if {@code condition} holds, or else 0. */
+  long maskIf(boolean condition) {
+    return condition ? mask : 0;
+  }
+
+  boolean isIn(long flags) {
+    return (flags & mask) != 0;
+  }
+
+  static long createMask(SlotFlag... flags) {
+    long union = 0;
+    for (SlotFlag flag : flags) {
+      union |= flag.mask;
+    }
+    return union;
+  }
+}

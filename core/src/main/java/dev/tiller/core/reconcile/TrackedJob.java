@@ -1,0 +1,59 @@
+package dev.tiller.core.reconcile;
+
+import dev.tiller.core.placement.Moves;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the leader remembers of a job between passes. A new leader recomputes the table from the
+ * state, and starts the deadlines again.
+ */
+final class TrackedJob {
+  /** Measures how long a condition has held, on the leader's monotonic clock. */
+  static final class Deadline {
+    private boolean running;
+    private long startNanos;
+
+    void reset() {
+      running = false;
+    }
+
+    /** Starts the deadline unless it runs, and returns how much of {@code limitMillis} remains. */
+    long getRemainingMillis(long nowNanos, long limitMillis) {
+      if (!running) {
+        running = true;
+        startNanos = nowNanos;
+      }
+      return limitMillis - (nowNanos - startNanos) / 1_000_000;
+    }
+  }
+
+  final SlotTable table = new SlotTable();
+
+  /** Since the rollout of {@link #progressVersion} reached {@link #progressCount} healthy tasks. */
+  final Deadline progress = new Deadline();
+
+  long progressVersion;
+  int progressCount;
+
+  /** Since a scale-down has kept available tasks. */
+  final Deadline scaleDown = new Deadline();
+
+  /** Since extra slots have been kept for a slot that has no worker. */
+  final Deadline extraSlots = new Deadline();
+
+  /** Since a task last left a worker that violates its constraints, while others wait to. */
+  final Deadline misplacement = new Deadline();
+
+  /** Whether the placer may hold moves for the job. */
+  boolean hasMoves;
+
+  /** The moves of the job's rebalance, once they are known. */
+  @Nullable Moves rebalanceMoves;
+
+  /** The result of {@link WorkerWatcher#getChangeCount} when the table was created. */
+  final long workerChangeCount;
+
+  TrackedJob(long workerChangeCount) {
+    this.workerChangeCount = workerChangeCount;
+  }
+}

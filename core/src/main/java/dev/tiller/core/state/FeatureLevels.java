@@ -1,0 +1,29 @@
+package dev.tiller.core.state;
+
+/**
+ * A feature level is a set of record types, apply checks and peer messages. The leader raises the
+ * cluster's level once every server supports the new one, and never lowers it.
+ */
+public final class FeatureLevels {
+  /** The newest level that this build knows. Level 3 is that of version 0.3.0. */
+  public static final int SUPPORTED = 3;
+
+  /** A server that supports this level exchanges health reports, whatever the cluster's level. */
+  public static final int HEALTH_REPORTS = 3;
+
+  /**
+   * Level 1 is only read. A leader raises the level at once, since no older server can follow it.
+   */
+  public static final int MIN_WRITTEN = 2;
+
+  private FeatureLevels() {}
+
+  public static int getLevel(ClusterState state) {
+    return Math.max(1, state.clusterInfo.getFeatureLevel());
+  }
+
+  /** Returns false while a server of version 0.2.0 may be a member. */
+  public static boolean hasLevel3(ClusterState state) {
+    return getLevel(state) >= 3;
+  }
+}

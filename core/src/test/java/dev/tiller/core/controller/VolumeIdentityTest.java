@@ -1,0 +1,362 @@
+package dev.tiller.core.controller;
+
+import static dev.tiller.core.controller.ControllerFixture.createSpec;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.core.model.AdoptVolume;
+import dev.tiller.core.model.Command;
+import dev.tiller.core.model.CommandResult.Code;
+import dev.tiller.core.model.DeleteNamespace;
+import dev.tiller.core.model.DeleteVolume;
+import dev.tiller.core.model.HeldVolume;
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.Namespace;
+import dev.tiller.core.model.ReleaseHold;
+import dev.tiller.core.model.RemoveWorker;
+import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.SlotVolume;
+import dev.tiller.core.model.StopJob;
+import dev.tiller.core.model.StopReason;
+import dev.tiller.core.model.Task;
+import dev.tiller.core.model.TaskReport;
+import dev.tiller.core.model.Transaction;
+import dev.tiller.core.model.VolumeManifest;
+import dev.tiller.core.model.VolumeMount;
+import dev.tiller.core.model.VolumeReport;
+import dev.tiller.core.model.Worker;
+import dev.tiller.core.model.WorkerBatch;
+import dev.tiller.core.model.WorkerReports;
+import dev.tiller.core.model.WorkerSession;
+import dev.tiller.core.reconcile.CrashLoops;
+import dev.tiller.core.state.SlotVolumes;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** What becomes of a volume when its worker, its namespace or the cluster's history changes. */
+class VolumeIdentityTest {
+  private final Fleet fleet = new Fleet();
+  private final ControllerFixture fixture = fleet.fixture;
+  private final JobSpec.Builder spec = createSpec("db", 1, 100);
+
+  @BeforeEach
+  void addWorker() {
+    fixture.registerWorker("w0", 1000, 1);
+    spec.getTaskBuilder().addVolumes(VolumeMount.newBuilder().setName("data").setPath("data"));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SERVICE", "BATCH", "SYSTEM"})
+  void slotIsBlockedUntilItsWholeDirectoryReturns(JobType type) {
+    spec.setType(type).setCount(type == JobType.SYSTEM ? 0 : 1);
+    spec.getRestartBuilder().setMaxAttempts(1);
+    fixture.putJob(spec);
+    assertThat(getVolume().getCreationPending()).isTrue();
+    reportVolumes("w0", getManifest(0));
+    assertThat(getVolume().getCreationPending()).isFalse();
+    SlotVolume volume = getVolume();
+
+    reportMissingVolume(fleet.getTask("db", 0));
+    fixture.changeLeader();
+    submitReport(
+        "w0", HeldVolume.newBuilder().setManifest(getManifest(0)).setIncomplete(true).build());
+
+    assertThat(fixture.getTasks("db")).isEmpty();
+    assertThat(fixture.getJob("db").job().getBlockedReason()).contains("is missing on worker w0");
+
+    reportVolumes("w0", getManifest(0));
+
+    assertThat(fixture.getTasks("db")).hasSize(1);
+    assertThat(getVolume()).isEqualTo(volume);
+    assertThat(fixture.getJob("db").job().getBlockedReason()).isEmpty();
+  }
+
+  @Test
+  void removedWorkerThatReportsNoVolumesGetsItsTaskOnlyAfterAnAdoption() {
+    fleet.runJob(spec);
+    SlotVolume volume = getVolume();
+
+    removeWorker("w0", getManifest(0));
+    fixture.registerWorker("w0", 1000, 1);
+    assertThat(fixture.getTasks("db")).isEmpty();
+
+    assertThat(adoptVolume("w0", volume.getId())).isEqualTo(Code.APPLIED);
+    assertThat(fixture.getTasks("db")).hasSize(1);
+    assertThat(getVolume()).isEqualTo(volume);
+  }
+
+  @Test
+  void systemJobsVolumeFollowsTheNameOfAWorkerWhoseIdWasReused() {
+    fleet.runJob(spec.setType(JobType.SYSTEM).setCount(0));
+    VolumeManifest manifest = getManifest(0);
+
+    removeWorker("w0", manifest);
+    fixture.registerWorker("other", 1000, 1);
+    fixture.registerWorker("w0", 1000, 1);
+
+    assertThat(fixture.getTasks("db")).extracting(Task::getWorkerId).containsExactly(0);
+    assertThat(getVolume().getWorkerName()).isEqualTo("other");
+
+    reportVolumes("w0", manifest);
+
+    assertThat(fixture.getTasks("db")).hasSize(2);
+    assertThat(getManifest(1).getId()).isEqualTo(manifest.getId());
+  }
+
+  /** The job has more vacancies than one pass checks. */
+  @Test
+  void everyVolumeOfAStoppedSystemJobFollowsItsWorkerToAnotherId() {
+    List<String> names = IntStream.range(0, 400).mapToObj(index -> "w" + index).toList();
+    names.stream().skip(1).forEach(name -> fixture.registerWorker(name, 1000, 1));
+    fleet.runJob(spec.setType(JobType.SYSTEM).setCount(0));
+    List<VolumeManifest> manifests = IntStream.range(0, 400).mapToObj(this::getManifest).toList();
+    fleet.submitCommand(Command.newBuilder().setStopJob(StopJob.newBuilder().setName("db")));
+    fleet.reportUntilSettled();
+    // The first 200 workers keep their ids, and the others return in reverse order.
+    names.subList(200, 400).forEach(name -> removeWorker(name));
+    names.subList(200, 400).reversed().forEach(name -> fixture.registerWorker(name, 1000, 1));
+
+    fleet.runJob(spec);
+
+    assertThat(fixture.getTasks("db")).hasSize(400);
+    for (int index = 0; index < 400; index++) {
+      int workerId = fixture.getState().findWorker(names.get(index)).id();
+      assertThat(workerId).isEqualTo(index < 200 ? index : 599 - index);
+      assertThat(getManifest(workerId).getId()).isEqualTo(manifests.get(index).getId());
+    }
+  }
+
+  @Test
+  void slotThatIsKeptForItsVolumeForgetsItsFailures() {
+    fleet.runJob(spec.setCount(2));
+    for (int count = 0; count < 3; count++) {
+      fleet.reportEnds(List.of(fleet.getTask("db", 1)), StopReason.FAILED);
+    }
+    assertThat(CrashLoops.isCrashLooping(fixture.getJob("db"))).isTrue();
+
+    fleet.runJob(spec.setCount(1));
+
+    assertThat(CrashLoops.isCrashLooping(fixture.getJob("db"))).isFalse();
+    assertThat(fleet.getSlot("db", 1).hasVolume()).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SERVICE", "SYSTEM"})
+  void forgottenVolumeReturnsToItsSlot(JobType type) {
+    fleet.addWorkers(3, 1000, "dc1");
+    forceRecovery();
+    boolean system = type == JobType.SYSTEM;
+
+    reportVolumes("w2", createManifest(7).toBuilder().setPerWorker(system).build());
+    fleet.runJob(spec.setType(type).setCount(system ? 0 : 1));
+
+    Slot slot = fleet.getSlot("db", system ? 2 : 0);
+    assertThat(slot.getVolume().getId()).isEqualTo(7);
+    assertThat(slot.getTask().getWorkerId()).isEqualTo(2);
+  }
+
+  @Test
+  void newerOfTwoForgottenVolumesGetsTheSlot() {
+    fleet.addWorkers(2, 1000, "dc1");
+    forceRecovery();
+
+    reportVolumes("w0", createManifest(7));
+    reportVolumes("w1", createManifest(9));
+    reportVolumes("w2", createManifest(8));
+
+    assertThat(getVolume().getId()).isEqualTo(9);
+    assertThat(getWorker("w0").getUnclaimedVolumesList()).containsExactly(createManifest(7));
+    assertThat(getWorker("w2").getUnclaimedVolumesList()).containsExactly(createManifest(8));
+  }
+
+  @Test
+  void secondClaimStopsNoTaskAndCanBeAdoptedLater() {
+    forceRecovery();
+    fleet.runJob(spec);
+    Slot slot = fleet.getSlot("db", 0);
+
+    reportVolumes("w0", createManifest(7));
+    assertThat(adoptVolume("w0", 7)).isEqualTo(Code.CONFLICT);
+    assertThat(fleet.getSlot("db", 0)).isEqualTo(slot);
+
+    fleet.runJob(spec.setCount(0));
+    assertThat(adoptVolume("w0", 7)).isEqualTo(Code.APPLIED);
+
+    assertThat(getVolume().getId()).isEqualTo(7);
+    assertThat(getWorker("w0").getUnclaimedVolumesList())
+        .extracting(VolumeManifest::getId)
+        .containsExactly(slot.getVolume().getId());
+  }
+
+  @Test
+  void deletedVolumeNeverReturnsByItself() {
+    fleet.runJob(spec);
+    VolumeManifest deletedBefore = getManifest(0);
+    fleet.runJob(spec.setCount(0));
+    deleteVolume(DeleteVolume.newBuilder());
+    forceRecovery();
+    reportVolumes("w0", createManifest(7));
+    assertThat(deleteVolume(DeleteVolume.newBuilder())).isEqualTo(Code.APPLIED);
+    // The removal drops the worker's list of deleted volumes.
+    removeWorker("w0");
+    fixture.registerWorker("w0", 1000, 1);
+
+    reportVolumes("w0", deletedBefore, createManifest(7));
+    fleet.runJob(spec.setCount(1));
+
+    assertThat(getVolume().getId()).isGreaterThan(7);
+    assertThat(getWorker("w0").getUnclaimedVolumesList())
+        .containsExactlyInAnyOrder(deletedBefore, createManifest(7));
+  }
+
+  @Test
+  void newVolumeAvoidsTheIdsOfThoseThatAnotherClusterLeft() {
+    reportVolumes("w0", createManifest(1), createManifest(2));
+    assertThat(deleteVolume(DeleteVolume.newBuilder().setVolumeId(2).setWorkerName("w0")))
+        .isEqualTo(Code.APPLIED);
+
+    fleet.runJob(spec);
+
+    assertThat(getVolume().getId()).isEqualTo(3);
+    assertThat(getWorker("w0").getDeletedVolumeIdsList()).containsExactly(2L);
+  }
+
+  @Test
+  void forgottenVolumeOfAnotherCreationOfItsNamespaceIsUnclaimed() {
+    forceRecovery();
+    putNamespace();
+    VolumeManifest manifest =
+        createManifest(7).toBuilder().setJobName("team/db").setNamespaceCreationId(5).build();
+
+    reportVolumes("w0", manifest);
+
+    assertThat(fixture.getJob("team/db")).isNull();
+    assertThat(getWorker("w0").getUnclaimedVolumesList()).containsExactly(manifest);
+  }
+
+  @Test
+  void namespaceThatAnEarlierVersionDeletedPassesNoVolumeOn() {
+    purgeJobOfNamespace();
+    fixture.tip.commitTransaction(Transaction.newBuilder().addDeletedNamespaces("team").build());
+
+    putNamespace();
+
+    assertThat(fixture.getJob("team/db")).isNull();
+    VolumeManifest unclaimed = getWorker("w0").getUnclaimedVolumes(0);
+    assertThat(SlotVolumes.isInCurrentNamespace(fixture.getState(), unclaimed)).isFalse();
+  }
+
+  @Test
+  void featureLevel2RecordsNothingNewAndKeepsANamespaceThatHasVolumes() {
+    fixture.tip.commitTransaction(
+        Transaction.newBuilder()
+            .setClusterInfo(fixture.getState().getClusterInfo().toBuilder().setFeatureLevel(2))
+            .build());
+    purgeJobOfNamespace();
+    fixture.putJob(spec.setName("db"));
+    reportMissingVolume(fleet.getTask("db", 0));
+    reportVolumes("w0", createManifest(77));
+    assertThat(getWorker("w0").getUnclaimedVolumesList()).isEmpty();
+    removeWorker("w0", getManifest(0));
+
+    assertThat(getVolume().getCreationPending() || getVolume().getMissing()).isFalse();
+    assertThat(
+            fixture
+                .decideCommand(
+                    Command.newBuilder()
+                        .setDeleteNamespace(DeleteNamespace.newBuilder().setName("team")))
+                .getMessage())
+        .contains("have 1 volumes", "upgrade every server");
+  }
+
+  private void purgeJobOfNamespace() {
+    putNamespace();
+    fleet.runJob(spec.setName("team/db"));
+    fixture.stopJob("team/db", true);
+    fleet.reportUntilSettled();
+  }
+
+  private void putNamespace() {
+    fixture.decideCommand(
+        Command.newBuilder().setPutNamespace(Namespace.newBuilder().setName("team")));
+  }
+
+  private void forceRecovery() {
+    fixture.controller.recordHistory(1, 20_000);
+    fixture.decideCommand(Command.newBuilder().setReleaseHold(ReleaseHold.getDefaultInstance()));
+  }
+
+  private void removeWorker(String name, VolumeManifest... volumes) {
+    fleet.disconnectWorker(getWorker(name).getId());
+    fixture.decideCommand(
+        Command.newBuilder()
+            .setRemoveWorker(
+                RemoveWorker.newBuilder()
+                    .setName(name)
+                    .setForce(true)
+                    .addAllVolumes(List.of(volumes))));
+    assertThat(fixture.getState().findWorker(name)).isNull();
+  }
+
+  private Code adoptVolume(String workerName, long volumeId) {
+    AdoptVolume.Builder command =
+        AdoptVolume.newBuilder().setJobName("db").setWorkerName(workerName).setVolumeId(volumeId);
+    return fixture.decideCommand(Command.newBuilder().setAdoptVolume(command)).getCode();
+  }
+
+  private Code deleteVolume(DeleteVolume.Builder command) {
+    return fixture
+        .decideCommand(Command.newBuilder().setDeleteVolume(command.setJobName("db")))
+        .getCode();
+  }
+
+  private void reportMissingVolume(Task task) {
+    fixture.decideBatch(
+        WorkerBatch.newBuilder()
+            .addReports(
+                WorkerReports.newBuilder()
+                    .setSession(WorkerSession.newBuilder().setIncarnation(1))
+                    .addReports(
+                        TaskReport.newBuilder()
+                            .setTaskId(task.getId())
+                            .setStopReason(StopReason.START_FAILED)
+                            .setVolumeMissing(true))));
+  }
+
+  private void reportVolumes(String workerName, VolumeManifest... manifests) {
+    for (VolumeManifest manifest : manifests) {
+      submitReport(workerName, HeldVolume.newBuilder().setManifest(manifest).build());
+    }
+  }
+
+  private void submitReport(String workerName, HeldVolume held) {
+    fixture.decideBatch(
+        WorkerBatch.newBuilder()
+            .addVolumeReports(
+                VolumeReport.newBuilder()
+                    .setWorkerName(workerName)
+                    .setIncarnation(1)
+                    .addHeldVolumes(held)));
+  }
+
+  private static VolumeManifest createManifest(long id) {
+    return VolumeManifest.newBuilder().setId(id).setJobName("db").setSlotIndex(0).build();
+  }
+
+  private VolumeManifest getManifest(int index) {
+    return SlotVolumes.createManifest(
+        fixture.getState(), fixture.getJob("db"), fleet.getSlot("db", index));
+  }
+
+  private SlotVolume getVolume() {
+    return fleet.getSlot("db", 0).getVolume();
+  }
+
+  private Worker getWorker(String name) {
+    return fixture.getState().findWorker(name).worker();
+  }
+}

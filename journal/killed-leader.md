@@ -1,0 +1,35 @@
+# A killed leader
+
+## Problem
+
+`leader-kill` had a maximum of 242 to 321 ms on one machine, against a target of 150. The runs below are diagnostic: they had 24 cores, with builds on the other 8.
+
+## Detection
+
+The followers start an election once both connections to the leader have closed, which took about 100 ms after the kill. Linux frees a killed process's memory first, and then releases its
+files from the highest descriptor down. The peer connections are among the oldest, so they closed after those of 4,800 workers.
+
+Each peer socket now has a duplicate above all other descriptors. The close then came 54 ms after the kill in one run, and the first connection attempt was reset after 118 to 126 ms, when the listener closed.
+In six further kills, detection took 47 to 62 ms from the last message. That the rest is the freeing of memory was not measured.
+
+## The other phases
+
+Replays of the wave at full size with several faults each. The servers logged their votes, steps and deoptimizations. Times are in ms.
+
+| Scan of all jobs | Detection | Election | First decision | Backlog | Slowest start |
+|---|---|---|---|---|---|
+| Yields after each busy round (four kills in two runs) | 54, 53, 47, 54 | 29, 17, 27, 33 | 42, 21, 45, 23 | 55, 43, 48, 27 | 234, 186, 220, 277 |
+| Yields for 300 ms after any busy round (two runs) | 62, 52 | 29, 32 | 25, 39 | 50, 67 | 169, 229 |
+
+The backlog comes in several bursts: commands, plans, and the reports of the stops. One idle round between two of them started the scan, 12 ms after the election in one trace.
+The scan now takes a few milliseconds of the first 300, but the gain in latency is within the noise of these runs.
+
+An election of 29 ms had 7 for the pre-vote, 9 for the votes with their two writes in series, 6 for the commit of the term's first entry, and 6 to create the controller.
+In the next 100 ms about 20 compiled methods of the new leader's thread were deoptimized.
+
+**The target is missed.** Detection and election take 70 to 91 ms, and an update that waited then needs a stop, a report and a start behind the whole backlog.
+
+## A wrong guess
+
+One election took 41 ms, and the followers saw the close up to 4 ms apart, so a refused pre-vote seemed to wait for its repetition. A voter was made to answer again once it lost the leader.
+Three traced elections had no such refusal, and the change let a stale request depose a leader in `ElectionTest`. It was not committed.

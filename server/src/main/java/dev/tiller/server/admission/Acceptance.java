@@ -1,0 +1,17 @@
+package dev.tiller.server.admission;
+
+import java.util.function.BooleanSupplier;
+
+/**
+ * When this server accepted a command, from which the leader counts its age.
+ *
+ * @param sequence the sequence that this server had applied
+ * @param nanos this server's monotonic clock
+ * @param isClientWaiting called on the replica's executor
+ */
+public record Acceptance(long sequence, long nanos, BooleanSupplier isClientWaiting) {
+  /** For a command of this server itself. */
+  public Acceptance(long sequence, long nanos) {
+    this(sequence, nanos, () -> true);
+  }
+}

@@ -1,0 +1,62 @@
+package dev.tiller.server.apply;
+
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.Scrubber;
+import dev.tiller.server.replica.NodeContext;
+import java.util.function.Consumer;
+
+/** Runs the scrubber in the background, within a share of one core. */
+final class ScrubSchedule {
+  private static final long MIN_INTERVAL_NANOS = 1_500_000_000;
+  private static final long FULL_PASS_INTERVAL_NANOS = 120_000_000_000L;
+
+  /** The pause after an ordinary pass is at least this many times its duration. */
+  private static final int IDLE_FACTOR = 10;
+
+  private final NodeContext context;
+  private final Consumer<Scrubber.Report> onReport;
+  // Used only on the background executor.
+  private final Scrubber scrubber = new Scrubber();
+  private boolean running;
+  private long nextPassNanos;
+  private long nextFullPassNanos;
+  private long stateGeneration;
+
+  ScrubSchedule(NodeContext context, Consumer<Scrubber.Report> onReport) {
+    this.context = context;
+    this.onReport = onReport;
+    this.nextPassNanos = context.readNanos() + MIN_INTERVAL_NANOS;
+    this.nextFullPassNanos =
+        nextPassNanos
+            + context.random().nextLong(FULL_PASS_INTERVAL_NANOS / 2, FULL_PASS_INTERVAL_NANOS);
+  }
+
+  /** Discards the report of a pass in progress, because the state was replaced. */
+  void discardPass() {
+    stateGeneration++;
+  }
+
+  void startPassIfDue(ClusterState state, long nowNanos) {
+    if (running || nowNanos - nextPassNanos < 0) {
+      return;
+    }
+    running = true;
+    boolean fullPass = nowNanos - nextFullPassNanos >= 0;
+    if (fullPass) {
+      nextFullPassNanos = nowNanos + FULL_PASS_INTERVAL_NANOS;
+    }
+    long generation = stateGeneration;
+    context.runInBackground(() -> {
+      Scrubber.Report report = scrubber.scrubState(state, fullPass);
+      context.runOnReplica(() -> {
+        running = false;
+        long idleNanos = fullPass ? 0 : (context.readNanos() - nowNanos) * IDLE_FACTOR;
+        nextPassNanos =
+            context.readNanos() + Math.clamp(idleNanos, MIN_INTERVAL_NANOS, 2 * MIN_INTERVAL_NANOS);
+        if (generation == stateGeneration) {
+          onReport.accept(report);
+        }
+      });
+    });
+  }
+}

@@ -1,0 +1,37 @@
+package dev.tiller.server.apply;
+
+import dev.tiller.server.replica.NodeContext;
+
+/** Keeps the {@link ApplyTimeline} across restarts, or a long lease might never expire. */
+final class StoredTimeline {
+  private static final long SAVE_INTERVAL_NANOS = 5_000_000_000L;
+
+  private final NodeContext context;
+  private final ApplyTimeline timeline;
+  private long savedNanos;
+  private volatile boolean saving;
+
+  StoredTimeline(NodeContext context) {
+    this.context = context;
+    byte[] bytes = context.environment().readTimeline();
+    this.savedNanos = context.readNanos();
+    this.timeline = ApplyTimeline.decode(bytes, savedNanos);
+  }
+
+  ApplyTimeline getTimeline() {
+    return timeline;
+  }
+
+  void recordSequence(long sequence, long nowNanos) {
+    timeline.recordSequence(sequence, nowNanos);
+    if (nowNanos - savedNanos >= SAVE_INTERVAL_NANOS && !saving) {
+      savedNanos = nowNanos;
+      saving = true;
+      byte[] bytes = timeline.encode(nowNanos);
+      context.runInBackground(() -> {
+        context.environment().writeTimeline(bytes);
+        saving = false;
+      });
+    }
+  }
+}

@@ -1,0 +1,149 @@
+package dev.tiller.server.gateway;
+
+import com.google.common.collect.ImmutableSetMultimap;
+import com.google.common.collect.SetMultimap;
+import dev.tiller.core.model.HeldVolume;
+import dev.tiller.core.model.Namespaces;
+import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.VolumeManifest;
+import dev.tiller.core.model.VolumeReport;
+import dev.tiller.core.model.Volumes;
+import dev.tiller.core.model.Worker;
+import dev.tiller.core.model.WorkerBatch;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.FeatureLevels;
+import dev.tiller.core.state.ForgottenVolumes;
+import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.SlotVolumes;
+import dev.tiller.core.state.WorkerState;
+import dev.tiller.protocol.wire.GatewayMessage;
+import dev.tiller.protocol.wire.VolumeInventory;
+import dev.tiller.protocol.wire.VolumeManifests;
+import dev.tiller.server.jobspec.Fields;
+import dev.tiller.server.jobspec.JobSpecParser;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares one connection's inventory of volumes with the state, at every renewal. A difference is
+ * sent until it is gone, so neither a lost batch nor a lost message needs a retry of its own.
+ */
+public final class VolumeSync {
+  /** Further differences follow with the next renewals. */
+  private static final int MAX_DIFFERENCE_COUNT = 128;
+
+  private final String workerName;
+  private final long incarnation;
+  private final Consumer<GatewayMessage> sendToWorker;
+
+  /** Null for a worker that reports no volumes, as those of version 0.2.0. */
+  private @Nullable List<HeldVolume> heldVolumes;
+
+  /** Of the held volumes. One from another cluster may repeat an id. */
+  private SetMultimap<Long, String> jobNamesById = ImmutableSetMultimap.of();
+
+  public VolumeSync(String workerName, long incarnation, Consumer<GatewayMessage> sendToWorker) {
+    this.workerName = workerName;
+    this.incarnation = incarnation;
+    this.sendToWorker = sendToWorker;
+  }
+
+  public void recordInventory(VolumeInventory inventory) {
+    heldVolumes =
+        inventory.getVolumesList().stream()
+            .limit(Volumes.MAX_HELD_COUNT)
+            .filter(held -> isValid(held.getManifest()))
+            .toList();
+    jobNamesById =
+        heldVolumes.stream()
+            .map(HeldVolume::getManifest)
+            .collect(
+                ImmutableSetMultimap.toImmutableSetMultimap(
+                    VolumeManifest::getId, VolumeManifest::getJobName));
+  }
+
+  /**
+   * Adds to {@code batch} what the state lacks, and sends the worker what its manifests lack.
+   * Returns the weight that was added.
+   */
+  public int addDifferences(ClusterState state, WorkerBatch.Builder batch) {
+    if (heldVolumes == null) {
+      return 0;
+    }
+    WorkerState worker = state.findWorker(workerName);
+    VolumeReport.Builder report = VolumeReport.newBuilder();
+    if (worker == null) {
+      heldVolumes.stream().limit(MAX_DIFFERENCE_COUNT).forEach(report::addHeldVolumes);
+    } else {
+      compareVolumes(state, worker, heldVolumes, report);
+      addAbsentIds(worker.worker(), report);
+    }
+    int differenceCount = report.getHeldVolumesCount() + report.getAbsentIdsCount();
+    if (differenceCount == 0 || !FeatureLevels.hasLevel3(state)) {
+      return 0;
+    }
+    batch.addVolumeReports(report.setWorkerName(workerName).setIncarnation(incarnation));
+    return BatchWeights.REGISTRATION_WEIGHT + differenceCount * BatchWeights.REPORT_WEIGHT;
+  }
+
+  private void compareVolumes(
+      ClusterState state,
+      WorkerState worker,
+      List<HeldVolume> volumes,
+      VolumeReport.Builder report) {
+    var slotVolumes = new SlotVolumes(state, worker);
+    VolumeManifests.Builder corrections = VolumeManifests.newBuilder();
+    for (HeldVolume held : volumes) {
+      VolumeManifest manifest = held.getManifest();
+      if (Volumes.isListed(worker.worker(), manifest.getId())) {
+        continue;
+      }
+      Slot slot = slotVolumes.findSlot(manifest);
+      boolean differs;
+      if (slot == null) {
+        differs =
+            worker.worker().getUnclaimedVolumesCount() < Volumes.MAX_UNCLAIMED_COUNT
+                || ForgottenVolumes.isRecoverable(state, manifest);
+      } else {
+        JobState job = Objects.requireNonNull(state.findJob(manifest.getJobName()));
+        VolumeManifest expected = SlotVolumes.createManifest(state, job, slot);
+        if (!manifest.hasSlotIndex()
+            || manifest.getSlotIndex() != expected.getSlotIndex()
+            || manifest.getNamespaceCreationId() != expected.getNamespaceCreationId()) {
+          corrections.addManifests(expected);
+        }
+        differs = Volumes.awaitsReport(slot.getVolume(), held);
+      }
+      if (differs && report.getHeldVolumesCount() < MAX_DIFFERENCE_COUNT) {
+        report.addHeldVolumes(held);
+      }
+    }
+    if (corrections.getManifestsCount() > 0) {
+      sendToWorker.accept(GatewayMessage.newBuilder().setVolumeManifests(corrections).build());
+    }
+  }
+
+  private void addAbsentIds(Worker worker, VolumeReport.Builder report) {
+    Stream.concat(
+            worker.getDeletedVolumeIdsList().stream().filter(id -> !jobNamesById.containsKey(id)),
+            worker.getUnclaimedVolumesList().stream()
+                .filter(listed -> !jobNamesById.containsEntry(listed.getId(), listed.getJobName()))
+                .map(VolumeManifest::getId))
+        .limit(MAX_DIFFERENCE_COUNT)
+        .forEach(report::addAbsentIds);
+  }
+
+  /** A directory that someone else has put among the volumes may have any name and manifest. */
+  private static boolean isValid(VolumeManifest manifest) {
+    String namespace = Namespaces.getNamespace(manifest.getJobName());
+    String localName = Namespaces.getLocalName(manifest.getJobName());
+    return Fields.isName(namespace)
+        && Fields.isName(localName)
+        && Namespaces.qualifyName(namespace, localName).equals(manifest.getJobName())
+        && manifest.getSlotIndex() >= 0
+        && manifest.getSlotIndex() < JobSpecParser.MAX_TASK_COUNT;
+  }
+}

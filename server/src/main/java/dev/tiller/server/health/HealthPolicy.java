@@ -1,0 +1,175 @@
+package dev.tiller.server.health;
+
+import dev.tiller.core.model.Member;
+import dev.tiller.protocol.wire.HealthReport;
+import dev.tiller.server.config.Timeouts;
+import dev.tiller.server.health.PeerHealth.Cause;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Decides from the {@link HealthTable} which servers this one reports, whether it leaves service,
+ * whether the leader is replaced, and by whom. Every effect takes a majority of the voters (P5).
+ */
+final class HealthPolicy {
+  private final int serverId;
+  private final HealthTable table;
+  private final SlowExclusion exclusion;
+  private final SuccessorTolerance tolerance;
+  private int leaderId;
+  private boolean isLeaderSlow;
+  private long silenceHoldEndNanos;
+  private List<Integer> silentIds = List.of();
+  private List<Integer> slowIds = List.of();
+
+  HealthPolicy(int serverId, HealthTable table, long nowNanos) {
+    this.serverId = serverId;
+    this.table = table;
+    silenceHoldEndNanos = nowNanos;
+    exclusion = new SlowExclusion(nowNanos);
+    tolerance = new SuccessorTolerance(nowNanos);
+  }
+
+  /** {@code currentLeaderId} is 0 while no leader is known. */
+  void updateDecisions(int currentLeaderId, long nowNanos) {
+    if (currentLeaderId != 0 && currentLeaderId != leaderId) {
+      if (isLeaderSlow || isReportedSlow(leaderId)) {
+        tolerance.recordReplacement(nowNanos);
+      }
+      leaderId = currentLeaderId;
+      silenceHoldEndNanos = nowNanos;
+    }
+    List<Integer> newSilentIds = new ArrayList<>();
+    List<Integer> newSlowIds = new ArrayList<>();
+    boolean isIsolated = table.isIsolated();
+    for (PeerHealth peer : table.getPeers()) {
+      boolean isSilent =
+          peer.id == leaderId ? updateLeaderSilence(peer, nowNanos) : peer.isSilent();
+      // The reports of an isolated server would be out of date when they arrive.
+      if (isSilent && !isIsolated) {
+        newSilentIds.add(peer.id);
+      }
+      Cause cause = peer.findSlownessCause();
+      if (cause != null && !(peer.id == leaderId && tolerance.tolerateCause(cause, nowNanos))) {
+        newSlowIds.add(peer.id);
+      }
+    }
+    silentIds = newSilentIds;
+    slowIds = newSlowIds;
+    // Peers of 0.2.0 report a successor without tolerance, so it applies that itself.
+    exclusion.updateExclusion(
+        isReportedSlow(serverId)
+            && (exclusion.isExcluded()
+                || leaderId != serverId
+                || !table.hasLegacyPeer()
+                || !tolerance.tolerateSlowness(nowNanos)),
+        nowNanos);
+    isLeaderSlow = leaderId == serverId ? exclusion.isExcluded() : slowIds.contains(leaderId);
+  }
+
+  /**
+   * Returns whether {@code leader} is silent, or was just now. The links of a lossy leader stall at
+   * different times, so a majority would rarely find it silent at one instant.
+   */
+  private boolean updateLeaderSilence(PeerHealth leader, long nowNanos) {
+    if (table.isCatchingUp() || table.isNetworkLossy() || table.isLossAmbiguous()) {
+      silenceHoldEndNanos = nowNanos;
+    } else if (leader.isSilent()) {
+      silenceHoldEndNanos = nowNanos + Timeouts.SILENCE_HOLD_NANOS;
+    }
+    return leader.isSilent() || nowNanos - silenceHoldEndNanos < 0;
+  }
+
+  void describeDecisions(HealthReport.Builder report) {
+    report
+        .addAllSilentServerIds(silentIds)
+        .addAllSlowServerIds(slowIds)
+        .setIsIsolated(table.isIsolated())
+        .setIsExcluded(exclusion.isExcluded());
+  }
+
+  /** Only servers that are not excluded count, so a majority always stays in service. */
+  private boolean isReportedSlow(int id) {
+    return table.isSharedByMajority(
+        slowIds.contains(id) && !exclusion.isExcluded(),
+        peer -> !peer.report.getIsExcluded() && peer.report.getSlowServerIdsList().contains(id));
+  }
+
+  /**
+   * Returns whether a majority finds {@code id} silent or slow, in any combination: packet loss
+   * shows as either. This server need not be among them, because the election needs its vote if one
+   * of them is faulty too. Peers of 0.2.0 do not count, because they would not vote.
+   */
+  boolean shouldReplaceLeader(int id) {
+    PeerHealth leader = table.findPeer(id);
+    return leader != null
+        && table.isSharedByMajority(
+            slowIds.contains(id)
+                || ((leader.isSilent() || id == leaderId) && silentIds.contains(id)),
+            peer -> peer.sendsReports && peer.reportsFaulty(id));
+  }
+
+  /** A server leads better once its code is compiled, which takes up to about a minute. */
+  private static long computeUptimeClass(HealthReport report) {
+    return Long.highestOneBit(Math.min(report.getUptimeNanos() / Timeouts.WARM_UP_NANOS, 4));
+  }
+
+  private static boolean isStuck(HealthReport report) {
+    return report.getReplicaStallNanos() >= Timeouts.SUSPICION_NANOS;
+  }
+
+  /** {@code ownReport} is the last that this server has sent. */
+  HealthView createView(HealthReport ownReport) {
+    List<Integer> unresponsiveIds = new ArrayList<>();
+    List<Integer> faultyIds = new ArrayList<>();
+    for (PeerHealth peer : table.getPeers()) {
+      if (peer.isSilent() || isStuck(peer.report)) {
+        unresponsiveIds.add(peer.id);
+      }
+      if (isStuck(peer.report)
+          || isReportedSlow(peer.id)
+          || table.isSharedByMajority(
+              silentIds.contains(peer.id),
+              other -> other.report.getSilentServerIdsList().contains(peer.id))) {
+        faultyIds.add(peer.id);
+      }
+    }
+    return new HealthView(
+        exclusion.isExcluded(),
+        exclusion.isExcluded() && table.hasLegacyPeer(),
+        table.isIsolated(),
+        unresponsiveIds,
+        slowIds,
+        faultyIds,
+        rankSuccessors(ownReport));
+  }
+
+  /**
+   * Orders the voters by their own reports, which all servers share, so that they rarely campaign
+   * at once. Delays count in powers of two, and below {@link Timeouts#TICK_NANOS} they are equal.
+   */
+  private List<Integer> rankSuccessors(HealthReport ownReport) {
+    record Candidate(int id, HealthReport report) {}
+    List<Candidate> candidates = new ArrayList<>();
+    for (Member member : table.getMembers()) {
+      PeerHealth peer = table.findPeer(member.getId());
+      HealthReport report = peer == null ? ownReport : peer.report;
+      if (member.getVoter()
+          && (peer == null || !peer.isSilent())
+          && !isStuck(report)
+          && !report.getIsExcluded()
+          && !isReportedSlow(member.getId())
+          && !table.hasLossyLinks(member.getId(), leaderId)) {
+        candidates.add(new Candidate(member.getId(), report));
+      }
+    }
+    candidates.sort(
+        Comparator.<Candidate, Boolean>comparing(candidate -> candidate.report().getIsUnfitToLead())
+            .thenComparingLong(candidate -> -computeUptimeClass(candidate.report()))
+            .thenComparingLong(candidate ->
+                Long.highestOneBit(candidate.report().getQuorumDelayNanos() / Timeouts.TICK_NANOS))
+            .thenComparingInt(Candidate::id));
+    return candidates.stream().map(Candidate::id).toList();
+  }
+}

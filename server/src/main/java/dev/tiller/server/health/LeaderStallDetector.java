@@ -1,0 +1,106 @@
+package dev.tiller.server.health;
+
+import dev.tiller.protocol.wire.PeerStatus;
+import dev.tiller.server.admission.CommandForwarder;
+import dev.tiller.server.admission.ReadBarriers;
+import dev.tiller.server.apply.Replica;
+import dev.tiller.server.config.Timeouts;
+import dev.tiller.server.consensus.ReplicatedLog.LogStatus;
+import dev.tiller.server.gateway.Gateway;
+import dev.tiller.server.replica.NodeContext;
+
+/** Decides whether the leader has stopped serving this server's reads or its workers' renewals. */
+public final class LeaderStallDetector {
+  private static final int MAX_STALL_BACKOFF_COUNT = 3;
+  private static final int BACKLOG_ENTRY_COUNT = 32;
+
+  private final NodeContext context;
+  private final PeerTable peers;
+  private final Replica replica;
+  private final CommandForwarder forwarder;
+  private final ReadBarriers barriers;
+  private final Gateway gateway;
+  private final ServiceMonitor monitor;
+  private long observedTerm;
+  private long observedNanos;
+
+  /** The part of the current wait for which the leader of {@code observedTerm} is responsible. */
+  private long chargedNanos;
+
+  private long stalledTerm;
+  private int stallBackoffCount;
+  private long replacedNanos;
+  private boolean renewalsStalled;
+
+  public LeaderStallDetector(
+      NodeContext context,
+      PeerTable peers,
+      Replica replica,
+      CommandForwarder forwarder,
+      ReadBarriers barriers,
+      Gateway gateway,
+      ServiceMonitor monitor) {
+    this.context = context;
+    this.peers = peers;
+    this.replica = replica;
+    this.forwarder = forwarder;
+    this.barriers = barriers;
+    this.gateway = gateway;
+    this.monitor = monitor;
+    this.observedNanos = context.readNanos();
+  }
+
+  /** Returns the term whose leader is stalled, or 0. */
+  public long getStalledTerm() {
+    return stalledTerm;
+  }
+
+  public void describeStall(PeerStatus.Builder status) {
+    status.setStalledTerm(stalledTerm).setRenewalsStalled(renewalsStalled);
+  }
+
+  /** Excludes the time before {@code nowNanos} from the leader's timeout. */
+  public void restartTimeout(long nowNanos) {
+    observedNanos = nowNanos;
+    chargedNanos = 0;
+  }
+
+  public void detectStall(long nowNanos) {
+    LogStatus log = context.getLog().getStatus();
+    long term = log.term();
+    if (term != observedTerm) {
+      if (stalledTerm != 0) {
+        stallBackoffCount = Math.min(stallBackoffCount + 1, MAX_STALL_BACKOFF_COUNT);
+        replacedNanos = nowNanos;
+      }
+      observedTerm = term;
+      restartTimeout(nowNanos);
+    }
+    long barrierNanos = nowNanos - barriers.getPassedNanos();
+    long renewalNanos =
+        Math.max(forwarder.getBatchWaitNanos(nowNanos), gateway.getUngrantedNanos());
+    long waitingNanos = Math.max(barrierNanos, renewalNanos);
+    // Only the time in which this server is behind with apply is its own fault. A lack of entries
+    // can be the leader's, and any majority has a server that holds all committed ones.
+    long elapsedNanos =
+        log.backlogEntryCount() > BACKLOG_ENTRY_COUNT ? 0 : nowNanos - observedNanos;
+    chargedNanos = Math.min(waitingNanos, chargedNanos + elapsedNanos);
+    observedNanos = nowNanos;
+    // A server without workers cannot see that renewals are dropped, so it believes two others.
+    boolean reportedByPeers =
+        peers.countPeers(
+                status -> status.getRenewalsStalled() && status.getStalledTerm() == term, nowNanos)
+            >= 2;
+    if (waitingNanos >= Timeouts.STALL_NANOS || reportedByPeers) {
+      monitor.suspendAttestations(nowNanos);
+    }
+    if (nowNanos - replacedNanos > Timeouts.BACKOFF_RESET_NANOS) {
+      stallBackoffCount = 0;
+    }
+    // Replacing each new leader of a cluster that is short of CPU would let every lease run out.
+    long timeoutNanos = Timeouts.STALL_NANOS << Math.max(0, stallBackoffCount - 1);
+    boolean stalled = chargedNanos >= timeoutNanos && replica.getReloadReason() == null;
+    stalledTerm = stalled || reportedByPeers ? term : 0;
+    renewalsStalled = stalled && barrierNanos < Timeouts.STALL_NANOS / 2;
+  }
+}

@@ -1,0 +1,261 @@
+package dev.tiller.server.health;
+
+import dev.tiller.core.model.Member;
+import dev.tiller.core.state.FeatureLevels;
+import dev.tiller.protocol.wire.HealthReport;
+import dev.tiller.protocol.wire.PeerMessage;
+import dev.tiller.protocol.wire.PeerStatus;
+import dev.tiller.server.config.Timeouts;
+import dev.tiller.server.consensus.ReplicatedLog.LogStatus;
+import dev.tiller.server.health.FailoverTimer.Detection;
+import dev.tiller.server.replica.NodeContext;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Exchanges health reports, and carries out the {@link HealthPolicy}. It runs on the consensus
+ * thread, which receives the peers' messages, so no measurement waits for the replica thread. See
+ * journal/health-table.md.
+ */
+public final class PeerMonitor {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerMonitor.class);
+
+  /** The weight of a new sample in this server's delay to a quorum. */
+  private static final double DELAY_WEIGHT = 0.125;
+
+  private final NodeContext context;
+  private final HealthTable table;
+  private final HealthPolicy policy;
+  private final long startNanos;
+  private HealthReport sentReport = HealthReport.getDefaultInstance();
+  private long sampledNanos;
+  private double quorumDelayNanos;
+  private long rejectedTerm;
+  private long rejectedNanos;
+  // The leader of rejectedTerm, if it was silent then and has not been heard since; otherwise 0.
+  private int silentLeaderId;
+
+  private volatile HealthView view = HealthView.INITIAL;
+  private volatile List<Member> members = List.of();
+  private volatile ReplicaSample replica;
+  private volatile @Nullable Detection detection;
+
+  private record ReplicaSample(long nanos, double slowdown, boolean isFitToLead) {}
+
+  public PeerMonitor(NodeContext context) {
+    this.context = context;
+    startNanos = context.readNanos();
+    sampledNanos = startNanos;
+    table = new HealthTable(context.serverId(), startNanos);
+    policy = new HealthPolicy(context.serverId(), table, startNanos);
+    replica = new ReplicaSample(startNanos, 1, false);
+  }
+
+  /** Thread-safe. */
+  public HealthView getView() {
+    return view;
+  }
+
+  /** Returns how this server last found a leader faulty, or null. Thread-safe. */
+  public @Nullable Detection findDetection() {
+    return detection;
+  }
+
+  /** Thread-safe. */
+  public void setMembers(List<Member> newMembers) {
+    members = newMembers;
+  }
+
+  /** Records that the replica thread runs. Thread-safe. */
+  public void recordReplicaSample(double slowdown, boolean isFitToLead) {
+    replica = new ReplicaSample(context.readNanos(), slowdown, isFitToLead);
+  }
+
+  public void handleMessage(int peerId, PeerMessage message) {
+    PeerHealth peer = table.findPeer(peerId);
+    if (peer == null) {
+      return;
+    }
+    long nowNanos = context.readNanos();
+    peer.recordMessage(nowNanos);
+    if (peerId == silentLeaderId) {
+      recordLeaderReturn(nowNanos);
+    }
+    if (message.hasHealth()) {
+      peer.sendsReports = true;
+      peer.recordReport(message.getHealth(), context.serverId(), nowNanos);
+      // The sender's request for a pre-vote may be the next message.
+      rejectLeaderIfFaulty(nowNanos);
+    } else if (message.hasStatus()) {
+      PeerStatus status = message.getStatus();
+      peer.sendsReports = status.getSupportedFeatureLevel() >= FeatureLevels.HEALTH_REPORTS;
+      if (!peer.sendsReports) {
+        peer.recordReport(LegacyHealth.convertStatus(status), context.serverId(), nowNanos);
+      }
+    }
+  }
+
+  public void handleDisconnection(int peerId) {
+    PeerHealth peer = table.findPeer(peerId);
+    if (peer != null) {
+      peer.recordDisconnection();
+      LogStatus log = context.getLog().getStatus();
+      if (peerId == log.leaderId()) {
+        recordDetection(log.term(), peer, "disconnection", context.readNanos());
+      }
+    }
+  }
+
+  private void recordDetection(long term, PeerHealth leader, String cause, long nowNanos) {
+    Detection previous = detection;
+    if (previous == null || previous.term() != term) {
+      detection = new Detection(term, cause, nowNanos - leader.getFaultyNanos(nowNanos), nowNanos);
+    }
+  }
+
+  /** A detection that led to no election does not explain a later one. */
+  private void expireDetection(LogStatus log, long nowNanos) {
+    Detection previous = detection;
+    if (previous != null
+        && log.leaderId() != 0
+        && log.term() == previous.term()
+        && nowNanos - previous.endNanos() >= Timeouts.RESPONSIVE_NANOS) {
+      detection = null;
+    }
+  }
+
+  public void handleTick() {
+    long nowNanos = context.readNanos();
+    LogStatus log = context.getLog().getStatus();
+    table.setMembers(members, nowNanos);
+    // The leader's health is the most urgent, and its peers take one sample for each report.
+    long intervalNanos =
+        log.leaderId() == context.serverId()
+            ? Timeouts.LEADER_REPORT_INTERVAL_NANOS
+            : Timeouts.STATUS_INTERVAL_NANOS;
+    boolean isDue =
+        !sentReport.hasSentNanos()
+            || hasElapsed(sentReport.getSentNanos(), intervalNanos, nowNanos);
+    if (hasElapsed(sampledNanos, Timeouts.LEADER_REPORT_INTERVAL_NANOS, nowNanos)) {
+      sampledNanos = nowNanos;
+      sampleLinks(log, nowNanos);
+    }
+    boolean wasNetworkLossy = table.isNetworkLossy();
+    table.updateFindings(log.leaderId(), nowNanos);
+    if (table.isNetworkLossy() != wasNetworkLossy) {
+      LOG.info(
+          "packet loss among a majority of the voters has {}", wasNetworkLossy ? "ended" : "begun");
+    }
+    policy.updateDecisions(log.leaderId(), nowNanos);
+    HealthReport.Builder report = HealthReport.newBuilder();
+    policy.describeDecisions(report);
+    for (PeerHealth peer : table.getPeers()) {
+      if (peer.loss.hasRecentLoss(nowNanos)) {
+        report.addLossyLinkServerIds(peer.id);
+      }
+    }
+    if (isDue
+        || !report.getSilentServerIdsList().equals(sentReport.getSilentServerIdsList())
+        || !report.getSlowServerIdsList().equals(sentReport.getSlowServerIdsList())
+        || !sentReport
+            .getLossyLinkServerIdsList()
+            .containsAll(report.getLossyLinkServerIdsList())) {
+      sendReport(report, log, nowNanos);
+    }
+    HealthView previous = view;
+    view = policy.createView(sentReport);
+    if (!view.successorIds().equals(previous.successorIds())) {
+      context.getLog().setCampaignOrder(view.successorIds());
+    }
+    rejectLeaderIfFaulty(nowNanos);
+  }
+
+  /** Rounds to the nearest tick. */
+  private static boolean hasElapsed(long sinceNanos, long intervalNanos, long nowNanos) {
+    return nowNanos - sinceNanos > intervalNanos - Timeouts.TICK_NANOS / 2;
+  }
+
+  private void sampleLinks(LogStatus log, long nowNanos) {
+    for (PeerHealth peer : table.getPeers()) {
+      peer.loss.recordSample(context.environment().readLinkStatistics(peer.id), nowNanos);
+    }
+    double roundTripNanos = table.selectQuorumValue(peer -> (double) peer.getRoundTripNanos());
+    if (Double.isFinite(roundTripNanos)) {
+      double sampleNanos = roundTripNanos + (double) getWriteNanos(log);
+      quorumDelayNanos += DELAY_WEIGHT * (sampleNanos - quorumDelayNanos);
+    }
+  }
+
+  private static long getWriteNanos(LogStatus log) {
+    return TimeUnit.MILLISECONDS.toNanos(log.recentWriteMillis());
+  }
+
+  private void sendReport(HealthReport.Builder report, LogStatus log, long nowNanos) {
+    ReplicaSample sample = replica;
+    double lossRatio = table.selectQuorumValue(peer -> peer.loss.getLossRatio());
+    report
+        .setSentNanos(nowNanos)
+        .setWriteNanos(getWriteNanos(log))
+        .setThreadSlowdown((float) sample.slowdown())
+        .setReplicaStallNanos(nowNanos - sample.nanos())
+        .setQuorumLossRatio(Double.isFinite(lossRatio) ? (float) lossRatio : 0)
+        .setQuorumDelayNanos((long) quorumDelayNanos)
+        .setMinRoundTripNanos(table.findMinRoundTripNanos())
+        .setUptimeNanos(nowNanos - startNanos)
+        .setIsUnfitToLead(!sample.isFitToLead() || log.isDeprioritized());
+    for (PeerHealth peer : table.getPeers()) {
+      if (peer.sendsReports && peer.report.hasSentNanos()) {
+        report.addEchoes(peer.createEcho(nowNanos));
+      }
+    }
+    sentReport = report.build();
+    for (PeerHealth peer : table.getPeers()) {
+      // To a peer of 0.2.0, any message shows that the sender's replica thread runs.
+      if (peer.sendsReports) {
+        context.sendMessage(peer.id, PeerMessage.newBuilder().setHealth(sentReport));
+      }
+    }
+  }
+
+  private void rejectLeaderIfFaulty(long nowNanos) {
+    LogStatus log = context.getLog().getStatus();
+    if (!policy.shouldReplaceLeader(log.leaderId())) {
+      expireDetection(log, nowNanos);
+      return;
+    }
+    context.getLog().rejectLeader(log.term());
+    PeerHealth leader = Objects.requireNonNull(table.findPeer(log.leaderId()));
+    String cause = Objects.toString(leader.findSlownessCause(), "SILENCE");
+    recordDetection(log.term(), leader, cause.toLowerCase(Locale.ROOT), nowNanos);
+    if (log.term() != rejectedTerm) {
+      rejectedTerm = log.term();
+      rejectedNanos = nowNanos;
+      silentLeaderId = leader.isSilent() ? leader.id : 0;
+      context.counters().leaderRejections.increment();
+      LOG.warn(
+          "a majority finds the leader of term={} faulty: serverId={} cause={} silentMillis={}"
+              + " roundTripMillis={} writeMillis={} lossPercent={} slowdown={}",
+          rejectedTerm,
+          leader.id,
+          cause,
+          leader.getSilentNanos(nowNanos) / 1_000_000,
+          leader.getRoundTripNanos() / 1_000_000,
+          leader.report.getWriteNanos() / 1_000_000,
+          Math.round(100 * leader.getLossRatio()),
+          Math.round(leader.getSlowdown()));
+    }
+  }
+
+  /** A rejection was needless if the leader returns before the election timeout would have run. */
+  private void recordLeaderReturn(long nowNanos) {
+    if (nowNanos - rejectedNanos < Timeouts.SUSPICION_NANOS) {
+      context.counters().falseRejections.increment();
+    }
+    silentLeaderId = 0;
+  }
+}

@@ -1,0 +1,106 @@
+package dev.tiller.server.http.endpoints;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Ascii;
+import com.google.common.hash.Hashing;
+import com.google.common.hash.HashingInputStream;
+import com.google.common.io.ByteStreams;
+import dev.tiller.client.json.InvalidFieldException;
+import dev.tiller.core.model.ImageReference;
+import dev.tiller.server.http.routing.Exchange;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+
+/** Asks registries for the digests of tags, with skopeo. */
+final class RegistryLookups {
+  /** The outcome of a lookup, unless the registry has refused the image. */
+  sealed interface Lookup {}
+
+  record Found(String imageWithDigest) implements Lookup {}
+
+  /** A later lookup may succeed. */
+  record Unavailable(String reason) implements Lookup {}
+
+  private record Key(String namespace, String image) {}
+
+  private record RunningLookup(long startNanos, CompletableFuture<Lookup> result) {}
+
+  private static final int MAX_ERROR_LENGTH = 400;
+
+  /**
+   * skopeo's messages for answers that a repeat would get too. Each has a space, so no image's name
+   * can match.
+   */
+  private static final Pattern REFUSAL =
+      Pattern.compile(
+          "manifest unknown|name unknown|: (unauthorized|denied|unsupported|x509): |: not found"
+              + "|(StatusCode:|status code from registry|HTTP status:) 40[0-4]"
+              + "|access to the resource is denied|authentication required|invalid username"
+              + "|invalid reference format|did not resolve to an alias|is blocked in"
+              + "|server gave HTTP response");
+
+  /**
+   * Simultaneous requests of a namespace share a lookup. No result is kept, since a tag can move at
+   * any time.
+   */
+  private static final Map<Key, RunningLookup> LOOKUPS = new ConcurrentHashMap<>();
+
+  private RegistryLookups() {}
+
+  /** The result fails with an {@link InvalidFieldException} if the registry refuses the image. */
+  static CompletableFuture<Lookup> startLookup(Exchange exchange, String namespace, String image) {
+    var key = new Key(namespace, image);
+    var start = new CompletableFuture<ImageReference>();
+    CompletableFuture<Lookup> lookup =
+        start
+            .thenCompose(
+                reference -> exchange.runRegistryLookup(namespace, () -> lookUpDigest(reference)))
+            .whenComplete((_, _) -> LOOKUPS.remove(key));
+    ImageReference reference = ImageReference.parse(image);
+    RunningLookup earlier = LOOKUPS.putIfAbsent(key, new RunningLookup(System.nanoTime(), lookup));
+    if (earlier == null) {
+      start.complete(reference);
+      return lookup;
+    } else if (earlier.startNanos() - exchange.getStartNanos() >= 0) {
+      return earlier.result();
+    }
+    // The client may have pushed the tag after that lookup began, so only an outage is shared.
+    return earlier
+        .result()
+        .handle((outcome, _) -> outcome instanceof Unavailable)
+        .thenCompose(isUnavailable ->
+            isUnavailable ? earlier.result() : startLookup(exchange, namespace, image));
+  }
+
+  /** The digest of a multi-platform image is that of its index, from which each worker chooses. */
+  private static Lookup lookUpDigest(ImageReference image) {
+    List<String> command =
+        new ArrayList<>(List.of("skopeo", "--command-timeout=8s", "inspect", "--raw"));
+    command.addAll(image.listSkopeoArguments("--tls-verify"));
+    String error;
+    try {
+      Process process = new ProcessBuilder(command).start();
+      var manifest = new HashingInputStream(Hashing.sha256(), process.getInputStream());
+      ByteStreams.exhaust(manifest);
+      error = new String(process.getErrorStream().readAllBytes(), UTF_8).strip();
+      if (process.onExit().join().exitValue() == 0) {
+        return new Found(image.withSha256(manifest.hash().toString()).toString());
+      } else if (!REFUSAL.matcher(error).find()) {
+        return new Unavailable(describeError(image, error));
+      }
+    } catch (IOException e) {
+      error = "install skopeo on every server, or write the image with @sha256: " + e.getMessage();
+    }
+    throw new InvalidFieldException("image", describeError(image, error));
+  }
+
+  private static String describeError(ImageReference image, String error) {
+    return "cannot resolve %s: %s".formatted(image, Ascii.truncate(error, MAX_ERROR_LENGTH, "..."));
+  }
+}

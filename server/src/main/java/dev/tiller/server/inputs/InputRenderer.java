@@ -1,0 +1,183 @@
+package dev.tiller.server.inputs;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Lists;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import dev.tiller.client.model.TaskAddress;
+import dev.tiller.core.model.InlineFile;
+import dev.tiller.core.model.Namespaces;
+import dev.tiller.core.model.Secret;
+import dev.tiller.core.model.SecretVariable;
+import dev.tiller.core.model.TaskTemplate;
+import dev.tiller.core.model.Variable;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.protocol.wire.TaskInputs;
+import dev.tiller.server.templates.FileTemplate;
+import dev.tiller.server.templates.RenderBudget;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Computes the inputs that all tasks of one revision of a job share, at a bounded cost. */
+final class InputRenderer {
+  /** The most bytes of small inputs, which never wait for larger ones. */
+  static final int SMALL_BYTES = 16 << 10;
+
+  private static final int SMALL_STEP_COUNT = 5_000;
+  private static final int MAX_BYTES = 1 << 20;
+  private static final int MAX_STEP_COUNT = 1_000_000;
+
+  /**
+   * @param digest equal for equal inputs
+   * @param awaitsKey a secret could not be decrypted, which a key file can mend at any time
+   */
+  record Rendering(TaskInputs inputs, HashCode digest, Sources sources, boolean awaitsKey) {}
+
+  private final SecretCache secrets;
+  private final ServiceCache services;
+
+  /** Makes equal files one object for as long as a cache or a queued message has it. */
+  private final Cache<HashCode, ByteString> contentsByHash =
+      CacheBuilder.newBuilder().concurrencyLevel(1).weakValues().build();
+
+  InputRenderer(SecretCache secrets, ServiceCache services) {
+    this.secrets = secrets;
+    this.services = services;
+  }
+
+  /** Returns null only if {@code small}, and the inputs take more bytes or work than small ones. */
+  @Nullable Rendering renderInputs(
+      ClusterState state, String namespace, TaskTemplate task, boolean small, long nowNanos) {
+    List<InlineFile> files = task.getFilesList().stream().filter(InlineFile::getTemplate).toList();
+    if (small && files.stream().mapToInt(InlineFile::getSerializedSize).sum() > SMALL_BYTES) {
+      return null;
+    }
+    var run = new Run(state, namespace, small, nowNanos);
+    for (InlineFile file : files) {
+      run.addPart("template " + file.getPath(), () -> run.addFile(file));
+    }
+    for (SecretVariable variable : task.getSecretsList()) {
+      run.addPart("variable " + variable.getName(), () -> run.addVariable(variable));
+    }
+    return small && run.isExceeded() ? null : run.buildRendering();
+  }
+
+  private static Map<String, Object> toValues(TaskAddress address) {
+    return Map.of(
+        "address", address.address(),
+        "ports", address.ports(),
+        "task_id", address.taskId(),
+        "slot", address.slot(),
+        "worker", address.worker(),
+        "datacenter", address.datacenter());
+  }
+
+  private static HashCode hashContent(ByteString content) {
+    return Hashing.sha256().hashBytes(content.asReadOnlyByteBuffer());
+  }
+
+  private final class Run {
+    private final ClusterState state;
+    private final String namespace;
+    private final long nowNanos;
+    private final RenderBudget outputBudget;
+    // Limits the secrets that templates read, which need not appear in the output.
+    private final RenderBudget secretBudget;
+    private final Sources sources;
+    private final Map<String, ByteString> templateSecrets = new LinkedHashMap<>();
+    private final TaskInputs.Builder inputs = TaskInputs.newBuilder();
+    private final Hasher digest = Hashing.sha256().newHasher();
+    private boolean awaitsKey;
+
+    Run(ClusterState state, String namespace, boolean small, long nowNanos) {
+      this.state = state;
+      this.namespace = namespace;
+      this.nowNanos = nowNanos;
+      int maxBytes = small ? SMALL_BYTES : MAX_BYTES;
+      this.outputBudget = new RenderBudget(maxBytes, small ? SMALL_STEP_COUNT : MAX_STEP_COUNT);
+      this.secretBudget = new RenderBudget(maxBytes, 0);
+      this.sources = new Sources(namespace);
+    }
+
+    boolean isExceeded() {
+      return outputBudget.isExceeded() || secretBudget.isExceeded();
+    }
+
+    void addPart(String description, Runnable adder) {
+      try {
+        if (!isExceeded()) {
+          adder.run();
+        }
+      } catch (IllegalArgumentException failure) {
+        inputs.setError(description + ": " + failure.getMessage());
+      }
+    }
+
+    void addFile(InlineFile file) {
+      var template = new FileTemplate(file.getContent());
+      Map<String, Object> values = new HashMap<>();
+      for (String name : template.getSecretNames()) {
+        if (!templateSecrets.containsKey(name)) {
+          templateSecrets.put(name, readSecret(name, secretBudget));
+        }
+        values.put(FileTemplate.SECRET_PREFIX + name, templateSecrets.get(name).toStringUtf8());
+      }
+      boolean restarts = file.getOnChange().equals(FileTemplate.RESTART_ACTION);
+      for (String name : template.getServiceNames()) {
+        String jobName = Namespaces.qualifyName(namespace, name);
+        sources.addJob(jobName);
+        values.put(
+            FileTemplate.SERVICE_PREFIX + name,
+            Lists.transform(
+                services.getAddresses(state, jobName, restarts, nowNanos),
+                InputRenderer::toValues));
+      }
+      ByteString content = ByteString.copyFromUtf8(template.render(values, outputBudget));
+      HashCode hash = hashContent(content);
+      digest.putUnencodedChars(file.getPath()).putBytes(hash.asBytes());
+      inputs.addFiles(
+          file.toBuilder()
+              .setContentBytes(contentsByHash.asMap().computeIfAbsent(hash, _ -> content)));
+    }
+
+    void addVariable(SecretVariable variable) {
+      ByteString value = readSecret(variable.getSecretName(), outputBudget);
+      digest.putUnencodedChars(variable.getName()).putBytes(hashContent(value).asBytes());
+      inputs.addEnv(Variable.newBuilder().setName(variable.getName()).setValueBytes(value));
+    }
+
+    Rendering buildRendering() {
+      if (isExceeded()) {
+        inputs.clearFiles().clearEnv();
+      } else {
+        templateSecrets.values().forEach(inputs::addSecretValuesBytes);
+      }
+      digest.putUnencodedChars(inputs.getError());
+      return new Rendering(inputs.build(), digest.hash(), sources, awaitsKey);
+    }
+
+    private ByteString readSecret(String name, RenderBudget budget) {
+      String qualifiedName = Namespaces.qualifyName(namespace, name);
+      sources.addSecret(qualifiedName);
+      Secret secret = state.getSecrets().findSecret(qualifiedName);
+      if (secret == null) {
+        throw new IllegalArgumentException("secret %s does not exist".formatted(name));
+      }
+      try {
+        ByteString value = secrets.getValue(secret);
+        budget.addBytes(value.size());
+        return value;
+      } catch (IOException failure) {
+        awaitsKey = true;
+        throw new IllegalArgumentException(failure.getMessage(), failure);
+      }
+    }
+  }
+}

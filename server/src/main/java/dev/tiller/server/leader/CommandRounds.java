@@ -1,0 +1,209 @@
+package dev.tiller.server.leader;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.tiller.core.controller.Controller;
+import dev.tiller.core.decision.Results;
+import dev.tiller.core.decision.Tip;
+import dev.tiller.core.decision.Work;
+import dev.tiller.core.decision.WorkQueue;
+import dev.tiller.core.fairness.Flow;
+import dev.tiller.core.fairness.ShareMeters;
+import dev.tiller.core.fairness.ShareMeters.Resource;
+import dev.tiller.core.model.CommandResult;
+import dev.tiller.protocol.wire.ForwardedCommand;
+import dev.tiller.server.admission.CommandForwarder;
+import dev.tiller.server.admission.CommandQueue;
+import dev.tiller.server.admission.QueuedCommand;
+import dev.tiller.server.admission.UrgentQueue;
+import dev.tiller.server.tracing.Hop;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.BiConsumer;
+
+/**
+ * Gives the commands that servers forward to the controller. Workers' batches go first in each
+ * round. Users' commands take their flow's turns in the {@link WorkQueue}.
+ */
+final class CommandRounds {
+  private static final int URGENT_WORK_PER_ROUND = Work.MILLISECOND;
+
+  /** Behind this many steps for its accepted changes, a flow decides few commands in a turn. */
+  private static final int BACKLOG_STEP_COUNT = 64;
+
+  private static final int COST_PER_BACKLOG_TURN = WorkQueue.COST_PER_TURN / 10;
+
+  private static final int LARGE_COMMAND_BYTES = 16 << 10;
+
+  /**
+   * Beyond this, a flow that has a large command in flight waits for its commit. The log is first
+   * in, first out, so every flow waits behind these bytes.
+   */
+  private static final int MAX_LARGE_BYTES_IN_FLIGHT = 256 << 10;
+
+  private enum Kind {
+    COMMANDS
+  }
+
+  /** The bytes that a large command has added to the entry {@code sequence}. */
+  private record LargeWrite(Flow flow, long sequence, int byteCount) {}
+
+  /** A flow's next commands. It is queued while the flow has any. */
+  private final class Turn implements WorkQueue.Task {
+    private final Flow flow;
+
+    Turn(Flow flow) {
+      this.flow = flow;
+    }
+
+    @Override
+    public void run() {
+      boolean hasBacklog = work.countSmallSteps(flow) > BACKLOG_STEP_COUNT;
+      long costLimit =
+          Work.readCost(tip) + (hasBacklog ? COST_PER_BACKLOG_TURN : WorkQueue.COST_PER_TURN);
+      while (isReady() && Work.readCost(tip) < costLimit && !tip.isEntryFull()) {
+        QueuedCommand queued = userCommands.pollCommand(flow);
+        if (queued == null) {
+          break;
+        }
+        int startBytes = tip.getEntryBytes();
+        decideCommand(queued);
+        recordBytes(flow, tip.getEntryBytes() - startBytes);
+      }
+      if (userCommands.hasReadyCommand(flow)) {
+        work.addTask(flow, this);
+      } else {
+        queuedFlows.remove(flow);
+      }
+    }
+
+    @Override
+    public boolean isReady() {
+      return largeByteCount < MAX_LARGE_BYTES_IN_FLIGHT || !largeWriteFlows.contains(flow);
+    }
+
+    @Override
+    public Enum<?> getKind() {
+      return Kind.COMMANDS;
+    }
+
+    @Override
+    public boolean isBulk() {
+      return false;
+    }
+
+    @Override
+    public Resource getResource() {
+      return Resource.COMMANDS;
+    }
+  }
+
+  private static final CommandResult OVERLOADED =
+      Results.createError(
+          CommandResult.Code.OVERLOADED,
+          "the token has more writes waiting than its share of the leader can serve");
+
+  private final Tip tip;
+  private final Controller controller;
+  private final LatenessCheck lateness;
+  private final WorkQueue work;
+  private final BiConsumer<QueuedCommand, CommandResult> onDecided;
+  private final UrgentQueue urgentCommands = new UrgentQueue();
+  private final CommandQueue userCommands;
+  private final Set<Flow> queuedFlows = new HashSet<>();
+  private final ArrayDeque<LargeWrite> largeWrites = new ArrayDeque<>();
+  private final Multiset<Flow> largeWriteFlows = HashMultiset.create();
+  private int largeByteCount;
+
+  /** A result that {@code onDecided} gets holds only if the open entry applies. */
+  CommandRounds(
+      Tip tip,
+      Controller controller,
+      LatenessCheck lateness,
+      ShareMeters meters,
+      BiConsumer<QueuedCommand, CommandResult> onDecided) {
+    this.tip = tip;
+    this.controller = controller;
+    this.lateness = lateness;
+    this.work = controller.getWorkQueue();
+    this.onDecided = onDecided;
+    this.userCommands = new CommandQueue(tip::getState, meters, this::queueTurn);
+  }
+
+  void addCommand(QueuedCommand queued) {
+    Hop.QUEUED.recordCommand(queued.message().getCommand());
+    if (CommandForwarder.isUrgent(queued.message().getCommand())) {
+      urgentCommands.addCommand(queued);
+    } else {
+      userCommands.addCommand(queued);
+    }
+  }
+
+  private void queueTurn(Flow flow) {
+    if (queuedFlows.add(flow)) {
+      work.addTask(flow, new Turn(flow));
+    }
+  }
+
+  private void recordBytes(Flow flow, int byteCount) {
+    if (byteCount >= LARGE_COMMAND_BYTES) {
+      largeWrites.add(new LargeWrite(flow, tip.getSequence(), byteCount));
+      largeWriteFlows.add(flow);
+      largeByteCount += byteCount;
+    }
+  }
+
+  /**
+   * Takes one round of steps, and returns whether another may find work. The entries before {@code
+   * oldestSequence} are no longer in flight.
+   */
+  boolean runRound(long oldestSequence) {
+    while (!largeWrites.isEmpty() && largeWrites.element().sequence() < oldestSequence) {
+      LargeWrite committed = largeWrites.remove();
+      largeWriteFlows.remove(committed.flow());
+      largeByteCount -= committed.byteCount();
+    }
+    long workLimit = tip.getWork() + URGENT_WORK_PER_ROUND;
+    while (tip.getWork() < workLimit && !tip.isEntryFull()) {
+      QueuedCommand queued = urgentCommands.pollCommand(tip.getNowNanos());
+      if (queued == null) {
+        break;
+      }
+      decideCommand(queued);
+    }
+    userCommands.advanceTime(tip.getNowNanos());
+    boolean moreWork = controller.scheduleJobs();
+    answerRefusals();
+    return moreWork || !urgentCommands.isEmpty();
+  }
+
+  /** OVERLOADED means "no effect", so a command whose earlier copy was decided gets that result. */
+  private void answerRefusals() {
+    for (var queued = userCommands.pollRefusal();
+        queued != null;
+        queued = userCommands.pollRefusal()) {
+      var key = queued.message().getCommand().getIdempotencyKey();
+      if (tip.getState().findIdempotencyRecord(key) == null) {
+        onDecided.accept(queued, OVERLOADED);
+      } else {
+        decideCommand(queued);
+      }
+    }
+  }
+
+  private void decideCommand(QueuedCommand queued) {
+    ForwardedCommand message = queued.message();
+    CommandResult result =
+        controller.decideCommand(
+            message.getCommand(),
+            queued.originId(),
+            message.getAcceptedSequence(),
+            lateness.isLate(message, tip.getNowNanos()));
+    if (message.hasEarlyPlan() && result.getCode() == CommandResult.Code.APPLIED) {
+      controller.addEarlyPlan(queued.originId(), message.getEarlyPlan());
+    }
+    Hop.DECIDED.recordCommand(message.getCommand());
+    onDecided.accept(queued, result);
+  }
+}

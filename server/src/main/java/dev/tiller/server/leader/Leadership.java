@@ -1,0 +1,282 @@
+package dev.tiller.server.leader;
+
+import dev.tiller.client.TokenBucket;
+import dev.tiller.core.controller.Controller;
+import dev.tiller.core.decision.SealedEntry;
+import dev.tiller.core.decision.Tip;
+import dev.tiller.core.model.Attestation;
+import dev.tiller.core.model.CommandResult;
+import dev.tiller.core.model.Entry;
+import dev.tiller.core.model.Transaction;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.EntryApplier;
+import dev.tiller.core.state.FeatureLevels;
+import dev.tiller.protocol.wire.Decision;
+import dev.tiller.protocol.wire.Decisions;
+import dev.tiller.protocol.wire.ForwardedCommand;
+import dev.tiller.protocol.wire.ForwardedCommands;
+import dev.tiller.protocol.wire.PeerMessage;
+import dev.tiller.protocol.wire.Plans;
+import dev.tiller.server.admission.QueuedCommand;
+import dev.tiller.server.concurrent.CoalescedTask;
+import dev.tiller.server.health.PeerTable;
+import dev.tiller.server.replica.NodeContext;
+import dev.tiller.server.replica.ServerEnvironment.Component;
+import dev.tiller.server.replica.ServerEnvironment.Stage;
+import dev.tiller.server.tracing.Hop;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** One term as leader: feeds the controller, and proposes its entries. */
+public final class Leadership {
+  /** A replication round costs far more CPU than its contents. See journal/batching.md. */
+  private static final long ENTRY_INTERVAL_NANOS = 1_000_000;
+
+  private static final int ENTRY_BURST_COUNT = 4;
+
+  /** While this many entries are in flight, decisions collect in the open entry. */
+  private static final int MAX_PARTIAL_ENTRIES_IN_FLIGHT = 8;
+
+  private static final int MAX_ENTRIES_IN_FLIGHT = 16;
+
+  /** About 10 ms of work for the servers, and enough for 25,000 starts a second at 20 ms each. */
+  private static final int MAX_BULK_ORDER_COUNT = 512;
+
+  /** An entry that has not applied by now may have been dropped; the next one reveals that. */
+  private static final long PROPOSAL_TIMEOUT_NANOS = 200_000_000;
+
+  private final NodeContext context;
+  private final PeerTable peers;
+  private final long epoch;
+  private final Tip tip;
+  private final CaughtUpPlanners planners;
+  private final Controller controller;
+  private final MembershipChanges membershipChanges;
+  private final CoalescedTask roundTask;
+  private final TokenBucket entryPacer;
+  private final EntryEncoder encoder;
+  private final LatenessCheck lateness = new LatenessCheck();
+  private final CommandRounds commandRounds;
+  private final Map<Integer, Decisions.Builder> decisionsByOrigin = new TreeMap<>();
+  private final ArrayDeque<Proposal> inFlight = new ArrayDeque<>();
+  private boolean mustPropose = true;
+  private long proposedNanos;
+  private boolean ended;
+
+  public Leadership(
+      NodeContext context, PeerTable peers, long term, long epoch, ClusterState applied) {
+    this.context = context;
+    this.epoch = epoch;
+    this.peers = peers;
+    this.tip = new Tip(applied, context.serverId(), term);
+    tip.deferHashes();
+    this.encoder =
+        new EntryEncoder(
+            context.environment().getExecutor(Component.ENCODER),
+            bytes -> context.getLog().proposeEntry(term, bytes));
+    setTime();
+    this.roundTask =
+        new CoalescedTask(context.environment().getExecutor(Component.REPLICA), this::runRound);
+    this.planners =
+        new CaughtUpPlanners(context, peers, term, applied.getSequence(), roundTask::scheduleRun);
+    this.controller =
+        new Controller(
+            tip,
+            planners,
+            context.random().split(),
+            context.counters().controller,
+            new StepTimer(context.environment()));
+    controller.limitBulkOrders(MAX_BULK_ORDER_COUNT);
+    recordHistory();
+    this.commandRounds =
+        new CommandRounds(tip, controller, lateness, context.counters().shares, this::addDecision);
+    this.membershipChanges = new MembershipChanges(context, peers, lateness, term);
+    this.entryPacer = new TokenBucket(ENTRY_INTERVAL_NANOS, ENTRY_BURST_COUNT, context.readNanos());
+    roundTask.scheduleRun();
+  }
+
+  public long getTerm() {
+    return tip.getTerm();
+  }
+
+  public Controller getController() {
+    return controller;
+  }
+
+  /** A command that was accepted before {@code sequence} counts as delayed, and has no effect. */
+  public void setOldestAcceptedSequence(long sequence) {
+    lateness.setOldestAcceptedSequence(sequence);
+  }
+
+  public void endTerm() {
+    ended = true;
+  }
+
+  public void acceptCommands(int originId, ForwardedCommands commands) {
+    if (commands.getTerm() != getTerm()) {
+      return;
+    }
+    long nowNanos = context.readNanos();
+    for (ForwardedCommand message : commands.getCommandsList()) {
+      if (MembershipChanges.isMembershipCommand(message.getCommand())) {
+        membershipChanges.executeCommand(originId, message);
+      } else {
+        commandRounds.addCommand(new QueuedCommand(originId, message, nowNanos));
+      }
+    }
+    roundTask.scheduleRun();
+  }
+
+  public void acceptPlans(Plans plans) {
+    if (plans.getTerm() == getTerm()) {
+      plans.getPlansList().forEach(controller::addPlan);
+      roundTask.scheduleRun();
+    }
+  }
+
+  public void commitTransaction(Function<ClusterState, Transaction> function) {
+    tip.commitTransaction(function.apply(tip.getState()));
+    roundTask.scheduleRun();
+  }
+
+  public void handleTimers(Supplier<List<Attestation>> attestations) {
+    setTime();
+    if (!tip.isEntryFull()) {
+      controller.recordClusterInfo(peers.getMembers(), getCommonFeatureLevel());
+      controller.handleTimers(attestations);
+    }
+    if (!inFlight.isEmpty() && context.readNanos() - proposedNanos > PROPOSAL_TIMEOUT_NANOS) {
+      proposeEntry();
+    }
+    roundTask.scheduleRun();
+  }
+
+  private int getCommonFeatureLevel() {
+    int level = FeatureLevels.SUPPORTED;
+    for (PeerTable.Peer peer : peers.getPeers()) {
+      level = Math.min(level, peer.status == null ? 0 : peer.status.getSupportedFeatureLevel());
+    }
+    return level;
+  }
+
+  /**
+   * Returns the outcome that was computed when {@code bytes} was proposed, or null if it is not the
+   * next entry of this leader's chain.
+   */
+  public @Nullable PredictedEntry takePredictedOutcome(byte[] bytes, ClusterState applied) {
+    Proposal next = inFlight.peek();
+    PredictedEntry predicted = next == null ? null : next.predictOutcome(bytes, applied);
+    if (next == null || predicted == null) {
+      return null;
+    }
+    inFlight.remove();
+    long nowNanos = context.readNanos();
+    context.environment().recordLatency(Stage.COMMIT, nowNanos - next.proposedNanos);
+    planners.recordAppliedSequence(predicted.summary().sequence(), nowNanos);
+    roundTask.scheduleRun();
+    return predicted;
+  }
+
+  /** Resets the tip if {@code outcome}, which was not predicted, breaks the chain in flight. */
+  public void handleUnpredictedOutcome(EntryApplier.Outcome outcome) {
+    boolean breaksChain =
+        switch (outcome) {
+          case EntryApplier.Applied _ -> true;
+          // If the entry was one of the chain, its successor is skipped, which reveals that.
+          case EntryApplier.Rejected _ -> false;
+          case EntryApplier.Skipped skipped ->
+              skipped.term() == getTerm()
+                  && !inFlight.isEmpty()
+                  && skipped.sequence() >= inFlight.element().getDraft().getSequence();
+        };
+    if (!breaksChain) {
+      return;
+    }
+    Entry openEntry = tip.sealDraft().getDraft();
+    tip.restartAt(outcome.state());
+    recordHistory();
+    sendDecisions(openEntry);
+    inFlight.forEach(proposal -> controller.retryEntry(proposal.getDraft()));
+    controller.retryEntry(openEntry);
+    inFlight.clear();
+    // Once a later entry applies, each server forwards the commands of the dropped ones again.
+    mustPropose = true;
+    roundTask.scheduleRun();
+  }
+
+  /** Applies a change that is outside the log to the tip and to every predicted state. */
+  public void transformStates(UnaryOperator<ClusterState> function) {
+    tip.transformState(function);
+    inFlight.forEach(proposal -> proposal.transformState(function));
+    roundTask.scheduleRun();
+  }
+
+  private void runRound() {
+    if (ended) {
+      return;
+    }
+    setTime();
+    boolean moreWork = true;
+    if (!tip.isEntryFull()) {
+      moreWork =
+          commandRounds.runRound(
+              inFlight.isEmpty() ? tip.getSequence() : inFlight.element().getDraft().getSequence());
+    }
+    int limit = tip.isEntryFull() ? MAX_ENTRIES_IN_FLIGHT : MAX_PARTIAL_ENTRIES_IN_FLIGHT;
+    if (inFlight.size() < limit
+        && (mustPropose || tip.hasTransactions() || !decisionsByOrigin.isEmpty())
+        && (tip.isEntryFull() || entryPacer.tryAcquire(context.readNanos()))) {
+      proposeEntry();
+      // Bulk work may have waited for the next entry.
+      moreWork = true;
+    }
+    if (moreWork && !tip.isEntryFull()) {
+      roundTask.scheduleRun();
+    }
+  }
+
+  private void addDecision(QueuedCommand queued, CommandResult result) {
+    decisionsByOrigin
+        .computeIfAbsent(queued.originId(), _ -> Decisions.newBuilder())
+        .addDecisions(
+            Decision.newBuilder().setRequestId(queued.message().getRequestId()).setResult(result));
+  }
+
+  private void proposeEntry() {
+    mustPropose = false;
+    proposedNanos = context.readNanos();
+    int byteCount = tip.getEntryBytes();
+    SealedEntry sealed = tip.sealDraft();
+    Entry entry = sealed.getDraft();
+    Proposal proposal = new Proposal(sealed, tip.getState(), proposedNanos);
+    inFlight.add(proposal);
+    Hop.PROPOSED.recordNumbers(tip.getState().getLastTaskId(), entry.getSequence());
+    encoder.encodeProposal(proposal, byteCount);
+    sendDecisions(entry);
+  }
+
+  private void sendDecisions(Entry entry) {
+    decisionsByOrigin.forEach((originId, decisions) ->
+        context.sendMessage(
+            originId,
+            PeerMessage.newBuilder()
+                .setDecisions(decisions.setTerm(getTerm()).setSequence(entry.getSequence()))));
+    decisionsByOrigin.clear();
+  }
+
+  private void recordHistory() {
+    controller.recordHistory(epoch, context.environment().getMaxLeaseMillis());
+  }
+
+  private void setTime() {
+    long nowNanos = context.readNanos();
+    tip.setTime(
+        nowNanos, peers.correctWallMillis(context.environment().readWallMillis(), nowNanos));
+  }
+}

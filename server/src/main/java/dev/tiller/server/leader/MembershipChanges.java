@@ -1,0 +1,176 @@
+package dev.tiller.server.leader;
+
+import dev.tiller.core.decision.Results;
+import dev.tiller.core.model.Command;
+import dev.tiller.core.model.CommandResult;
+import dev.tiller.core.model.CommandResult.Code;
+import dev.tiller.core.model.IdempotencyKey;
+import dev.tiller.core.model.Member;
+import dev.tiller.core.model.Members;
+import dev.tiller.protocol.wire.Decision;
+import dev.tiller.protocol.wire.Decisions;
+import dev.tiller.protocol.wire.ForwardedCommand;
+import dev.tiller.protocol.wire.PeerMessage;
+import dev.tiller.raft.Action.OperationFinished;
+import dev.tiller.raft.Operation;
+import dev.tiller.server.consensus.Peers;
+import dev.tiller.server.health.PeerTable;
+import dev.tiller.server.replica.NodeContext;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * On the leader: adds and removes servers and transfers leadership, one command at a time, unless
+ * too few healthy voters would remain.
+ */
+public final class MembershipChanges {
+  private static final int MAX_QUEUED_COUNT = 64;
+  private static final int MAX_RESULT_COUNT = 4096;
+
+  private record Request(int originId, ForwardedCommand message) {}
+
+  private final NodeContext context;
+  private final PeerTable peers;
+  private final LatenessCheck lateness;
+  private final long term;
+
+  /** The latest copy of each command, in the order of the first copies. */
+  private final SequencedMap<Long, Request> requestsById = new LinkedHashMap<>();
+
+  /** A late copy of a command must not undo the commands that followed its first copy. */
+  private final SequencedMap<IdempotencyKey, CommandResult> resultsByKey = new LinkedHashMap<>();
+
+  private boolean isBusy;
+
+  MembershipChanges(NodeContext context, PeerTable peers, LatenessCheck lateness, long term) {
+    this.lateness = lateness;
+    this.term = term;
+    this.context = context;
+    this.peers = peers;
+  }
+
+  public static boolean isMembershipCommand(Command command) {
+    return command.hasAddServer() || command.hasRemoveServer() || command.hasTransferLeader();
+  }
+
+  /**
+   * The server that accepted a command sends it again while its client waits. Such a copy keeps a
+   * queued command alive, but cannot queue a late one behind those that followed it.
+   */
+  void executeCommand(int originId, ForwardedCommand message) {
+    var request = new Request(originId, message);
+    if (requestsById.replace(message.getRequestId(), request) != null) {
+      return;
+    }
+    if (lateness.isLate(message, context.readNanos())
+        && !resultsByKey.containsKey(message.getCommand().getIdempotencyKey())) {
+      sendResult(request, Results.LATE);
+    } else if (requestsById.size() < MAX_QUEUED_COUNT) {
+      requestsById.put(message.getRequestId(), request);
+      startNextCommand();
+    }
+  }
+
+  private void startNextCommand() {
+    while (!isBusy && !requestsById.isEmpty()) {
+      ForwardedCommand message = getFirstMessage();
+      Command command = message.getCommand();
+      CommandResult known = resultsByKey.get(command.getIdempotencyKey());
+      CommandResult result = known == null ? checkCommand(message) : known;
+      if (result != null) {
+        finishCommand(result);
+      } else {
+        isBusy = true;
+        var _ =
+            context
+                .getLog()
+                .submitOperation(term, toOperation(command))
+                .thenAccept(finished -> context.runOnReplica(() -> handleOutcome(finished)));
+      }
+    }
+  }
+
+  private ForwardedCommand getFirstMessage() {
+    return requestsById.firstEntry().getValue().message();
+  }
+
+  private void handleOutcome(OperationFinished finished) {
+    isBusy = false;
+    boolean isTransfer = getFirstMessage().getCommand().hasTransferLeader();
+    finishCommand(
+        switch (finished.outcome()) {
+          case APPLIED -> isTransfer ? null : Results.APPLIED;
+          case UNCHANGED -> Results.UNCHANGED;
+          case REFUSED -> Results.createError(Code.CONFLICT, "%s", finished.detail());
+          case NOT_LEADER -> null;
+        });
+    startNextCommand();
+  }
+
+  /** A null result leaves the command to the next leader. */
+  private void finishCommand(@Nullable CommandResult result) {
+    Request request = requestsById.pollFirstEntry().getValue();
+    if (result == null) {
+      return;
+    }
+    if (result.getCode() != Code.CONFLICT && result.getCode() != Code.OUTCOME_UNKNOWN) {
+      resultsByKey.put(request.message().getCommand().getIdempotencyKey(), result);
+      if (resultsByKey.size() > MAX_RESULT_COUNT) {
+        resultsByKey.pollFirstEntry();
+      }
+    }
+    sendResult(request, result);
+  }
+
+  private void sendResult(Request request, CommandResult result) {
+    Decision.Builder decision =
+        Decision.newBuilder().setRequestId(request.message().getRequestId()).setResult(result);
+    context.sendMessage(
+        request.originId(),
+        PeerMessage.newBuilder().setDecisions(Decisions.newBuilder().addDecisions(decision)));
+  }
+
+  /** Returns null if the log decides. It knows which servers answer, but not which serve. */
+  private @Nullable CommandResult checkCommand(ForwardedCommand message) {
+    if (LatenessCheck.isAbandoned(message, context.readNanos())) {
+      return Results.LATE;
+    }
+    Command command = message.getCommand();
+    if (command.hasTransferLeader()) {
+      int targetId = command.getTransferLeader().getServerId();
+      return targetId == context.serverId() || findSuccessorId(targetId) != 0
+          ? null
+          : Results.createError(Code.CONFLICT, "no healthy voter matches serverId=%d", targetId);
+    }
+    List<Member> members = new ArrayList<>(peers.getMembers());
+    if (command.hasRemoveServer()) {
+      members.removeIf(member -> member.getId() == command.getRemoveServer().getServerId());
+    } else if (!peers.isMember(command.getAddServer().getMember().getId())) {
+      members.add(command.getAddServer().getMember());
+    }
+    // A new server counts as healthy: the log makes it a voter only once it has caught up.
+    return Members.isVoterMajority(members, id -> peers.isHealthy(id, context.readNanos()))
+        ? null
+        : Results.createError(Code.CONFLICT, "the new set of voters would have no healthy quorum");
+  }
+
+  private Operation toOperation(Command command) {
+    if (command.hasAddServer()) {
+      Member member = command.getAddServer().getMember();
+      return new Operation.AddServer(
+          member.getId(), Peers.formatAddress(member), member.getVoter());
+    }
+    if (command.hasRemoveServer()) {
+      return new Operation.RemoveServer(command.getRemoveServer().getServerId());
+    }
+    int targetId = command.getTransferLeader().getServerId();
+    return new Operation.TransferLeadership(targetId == 0 ? findSuccessorId(0) : targetId);
+  }
+
+  private int findSuccessorId(int targetId) {
+    return peers.findSuccessorId(id -> targetId == 0 || id == targetId, context.readNanos());
+  }
+}

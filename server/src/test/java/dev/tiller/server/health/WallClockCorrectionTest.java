@@ -1,0 +1,56 @@
+package dev.tiller.server.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.core.model.Member;
+import dev.tiller.protocol.wire.PeerStatus;
+import dev.tiller.server.config.Timeouts;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A leader that has lost its majority still decides, and those entries may commit later. */
+class WallClockCorrectionTest {
+  private static final long WALL_MILLIS = 1_800_000_000_000L;
+  private static final long SILENCE_NANOS = Timeouts.RESPONSIVE_NANOS;
+  private static final long LATER_WALL_MILLIS = WALL_MILLIS + SILENCE_NANOS / 1_000_000;
+
+  private final PeerTable peers = new PeerTable(1, () -> HealthView.INITIAL);
+
+  @BeforeEach
+  void addPeers() {
+    peers.setMembers(
+        IntStream.rangeClosed(1, 3)
+            .mapToObj(id -> Member.newBuilder().setId(id).setVoter(true).build())
+            .toList(),
+        0);
+    reportWallTime(WALL_MILLIS);
+  }
+
+  private void reportWallTime(long wallMillis) {
+    peers
+        .getPeers()
+        .forEach(peer -> peer.status = PeerStatus.newBuilder().setWallTimeMs(wallMillis).build());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 70_000})
+  void clockThatIsAheadIsIgnoredWhileThePeersAreSilent(long earlierStepMillis) {
+    assertThat(peers.correctWallMillis(WALL_MILLIS + earlierStepMillis, 0)).isEqualTo(WALL_MILLIS);
+
+    assertThat(peers.correctWallMillis(LATER_WALL_MILLIS + 70_000, SILENCE_NANOS))
+        .isEqualTo(LATER_WALL_MILLIS);
+    assertThat(peers.correctWallMillis(LATER_WALL_MILLIS + 10_000, SILENCE_NANOS))
+        .isEqualTo(LATER_WALL_MILLIS + 10_000);
+  }
+
+  @Test
+  void stepThatAMajoritySharesCounts() {
+    peers.correctWallMillis(WALL_MILLIS, 0);
+    reportWallTime(WALL_MILLIS + 70_000);
+
+    assertThat(peers.correctWallMillis(WALL_MILLIS + 70_001, 0)).isEqualTo(WALL_MILLIS + 70_001);
+  }
+}

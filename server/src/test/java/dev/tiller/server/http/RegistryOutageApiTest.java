@@ -1,0 +1,290 @@
+package dev.tiller.server.http;
+
+import static dev.tiller.server.http.ApiFixture.parseBody;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.google.common.hash.Hashing;
+import dev.tiller.client.Api;
+import dev.tiller.core.fairness.Flow;
+import dev.tiller.core.fairness.ShareMeters;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpServer;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.net.NetServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** Submissions of tagged images, with the real skopeo and a registry that answers as it is told. */
+class RegistryOutageApiTest {
+  private static final Vertx vertx = Vertx.vertx();
+  private static ApiFixture api;
+
+  private HttpServer registry;
+  private String repository;
+  private final Semaphore manifestRequests = new Semaphore(0);
+  private volatile CompletableFuture<Boolean> manifestDelivery =
+      CompletableFuture.completedFuture(true);
+  private volatile int manifestStatus = 200;
+  private volatile String manifest = "{\"schemaVersion\": 2, \"layers\": []}";
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws Exception {
+    assumeTrue(
+        Stream.of(System.getenv("PATH").split(":"))
+            .anyMatch(path -> Files.isExecutable(Path.of(path, "skopeo"))),
+        "skopeo is not installed");
+    api = new ApiFixture(directory, 3);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    vertx.close().await();
+    if (api != null) {
+      api.close();
+    }
+  }
+
+  @BeforeEach
+  void startRegistry() throws Exception {
+    registry =
+        vertx.createHttpServer().requestHandler(this::answerRequest).listen(0, "127.0.0.1").await();
+    repository = "127.0.0.1:%d/app".formatted(registry.actualPort());
+  }
+
+  private void answerRequest(HttpServerRequest request) {
+    if (request.path().equals("/v2/")) {
+      request.response().end("{}");
+      return;
+    }
+    request.response().setStatusCode(manifestStatus);
+    String body = manifestStatus == 200 ? manifest : "no";
+    manifestRequests.release();
+    var _ = manifestDelivery.thenRun(() -> request.response().end(body));
+  }
+
+  /** Returns once the registry has read the manifest, which it has not delivered yet. */
+  private Socket startDelayedPut(String name) throws Exception {
+    manifestDelivery = new CompletableFuture<>();
+    Socket socket = startPut(name);
+    assertThat(manifestRequests.tryAcquire(30, TimeUnit.SECONDS)).isTrue();
+    return socket;
+  }
+
+  private Socket startPut(String name) throws IOException {
+    var socket =
+        new Socket(InetAddress.ofLiteral("127.0.0.1"), api.cluster.getMember(1).getHttpPort());
+    String body = defineJob(name, "1", "first");
+    String text =
+        String.join(
+            "\r\n",
+            "PUT /v1/jobs/%s HTTP/1.1".formatted(name),
+            "Host: localhost",
+            "Connection: close",
+            "Authorization: Bearer " + api.adminToken,
+            "Content-Length: " + body.length(),
+            "",
+            body);
+    socket.getOutputStream().write(text.getBytes(UTF_8));
+    return socket;
+  }
+
+  private static ShareMeters.Meter getMeter(ShareMeters.Resource resource) {
+    ShareMeters meters = api.cluster.getServer(1).getNode().getShares().meters();
+    return meters.getMeter(resource, new Flow("default", ""));
+  }
+
+  @AfterEach
+  void stopRegistry() {
+    registry.close().await();
+  }
+
+  private String defineJob(String name, String tag, String value) {
+    return """
+    {"name": "%s", "image": "%s:%s", "env": {"A": "%s"}}\
+    """
+        .formatted(name, repository, tag, value);
+  }
+
+  private HttpResponse<String> putJob(String name, String tag, String value, String... headers) {
+    return api.sendRequest("PUT", "/v1/jobs/" + name, defineJob(name, tag, value), headers);
+  }
+
+  private String getExpectedImage() {
+    return repository + ":1@sha256:" + Hashing.sha256().hashString(manifest, UTF_8);
+  }
+
+  private static String getStoredImage(String name) {
+    return api.cluster.execute(Api.getJob(name)).definition().image();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {404, 503})
+  void repeatOfAnAppliedWriteGetsItsFirstResultFromEveryServer(int status) {
+    String name = "repeated-" + status;
+    HttpResponse<String> first = putJob(name, "1", "a", "Idempotency-Key", name);
+    assertThat(parseBody(first).at("/outcome").asString()).isEqualTo("created");
+    api.sendRequest("DELETE", "/v1/jobs/" + name + "?purge=true", null);
+    manifestStatus = status;
+
+    for (int serverId = 1; serverId <= 3; serverId++) {
+      HttpResponse<String> repeat =
+          api.sendTo(
+              serverId,
+              api.adminToken,
+              "PUT",
+              "/v1/jobs/" + name,
+              defineJob(name, "1", "a"),
+              "Idempotency-Key",
+              name);
+      assertThat(repeat.body()).isEqualTo(first.body());
+    }
+    assertThat(putJob(name, "1", "other", "Idempotency-Key", name).statusCode())
+        .isGreaterThanOrEqualTo(400);
+    assertThat(api.sendRequest("GET", "/v1/jobs/" + name, null).statusCode()).isEqualTo(404);
+  }
+
+  @Test
+  void writeWhoseClientLeftDuringItsLookupOverwritesNoLaterOne() throws Exception {
+    try (Socket abandoned = startDelayedPut("abandoned")) {
+      abandoned.shutdownOutput();
+      assertThat(abandoned.getInputStream().read()).isEqualTo(-1);
+    }
+    api.sendTo(2, api.adminToken, "PUT", "/v1/jobs/abandoned", "{\"command\": [\"later\"]}");
+    LongAdder requestNanos = getMeter(ShareMeters.Resource.REQUESTS).usedNanos;
+    long startNanos = requestNanos.sum();
+
+    manifestDelivery.complete(true);
+    ApiFixture.awaitValue(requestNanos::sum, nanos -> nanos > startNanos);
+
+    assertThat(getStoredImage("abandoned")).isNull();
+  }
+
+  @Test
+  void writeAfterAPushGetsTheNewDigestAlthoughAnEarlierLookupIsRunning() throws Exception {
+    try (Socket before = startDelayedPut("before-push")) {
+      manifest = "{\"schemaVersion\": 2, \"layers\": [ ]}";
+      LongAdder handlerNanos = getMeter(ShareMeters.Resource.EVENT_LOOPS).usedNanos;
+      long startNanos = handlerNanos.sum();
+      try (Socket after = startPut("after-push")) {
+        ApiFixture.awaitValue(handlerNanos::sum, nanos -> nanos > startNanos);
+
+        manifestDelivery.complete(true);
+
+        assertThat(before.getInputStream()).asString(UTF_8).contains("created");
+        assertThat(after.getInputStream()).asString(UTF_8).contains("created");
+      }
+    }
+    assertThat(getStoredImage("after-push")).isEqualTo(getExpectedImage());
+  }
+
+  @Test
+  void hangingRegistryOfOneNamespaceDelaysNoOther() throws Exception {
+    var connectionCount = new Semaphore(0);
+    NetServer hanging =
+        vertx
+            .createNetServer()
+            .connectHandler(_ -> connectionCount.release())
+            .listen(0, "127.0.0.1")
+            .await();
+    api.sendRequest("PUT", "/v1/namespaces/stuck", "{}");
+    String jobs =
+        IntStream.range(0, 40)
+            .mapToObj(index ->
+                "{\"name\": \"j%d\", \"image\": \"127.0.0.1:%d/app:%1$d\"}"
+                    .formatted(index, hanging.actualPort()))
+            .collect(Collectors.joining(",", "{\"jobs\": [", "]}"));
+    var batch =
+        CompletableFuture.runAsync(
+            () -> api.sendRequest("POST", "/v1/batch/submit?namespace=stuck", jobs));
+    try {
+      assertThat(connectionCount.tryAcquire(32, 30, TimeUnit.SECONDS)).isTrue();
+
+      assertThat(putJob("independent", "1", "a").statusCode()).isLessThan(300);
+
+      // No lookup of the batch has timed out and made room for the next.
+      assertThat(connectionCount.availablePermits()).isZero();
+    } finally {
+      hanging.close().await();
+      batch.join();
+    }
+  }
+
+  @Test
+  void unchangedTagKeepsItsDigestWithAWarningOnlyWhileTheRegistryIsUnavailable() {
+    putJob("kept", "1", "a");
+    manifest = "{\"schemaVersion\": 2, \"layers\": [ ]}";
+    assertThat(parseBody(putJob("kept", "1", "b")).has("warnings")).isFalse();
+    assertThat(getStoredImage("kept")).isEqualTo(getExpectedImage());
+    registry.close().await();
+
+    JsonNode plan =
+        parseBody(api.sendRequest("POST", "/v1/jobs/kept/plan", defineJob("kept", "1", "c")));
+    JsonNode change = parseBody(putJob("kept", "1", "c"));
+
+    assertThat(plan.at("/warnings/0").asString()).contains(getExpectedImage());
+    assertThat(change.at("/version").asInt()).isEqualTo(3);
+    assertThat(change.at("/warnings/0").asString()).contains(getExpectedImage(), "refused");
+    assertThat(getStoredImage("kept")).isEqualTo(getExpectedImage());
+    assertThat(putJob("kept", "2", "c").statusCode()).isEqualTo(503);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"401, 400", "403, 400", "404, 400", "500, 503", "502, 503", "503, 503"})
+  void refusalIsFinalAndFailureIsTransient(int registryStatus, int expectedStatus) {
+    manifestStatus = registryStatus;
+    String name = "status-" + registryStatus;
+
+    HttpResponse<String> response = putJob(name, "denied", "a", "Idempotency-Key", name);
+
+    assertThat(response.statusCode()).isEqualTo(expectedStatus);
+    assertThat(parseBody(response).at("/outcome").asString()).isEqualTo("refused");
+    assertThat(parseBody(response).at("/field").asString()).isEqualTo("image");
+    manifestStatus = 200;
+    assertThat(putJob(name, "denied", "a", "Idempotency-Key", name).statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void batchRepeatsItsResultsAndAnUnavailableRegistryFailsOnlyItsItems() {
+    String first = "{\"jobs\": [%s]}".formatted(defineJob("item", "1", "a"));
+    String expected =
+        api.sendRequest("POST", "/v1/batch/submit", first, "Idempotency-Key", "batch").body();
+    registry.close().await();
+
+    assertThat(
+            api.sendRequest("POST", "/v1/batch/submit", first, "Idempotency-Key", "batch").body())
+        .contains("created")
+        .isEqualTo(expected);
+    JsonNode second =
+        parseBody(
+            api.sendRequest(
+                "POST",
+                "/v1/batch/submit",
+                "{\"jobs\": [%s, %s]}"
+                    .formatted(defineJob("new-item", "1", "a"), defineJob("item", "1", "b"))));
+    assertThat(second.at("/results/0/problem/status").asInt()).isEqualTo(503);
+    assertThat(second.at("/results/1/change/warnings").size()).isEqualTo(1);
+  }
+}

@@ -1,0 +1,98 @@
+package dev.tiller.server.http;
+
+import static dev.tiller.server.http.ApiFixture.parseBody;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.client.Api;
+import dev.tiller.client.model.JobStatus;
+import dev.tiller.client.model.JobSummary;
+import dev.tiller.client.model.RolloutStatus;
+import dev.tiller.client.model.VolumeInfo;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class VolumeApiTest {
+  private static final String JOB =
+      """
+      {"command": ["run"], "update": {"min_healthy": "0s"},
+       "volumes": [{"name": "data", "path": "data"}], %s}
+      """;
+
+  private static ApiFixture api;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws Exception {
+    api = new ApiFixture(directory, 1);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    api.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"purged", "stopped", "updated"})
+  void systemJobSucceedsOnFewerWorkersThanHaveItsVolumes(String name) {
+    sendRequest("PUT", "/v1/jobs/" + name, JOB.formatted("\"type\": \"system\""));
+    api.awaitJob(name, job -> job.tasks().healthy() == 2);
+    if (!name.equals("updated")) {
+      sendRequest("DELETE", "/v1/jobs/%s?purge=%s".formatted(name, name.equals("purged")), null);
+      ApiFixture.awaitValue(
+          () -> listVolumes(name), volumes -> volumes.stream().noneMatch(VolumeInfo::inUse));
+    }
+
+    sendRequest(
+        "PUT",
+        "/v1/jobs/" + name,
+        JOB.formatted(
+"""
+"type": "system", "constraints": [{"attribute": "name", "operator": "=", "value": "worker-1"}]
+"""));
+
+    JobSummary summary =
+        api.awaitJob(
+            name,
+            job ->
+                job.rollout().status() == RolloutStatus.SUCCEEDED
+                    && job.status() == JobStatus.RUNNING
+                    && job.count() == 1);
+    assertThat(summary.tasks().healthy()).isEqualTo(1);
+    assertThat(listVolumes(name)).hasSize(2);
+  }
+
+  @Test
+  void repeatedDeletionByIdGetsTheFirstResult() {
+    sendRequest("PUT", "/v1/jobs/db", JOB.formatted("\"count\": 1"));
+    api.awaitJob("db", job -> job.tasks().healthy() == 1);
+    String target = "/v1/volumes/" + listVolumes("db").getFirst().id();
+    assertThat(api.sendRequest("DELETE", target, null).statusCode()).isEqualTo(409);
+    assertThat(api.sendRequest("POST", target + "/adopt?slot=-1", null).statusCode())
+        .isEqualTo(400);
+    sendRequest("DELETE", "/v1/jobs/db", null);
+    api.awaitJob("db", job -> job.status() == JobStatus.STOPPED);
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      HttpResponse<String> response =
+          api.sendRequest("DELETE", target, null, "Idempotency-Key", "k");
+      assertThat(parseBody(response).path("outcome").asString("")).isEqualTo("updated");
+    }
+
+    assertThat(api.sendRequest("DELETE", target, null).statusCode()).isEqualTo(404);
+  }
+
+  private static List<VolumeInfo> listVolumes(String job) {
+    return api.cluster.execute(Api.listVolumes(job)).items();
+  }
+
+  private static void sendRequest(String method, String target, String body) {
+    HttpResponse<String> response = api.sendRequest(method, target, body);
+    assertThat(response.statusCode()).as(response.body()).isLessThan(300);
+  }
+}

@@ -1,0 +1,200 @@
+package dev.tiller.simulator;
+
+import static dev.tiller.simulator.EventQueue.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.Snapshot;
+import dev.tiller.server.consensus.model.SnapshotPart;
+import dev.tiller.server.consensus.storage.DataDirectory;
+import dev.tiller.server.consensus.storage.Disk;
+import dev.tiller.server.consensus.storage.SnapshotStore;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Snapshots that share their parts, under the faults of a disk. */
+class IncrementalSnapshotTest extends DirectedTest {
+  private static final int BASE_FILE_BYTES = 100_000;
+  private static final int SMALL_FILE_BYTES = 1_000;
+
+  private final Random random = new Random(1);
+  private final Map<String, String> expectedFiles = new HashMap<>();
+
+  @BeforeEach
+  void start() {
+    startCluster(3, 2);
+    putJob("base", BASE_FILE_BYTES);
+  }
+
+  @Test
+  void snapshotStoresOnlyTheChunksThatChanged() {
+    Server server = getFollower();
+    takeSnapshot(server);
+    putJob("small", SMALL_FILE_BYTES);
+    takeSnapshot(server);
+    execute(Jobs.putJob(Jobs.createService("without-content", 0)));
+    takeSnapshot(server);
+
+    List<SnapshotPart> parts = restartAndReadParts(server);
+
+    assertThat(parts).hasSize(2);
+    assertThat(parts.getFirst().getByteCount()).isGreaterThan(BASE_FILE_BYTES);
+    assertThat(parts.getLast().getByteCount()).isBetween(1_000L, 1_200L);
+  }
+
+  @Test
+  void partsAreRewrittenOnceTheyHoldManyDeletedChunks() {
+    Server server = getFollower();
+    for (int version = 0; version < 40; version++) {
+      putJob("changing", 10_000);
+      takeSnapshot(server);
+    }
+    long contentBytes = cluster.getState().getContents().getByteCount();
+
+    List<SnapshotPart> parts = restartAndReadParts(server);
+
+    assertThat(parts.stream().mapToLong(SnapshotPart::getByteCount).sum())
+        .isLessThan(contentBytes * 14 / 10);
+    assertThat(server.disk.listFiles(".part")).hasSameSizeAs(parts);
+  }
+
+  @Test
+  void powerLossAtAnyStepOfASnapshotLeavesAValidOne() {
+    Server server = getFollower();
+    for (int operationCount = 1; operationCount < 40; operationCount++) {
+      takeSnapshot(server);
+      // Even counts interrupt an append, and odd ones the rewrite after a restart.
+      if (operationCount % 2 == 1) {
+        restartAndReadParts(server);
+      }
+      putJob("changing", SMALL_FILE_BYTES);
+      server.disk.interruptOperation((operationCount + 1) / 2, server::losePower);
+      server.getLog().requestSnapshot();
+      cluster.runUntil("the power loss", 20 * SECOND, () -> !server.isUp());
+      assertThat(restartAndReadParts(server)).isNotEmpty();
+    }
+  }
+
+  @Test
+  void failedSyncsAndAFullDiskLeaveAValidSnapshot() {
+    Server server = getFollower();
+    for (int round = 0; round < 20; round++) {
+      takeSnapshot(server);
+      putJob("changing", SMALL_FILE_BYTES);
+      server.disk.syncFailurePercent = round % 4 == 0 ? 0 : 40;
+      server.disk.fullCount = round % 4 == 0 ? 1 : 0;
+      server.getLog().requestSnapshot();
+      cluster.runFor(2 * SECOND);
+      server.disk.syncFailurePercent = 0;
+      server.disk.fullCount = 0;
+      cluster.runUntilSettled();
+      putJob("changing", SMALL_FILE_BYTES);
+      takeSnapshot(server);
+      assertThat(restartAndReadParts(server)).isNotEmpty();
+    }
+  }
+
+  @Test
+  void copiedPartsSurviveAPowerLoss() {
+    Server server = getFollower();
+    takeSnapshot(server);
+    server.crashProcess(true);
+    server.disk.copyFilesWithoutSync();
+    server.runOffline(options -> DataDirectory.open(options).close());
+
+    assertThat(restartAndReadParts(server)).isNotEmpty();
+  }
+
+  @ParameterizedTest(name = "isDeleted={0}")
+  @ValueSource(booleans = {false, true})
+  void serverWithADamagedPartRecoversFromThePartsOfAPeer(boolean isDeleted) {
+    cluster.servers.forEach(this::takeSnapshot);
+    putJob("small", SMALL_FILE_BYTES);
+    cluster.servers.forEach(this::takeSnapshot);
+    Server server = getFollower();
+    server.crashProcess(true);
+    server.runOffline(options -> {
+      String name = server.disk.listFiles(".part").getFirst();
+      Disk disk = options.disk();
+      if (isDeleted) {
+        disk.deleteFile(name);
+      } else {
+        disk.openFile(name).writeBytes(500, ByteBuffer.wrap("CORRUPTION".getBytes(UTF_8)));
+      }
+      try (DataDirectory storage = DataDirectory.open(options)) {
+        assertThat(storage.getDamage()).contains(name);
+      }
+    });
+
+    server.start();
+    cluster.runUntilSettled();
+
+    assertThat(readFiles(server.getNode().getLocalState())).isEqualTo(expectedFiles);
+  }
+
+  private void putJob(String name, int fileBytes) {
+    var text = new StringBuilder();
+    random.ints(fileBytes, 'a', 'z' + 1).forEach(text::appendCodePoint);
+    JobSpec.Builder spec = Jobs.createService(name, 0);
+    spec.getTaskBuilder().addFilesBuilder().setPath("data").setContent(text.toString());
+    execute(Jobs.putJob(spec));
+    expectedFiles.put(name, text.toString());
+  }
+
+  private void takeSnapshot(Server server) {
+    long index = cluster.findLeader().getLog().getStatus().commitIndex();
+    cluster.runUntil(
+        "the snapshot is stored",
+        10 * SECOND,
+        () -> {
+          server.getLog().requestSnapshot();
+          return server.getLog().getStatus().snapshotIndex() >= index;
+        });
+  }
+
+  /** Cuts the power, and checks that the stored snapshot loads with all chunks of its jobs. */
+  private List<SnapshotPart> restartAndReadParts(Server server) {
+    server.losePower();
+    List<SnapshotPart> parts = new ArrayList<>();
+    server.runOffline(options -> {
+      try (DataDirectory storage = DataDirectory.open(options)) {
+        assertThat(storage.getDamage()).isEmpty();
+        SnapshotStore store = storage.getSnapshots();
+        parts.addAll(store.getLatest().parts());
+        ByteString body = ByteString.EMPTY;
+        ByteString next;
+        do {
+          next = store.readBody(store.getLatest(), body.size());
+          body = body.concat(next);
+        } while (!next.isEmpty());
+        Snapshot snapshot = Snapshot.readFrom(body.newInput());
+        assertThat(readFiles(snapshot.state())).containsEntry("base", expectedFiles.get("base"));
+      }
+    });
+    server.start();
+    cluster.runUntilSettled();
+    assertThat(readFiles(server.getNode().getLocalState())).isEqualTo(expectedFiles);
+    return parts;
+  }
+
+  private static Map<String, String> readFiles(ClusterState state) {
+    Map<String, String> files = new HashMap<>();
+    for (var job : state.getJobs()) {
+      for (var file : state.unpackSpec(job.getSpec()).getTask().getFilesList()) {
+        files.put(job.name(), file.getContent());
+      }
+    }
+    return files;
+  }
+}

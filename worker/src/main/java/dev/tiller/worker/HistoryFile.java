@@ -1,0 +1,151 @@
+package dev.tiller.worker;
+
+import com.google.common.hash.Hashing;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tiller.core.model.HistoryPosition;
+import dev.tiller.protocol.tls.Credentials;
+import dev.tiller.protocol.tls.FileSync;
+import dev.tiller.protocol.tls.PrivateFiles;
+import dev.tiller.worker.agent.HistoryStore;
+import dev.tiller.worker.supervisor.WorkerDirectory;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stores the followed history in the worker's data directory, on a thread of its own. The file
+ * names the cluster's CA, so a worker that joins another cluster follows that one's history.
+ */
+final class HistoryFile implements HistoryStore, Closeable {
+  private static final Logger logger = LoggerFactory.getLogger(HistoryFile.class);
+  private static final String FORMAT = "version=1 ca=%s generation=%s term_mark=%s sequence=%s\n";
+  private static final Pattern CONTENT =
+      Pattern.compile(FORMAT.formatted("(\\p{XDigit}+)", "(\\d+)", "(-?\\d+)", "(\\d+)"));
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
+
+  private final Path file;
+  private final String caHash;
+  private final Thread writerThread =
+      Thread.ofPlatform().name("history-writer").daemon().unstarted(this::writeChanges);
+
+  // Guarded by this.
+  private HistoryPosition position;
+  private boolean isDirty;
+  private boolean isClosed;
+
+  private HistoryFile(WorkerDirectory directory) throws IOException {
+    file = getFile(directory);
+    Path caFile = directory.getTlsDirectory().resolve(Credentials.CA_CERTIFICATE_FILE);
+    caHash = Hashing.sha256().hashBytes(Files.readAllBytes(caFile)).toString();
+    position = readPosition();
+  }
+
+  /** The worker must have enrolled. */
+  static HistoryFile open(WorkerDirectory directory) throws IOException {
+    var opened = new HistoryFile(directory);
+    opened.writerThread.start();
+    return opened;
+  }
+
+  static void deleteFile(WorkerDirectory directory) throws IOException {
+    Files.deleteIfExists(getFile(directory));
+    FileSync.syncPath(directory.root());
+  }
+
+  @Override
+  public synchronized HistoryPosition getPosition() {
+    return position;
+  }
+
+  @Override
+  public synchronized void storePosition(HistoryPosition newPosition) {
+    isDirty |= !newPosition.equals(position);
+    position = newPosition;
+    notifyAll();
+  }
+
+  /** Waits for the last write, unless the disk has stalled. */
+  @Override
+  public void close() {
+    synchronized (this) {
+      isClosed = true;
+      notifyAll();
+    }
+    Uninterruptibles.joinUninterruptibly(writerThread, CLOSE_TIMEOUT);
+    writerThread.interrupt();
+  }
+
+  private static Path getFile(WorkerDirectory directory) {
+    return directory.root().resolve("history");
+  }
+
+  private HistoryPosition readPosition() {
+    HistoryPosition.Builder stored = HistoryPosition.newBuilder();
+    try {
+      if (Files.exists(file)) {
+        FileSync.syncWithAncestors(file);
+        Matcher fields = CONTENT.matcher(Files.readString(file));
+        if (!fields.matches()) {
+          throw new IOException("the content is not in format version 1");
+        }
+        if (fields.group(1).equals(caHash)) {
+          stored
+              .setGeneration(Long.parseLong(fields.group(2)))
+              .setTermMarkId(Long.parseLong(fields.group(3)))
+              .setSequence(Long.parseLong(fields.group(4)));
+        }
+      }
+    } catch (IOException | NumberFormatException e) {
+      logger.warn(
+          "cannot read {}, so the first server decides the history: {}", file, e.toString());
+      stored.clear();
+    }
+    return stored.build();
+  }
+
+  private void writeChanges() {
+    boolean isFailing = false;
+    try {
+      while (awaitChange()) {
+        HistoryPosition latest = getPosition();
+        try {
+          PrivateFiles.writeString(
+              file,
+              FORMAT.formatted(
+                  caHash, latest.getGeneration(), latest.getTermMarkId(), latest.getSequence()));
+          isFailing = false;
+        } catch (IOException e) {
+          if (!isFailing) {
+            logger.warn("cannot write {}; retrying: {}", file, e.toString());
+          }
+          isFailing = true;
+          markDirty();
+          Thread.sleep(RETRY_DELAY);
+        }
+      }
+    } catch (InterruptedException e) {
+      logger.debug("closed before the last position was written to {}", file, e);
+    }
+  }
+
+  private synchronized void markDirty() {
+    isDirty = true;
+  }
+
+  /** Returns false once this is closed and has nothing to write. */
+  private synchronized boolean awaitChange() throws InterruptedException {
+    while (!isDirty && !isClosed) {
+      wait();
+    }
+    boolean wasDirty = isDirty;
+    isDirty = false;
+    return wasDirty;
+  }
+}

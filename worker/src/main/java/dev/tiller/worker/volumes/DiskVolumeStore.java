@@ -1,0 +1,215 @@
+package dev.tiller.worker.volumes;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tiller.core.model.HeldVolume;
+import dev.tiller.core.model.StopReason;
+import dev.tiller.core.model.TaskReport;
+import dev.tiller.core.model.VolumeManifest;
+import dev.tiller.core.model.Volumes;
+import dev.tiller.protocol.wire.TaskLaunch;
+import dev.tiller.protocol.wire.VolumeInventory;
+import dev.tiller.worker.agent.VolumeStore;
+import dev.tiller.worker.supervisor.WorkerDirectory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the volumes in a worker's data directory, on a thread of its own. It is part of the agent,
+ * because a supervisor with tasks outlasts an upgrade.
+ */
+public final class DiskVolumeStore implements VolumeStore, AutoCloseable {
+  private static final Logger logger = LoggerFactory.getLogger(DiskVolumeStore.class);
+  private static final Duration SCAN_INTERVAL = Duration.ofSeconds(2);
+
+  /** A deleted directory is renamed to this and a negative id, which no volume can have. */
+  private static final String DELETED_PREFIX = "deleted.";
+
+  private final WorkerDirectory directory;
+  private final Executor loop;
+  private final Consumer<List<Long>> treeDeleter;
+  private final Thread thread;
+
+  /** Holds at most one action for each waiting task, and one for each message of a gateway. */
+  private final BlockingQueue<Runnable> actions = new LinkedBlockingQueue<>();
+
+  // Confined to the thread.
+  private boolean closed;
+  private VolumeInventory scanned = VolumeInventory.getDefaultInstance();
+  private Set<Long> requestedDeletionIds = Set.of();
+
+  // Confined to the loop.
+  private VolumeInventory published;
+  private Consumer<VolumeInventory> listener = _ -> {};
+
+  /**
+   * Blocks for the first scan.
+   *
+   * @param treeDeleter has the supervisor delete the directories whose names end in these ids; only
+   *     it may delete the files of a container's users
+   */
+  public DiskVolumeStore(
+      WorkerDirectory directory, Executor loop, Consumer<List<Long>> treeDeleter) {
+    this.directory = directory;
+    this.loop = loop;
+    this.treeDeleter = treeDeleter;
+    this.scanned = scanVolumes();
+    this.published = scanned;
+    this.thread = Thread.ofPlatform().daemon().name("volumes").start(this::runActions);
+  }
+
+  @Override
+  public void attachListener(Consumer<VolumeInventory> newListener) {
+    listener = newListener;
+    listener.accept(published);
+  }
+
+  @Override
+  public void prepareVolume(TaskLaunch launch, Consumer<TaskReport> callback) {
+    actions.add(() -> {
+      TaskReport report = prepareDirectory(launch);
+      if (report.getVolumeMissing()) {
+        // An older inventory would tell the servers that the directory has returned.
+        publishChanges();
+      }
+      loop.execute(() -> callback.accept(report));
+    });
+  }
+
+  @Override
+  public void writeManifests(List<VolumeManifest> manifests) {
+    actions.add(() -> {
+      for (VolumeManifest manifest : manifests) {
+        var volume = VolumeDirectory.of(directory, manifest.getJobName(), manifest.getId());
+        try {
+          volume.replaceManifest(manifest);
+        } catch (IOException e) {
+          logger.warn("cannot read {}: {}", volume.path(), e.toString());
+        }
+      }
+      publishChanges();
+    });
+  }
+
+  /** The rename is atomic, so a deletion that is interrupted leaves no partial volume. */
+  @Override
+  public void deleteVolumes(List<Long> volumeIds) {
+    actions.add(() -> {
+      for (Path path : listPaths()) {
+        VolumeDirectory volume = VolumeDirectory.parse(path);
+        if (volume != null && volumeIds.contains(volume.id())) {
+          long deletionId = ThreadLocalRandom.current().nextLong(Long.MIN_VALUE, 0);
+          try {
+            Files.move(path, path.resolveSibling(DELETED_PREFIX + deletionId));
+          } catch (IOException e) {
+            logger.warn("cannot rename {}; deleting it in place: {}", path, e.toString());
+            treeDeleter.accept(List.of(volume.id()));
+          }
+        }
+      }
+      publishChanges();
+    });
+  }
+
+  @Override
+  public void close() {
+    actions.add(() -> closed = true);
+    Uninterruptibles.joinUninterruptibly(thread);
+  }
+
+  private void runActions() {
+    long scanAtNanos = System.nanoTime() + SCAN_INTERVAL.toNanos();
+    while (!closed) {
+      long remainingNanos = scanAtNanos - System.nanoTime();
+      if (remainingNanos <= 0) {
+        publishChanges();
+        scanAtNanos = System.nanoTime() + SCAN_INTERVAL.toNanos();
+        continue;
+      }
+      try {
+        Runnable action = actions.poll(remainingNanos, TimeUnit.NANOSECONDS);
+        if (action != null) {
+          action.run();
+        }
+      } catch (InterruptedException e) {
+        throw new IllegalStateException("the thread of the volumes was interrupted", e);
+      }
+    }
+  }
+
+  private TaskReport prepareDirectory(TaskLaunch launch) {
+    TaskReport.Builder failure = TaskReport.newBuilder().setStopReason(StopReason.START_FAILED);
+    try {
+      Path missing =
+          VolumeDirectory.of(directory, launch.getJobName(), launch.getVolumeId())
+              .prepareDirectory(launch);
+      return missing == null
+          ? TaskReport.getDefaultInstance()
+          : failure
+              .setVolumeMissing(true)
+              .setDetail("the worker lacks the directory " + directory.root().relativize(missing))
+              .build();
+    } catch (IOException | RuntimeException e) {
+      return failure.setDetail("cannot prepare the slot's volume: " + e).build();
+    }
+  }
+
+  private void publishChanges() {
+    VolumeInventory inventory = scanVolumes();
+    if (!inventory.equals(scanned)) {
+      scanned = inventory;
+      loop.execute(() -> {
+        published = inventory;
+        listener.accept(inventory);
+      });
+    }
+  }
+
+  /** Leaves out the volumes that it cannot read. Also resumes the deletions of an earlier agent. */
+  private VolumeInventory scanVolumes() {
+    VolumeInventory.Builder inventory = VolumeInventory.newBuilder();
+    Set<Long> deletionIds = new HashSet<>();
+    for (Path path : listPaths()) {
+      VolumeDirectory volume = VolumeDirectory.parse(path);
+      String name = path.getFileName().toString();
+      try {
+        HeldVolume held = volume == null ? null : volume.scanDirectory();
+        if (held != null && inventory.getVolumesCount() < Volumes.MAX_HELD_COUNT) {
+          inventory.addVolumes(held);
+        } else if (name.startsWith(DELETED_PREFIX + "-")) {
+          deletionIds.add(Long.parseLong(name.substring(DELETED_PREFIX.length())));
+        }
+      } catch (IOException | RuntimeException e) {
+        logger.warn("cannot read {}: {}", path, e.toString());
+      }
+    }
+    if (!requestedDeletionIds.containsAll(deletionIds)) {
+      treeDeleter.accept(List.copyOf(deletionIds));
+    }
+    requestedDeletionIds = deletionIds;
+    return inventory.build();
+  }
+
+  private List<Path> listPaths() {
+    try (Stream<Path> paths = Files.list(directory.getVolumesDirectory())) {
+      return paths.sorted().toList();
+    } catch (IOException | UncheckedIOException e) {
+      logger.warn("cannot list {}: {}", directory.getVolumesDirectory(), e.toString());
+      return List.of();
+    }
+  }
+}

@@ -1,0 +1,166 @@
+package dev.tiller.worker.volumes;
+
+import com.google.protobuf.TextFormat;
+import dev.tiller.core.model.HeldVolume;
+import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.VolumeManifest;
+import dev.tiller.core.model.VolumeMount;
+import dev.tiller.protocol.tls.PrivateFiles;
+import dev.tiller.protocol.wire.TaskLaunch;
+import dev.tiller.worker.supervisor.WorkerDirectory;
+import dev.tiller.worker.wire.VolumeFile;
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The directory of one slot's volumes: a manifest, and a subdirectory for each named volume. One of
+ * version 0.2.0 has no manifest.
+ */
+record VolumeDirectory(Path path, String jobName, long id) {
+  private static final Logger logger = LoggerFactory.getLogger(VolumeDirectory.class);
+  private static final Pattern NAME = Pattern.compile("(.+)\\.([1-9]\\d{0,17})");
+  private static final int FORMAT_VERSION = 1;
+
+  static VolumeDirectory of(WorkerDirectory worker, String jobName, long id) {
+    return new VolumeDirectory(worker.getSlotVolumesDirectory(jobName, id), jobName, id);
+  }
+
+  /** Returns null unless {@code path} has the name of a volume's directory. */
+  static @Nullable VolumeDirectory parse(Path path) {
+    Matcher name = NAME.matcher(path.getFileName().toString());
+    return name.matches()
+        ? new VolumeDirectory(
+            path, WorkerDirectory.parseJobName(name.group(1)), Long.parseLong(name.group(2)))
+        : null;
+  }
+
+  /** Returns null if the directory is absent or empty. Records new names in the manifest. */
+  @Nullable HeldVolume scanDirectory() throws IOException {
+    SortedSet<String> presentNames = listNames();
+    VolumeFile file = readFile();
+    if (file == null) {
+      return presentNames.isEmpty()
+          ? null
+          : HeldVolume.newBuilder().setManifest(createManifest()).build();
+    }
+    SortedSet<String> names = new TreeSet<>(file.getNamesList());
+    names.addAll(presentNames);
+    tryUpdateFile(file, file.getManifest(), names);
+    return HeldVolume.newBuilder()
+        .setManifest(file.getManifest())
+        .setIncomplete(names.size() > presentNames.size())
+        .build();
+  }
+
+  /** Creates the directory if the launch allows it. Returns a path that is missing, or null. */
+  @Nullable Path prepareDirectory(TaskLaunch launch) throws IOException {
+    SortedSet<String> presentNames = listNames();
+    VolumeFile file = readFile();
+    VolumeManifest manifest =
+        createManifest()
+            .setSlotIndex(launch.getSlotIndex())
+            .setNamespaceCreationId(launch.getNamespaceCreationId())
+            .setPerWorker(launch.getJobType() == JobType.SYSTEM)
+            .build();
+    if (file == null && presentNames.isEmpty()) {
+      if (launch.getVolumeCreated()) {
+        return path;
+      }
+      PrivateFiles.writeString(getFile(), formatFile(createFile(manifest, presentNames)));
+      return null;
+    }
+    for (VolumeMount mount : launch.getTemplate().getVolumesList()) {
+      if (file != null
+          && file.getNamesList().contains(mount.getName())
+          && !presentNames.contains(mount.getName())) {
+        return path.resolve(mount.getName());
+      }
+    }
+    tryUpdateFile(file, manifest, presentNames);
+    return null;
+  }
+
+  void replaceManifest(VolumeManifest manifest) throws IOException {
+    VolumeFile file = readFile();
+    Collection<String> names = file == null ? listNames() : file.getNamesList();
+    if (file != null || !names.isEmpty()) {
+      tryUpdateFile(file, manifest, names);
+    }
+  }
+
+  /** A full disk must neither hide an existing volume nor keep its task from starting. */
+  private void tryUpdateFile(
+      @Nullable VolumeFile old, VolumeManifest manifest, Collection<String> names) {
+    VolumeFile file = createFile(manifest, names);
+    try {
+      if (!file.equals(old) && Files.isDirectory(path)) {
+        PrivateFiles.writeString(getFile(), formatFile(file));
+      }
+    } catch (IOException e) {
+      logger.warn("cannot write {}: {}", getFile(), e.toString());
+    }
+  }
+
+  /** Returns null if the file is absent or damaged, or is that of another volume. */
+  private @Nullable VolumeFile readFile() throws IOException {
+    if (!Files.isDirectory(path)) {
+      return null;
+    }
+    VolumeFile.Builder file = VolumeFile.newBuilder();
+    try {
+      TextFormat.Parser.newBuilder()
+          .setAllowUnknownFields(true)
+          .build()
+          .merge(Files.readString(getFile()), file);
+    } catch (NoSuchFileException | CharacterCodingException | TextFormat.ParseException _) {
+      return null;
+    }
+    VolumeManifest manifest = file.getManifest();
+    return manifest.getId() == id && manifest.getJobName().equals(jobName) ? file.build() : null;
+  }
+
+  private SortedSet<String> listNames() throws IOException {
+    SortedSet<String> names = new TreeSet<>();
+    if (Files.isDirectory(path)) {
+      try (DirectoryStream<Path> entries = Files.newDirectoryStream(path, Files::isDirectory)) {
+        entries.forEach(entry -> names.add(entry.getFileName().toString()));
+      }
+    }
+    // The root of a file system that is mounted here has it from the start.
+    names.remove("lost+found");
+    return names;
+  }
+
+  private VolumeManifest.Builder createManifest() {
+    return VolumeManifest.newBuilder().setId(id).setJobName(jobName);
+  }
+
+  /** No named volume can start with a dot. */
+  private Path getFile() {
+    return path.resolve(".manifest");
+  }
+
+  private static VolumeFile createFile(VolumeManifest manifest, Collection<String> names) {
+    return VolumeFile.newBuilder()
+        .setFormatVersion(FORMAT_VERSION)
+        .setManifest(manifest)
+        .addAllNames(names)
+        .build();
+  }
+
+  private static String formatFile(VolumeFile file) {
+    return TextFormat.printer().printToString(file);
+  }
+}

@@ -1,0 +1,5 @@
+/** The directories of slot volumes, which the agent keeps. */
+@NullMarked
+package dev.tiller.worker.volumes;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,67 @@
+package dev.tiller.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tiller.core.model.HistoryPosition;
+import dev.tiller.protocol.tls.Credentials;
+import dev.tiller.protocol.tls.PrivateFiles;
+import dev.tiller.worker.supervisor.WorkerDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HistoryFileTest {
+  private static final HistoryPosition POSITION =
+      HistoryPosition.newBuilder().setGeneration(7).setTermMarkId(-3).setSequence(90).build();
+
+  @TempDir Path root;
+  private WorkerDirectory directory;
+
+  @BeforeEach
+  void storePosition() throws IOException {
+    directory = WorkerDirectory.create(root);
+    writeCa("first");
+    try (HistoryFile file = HistoryFile.open(directory)) {
+      file.storePosition(POSITION);
+      await().until(() -> Files.exists(root.resolve("history")));
+    }
+  }
+
+  @Test
+  void nextAgentContinuesFromTheStoredPositionUntilItIsReset() throws IOException {
+    assertThat(readPosition()).isEqualTo(POSITION);
+
+    HistoryFile.deleteFile(directory);
+
+    assertThat(readPosition()).isEqualTo(HistoryPosition.getDefaultInstance());
+  }
+
+  @Test
+  void positionOfAnotherClusterIsIgnored() throws IOException {
+    writeCa("second");
+
+    assertThat(readPosition()).isEqualTo(HistoryPosition.getDefaultInstance());
+  }
+
+  @Test
+  void damagedFileDoesNotStopTheWorker() throws IOException {
+    Files.write(root.resolve("history"), new byte[] {-1, 0});
+
+    assertThat(readPosition()).isEqualTo(HistoryPosition.getDefaultInstance());
+  }
+
+  private HistoryPosition readPosition() throws IOException {
+    try (HistoryFile file = HistoryFile.open(directory)) {
+      return file.getPosition();
+    }
+  }
+
+  private void writeCa(String content) throws IOException {
+    PrivateFiles.writeString(
+        directory.getTlsDirectory().resolve(Credentials.CA_CERTIFICATE_FILE), content);
+  }
+}

@@ -1,0 +1,94 @@
+package dev.tiller.worker.agent;
+
+import static dev.tiller.worker.Launches.createLaunch;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.core.model.InlineFile;
+import dev.tiller.protocol.wire.FileDelta;
+import dev.tiller.protocol.wire.TaskInputs;
+import dev.tiller.protocol.wire.TaskLaunch;
+import dev.tiller.worker.ManualEventLoop;
+import dev.tiller.worker.RecordingObserver;
+import dev.tiller.worker.driver.TaskSupervisor;
+import dev.tiller.worker.simulated.SimulatedRuntime;
+import org.junit.jupiter.api.Test;
+
+final class InputTableTest {
+  private static final InlineFile TEMPLATE =
+      InlineFile.newBuilder().setPath("conf").setTemplate(true).setOnChange("none").build();
+
+  private final ManualEventLoop loop = new ManualEventLoop();
+  private final InputTable table =
+      new InputTable(
+          new TaskSupervisor(loop, new SimulatedRuntime("w", loop, new RecordingObserver())));
+
+  @Test
+  void overflowFailsOnlyTheNamespaceThatCausesIt() {
+    long taskId = 1;
+    while (taskId < 400 && startTask(taskId, "large/job" + taskId, taskId).isEmpty()) {
+      taskId++;
+    }
+
+    assertThat(taskId * 1_000_000).isBetween(100L << 20, ContentBudget.BUDGET_BYTES);
+    assertThat(startTask(1000, "large/distinct", 1000)).contains("exceed its share");
+    assertThat(startTask(1001, "large/equal", 1)).isEmpty();
+    assertThat(startTask(1002, "other/job", 1002)).isEmpty();
+
+    table.pollRequest();
+    table.recordInputs(createInputs(2, 2000).setSequence(2).build(), true);
+    assertThat(table.pollRequest().getStaleTaskIdsList()).containsExactly(2L);
+
+    for (long endedId = 1; endedId < 10; endedId++) {
+      table.removeTask(endedId);
+    }
+    assertThat(startTask(1003, "large/distinct", 1003)).isEmpty();
+  }
+
+  @Test
+  void deltaAppliesOnlyToItsBaseAndOtherwiseRepeatsTheRequest() {
+    startTask(1, "job", 7);
+    table.recordInputs(
+        createInputs(1, 7).setDigest(ByteString.copyFromUtf8("first")).build(), true);
+    assertThat(table.pollRequest().getAcceptsDeltas()).isTrue();
+    TaskInputs update =
+        TaskInputs.newBuilder()
+            .addTaskIds(1)
+            .addFiles(TEMPLATE)
+            .setDigest(ByteString.copyFromUtf8("second"))
+            .setBaseDigest(ByteString.copyFromUtf8("first"))
+            .addDeltas(
+                FileDelta.newBuilder()
+                    .addParts(
+                        FileDelta.Part.newBuilder()
+                            .setLiteral(ByteString.copyFromUtf8("new "))
+                            .setBaseLength(3)))
+            .build();
+
+    table.recordInputs(update, true);
+    assertThat(table.findInputs(1).getFiles(0).getContent()).isEqualTo("new 7xx");
+    assertThat(table.pollRequest()).isNull();
+
+    table.recordInputs(update, true);
+    assertThat(table.findInputs(1).getFiles(0).getContent()).isEqualTo("new 7xx");
+    assertThat(table.pollRequest().getTaskIdsList()).containsExactly(1L);
+  }
+
+  /** Returns the error, or an empty string. */
+  private String startTask(long taskId, String jobName, long contentNumber) {
+    TaskLaunch.Builder launch = createLaunch(taskId).setJobName(jobName);
+    launch.getTemplateBuilder().addFiles(TEMPLATE);
+    table.addTask(launch.build(), false);
+    table.recordInputs(createInputs(taskId, contentNumber).build(), true);
+    TaskInputs inputs = table.findInputs(taskId);
+    String error =
+        inputs.getError().isEmpty() ? table.startTask(launch.build(), inputs) : inputs.getError();
+    return error == null ? "" : error;
+  }
+
+  private static TaskInputs.Builder createInputs(long taskId, long contentNumber) {
+    return TaskInputs.newBuilder()
+        .addTaskIds(taskId)
+        .addFiles(TEMPLATE.toBuilder().setContent(contentNumber + "x".repeat(1_000_000)));
+  }
+}

@@ -1,0 +1,123 @@
+package dev.tiller.worker.volumes;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.core.model.HeldVolume;
+import dev.tiller.core.model.TaskReport;
+import dev.tiller.core.model.VolumeManifest;
+import dev.tiller.core.model.VolumeMount;
+import dev.tiller.protocol.wire.TaskLaunch;
+import dev.tiller.worker.supervisor.WorkerDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each step uses a store of its own, as after a restart of the agent. */
+class DiskVolumeStoreTest {
+  private static final VolumeManifest MANIFEST =
+      VolumeManifest.newBuilder()
+          .setId(5)
+          .setJobName("team/db.1")
+          .setSlotIndex(2)
+          .setNamespaceCreationId(9)
+          .build();
+
+  private final TaskLaunch.Builder launch =
+      TaskLaunch.newBuilder()
+          .setJobName("team/db.1")
+          .setSlotIndex(2)
+          .setVolumeId(5)
+          .setNamespaceCreationId(9);
+  private final List<Long> deletedIds = new ArrayList<>();
+  private WorkerDirectory directory;
+  private Path volume;
+
+  @BeforeEach
+  void createDirectory(@TempDir Path root) throws IOException {
+    directory = WorkerDirectory.create(root);
+    volume = directory.getVolumesDirectory().resolve("team+db.1.5");
+    launch.getTemplateBuilder().addVolumes(VolumeMount.newBuilder().setName("data"));
+  }
+
+  @Test
+  void onlyALaunchThatIsAllowedToCreatesTheVolume() throws IOException {
+    assertThat(prepareVolume(true).getDetail()).endsWith("volumes/team+db.1.5");
+    assertThat(volume).doesNotExist();
+    // As a mount point without its file system.
+    Files.createDirectory(volume);
+    assertThat(prepareVolume(true).getVolumeMissing()).isTrue();
+    assertThat(readInventory()).isEmpty();
+
+    assertThat(prepareVolume(false)).isEqualTo(TaskReport.getDefaultInstance());
+
+    assertThat(prepareVolume(true)).isEqualTo(TaskReport.getDefaultInstance());
+    assertThat(readInventory()).extracting(HeldVolume::getManifest).containsExactly(MANIFEST);
+  }
+
+  @Test
+  void namedVolumeThatHasExistedIsMissingButANewNameIsNot() throws IOException {
+    prepareVolume(false);
+    Files.createDirectory(volume.resolve("data"));
+    assertThat(readInventory().getFirst().getIncomplete()).isFalse();
+    launch.getTemplateBuilder().addVolumes(VolumeMount.newBuilder().setName("new"));
+    assertThat(prepareVolume(true).getVolumeMissing()).isFalse();
+
+    Files.delete(volume.resolve("data"));
+
+    assertThat(prepareVolume(true).getDetail()).endsWith("team+db.1.5/data");
+    assertThat(readInventory().getFirst().getIncomplete()).isTrue();
+  }
+
+  @Test
+  void directoryWithoutAValidManifestKeepsItsDataAndGetsOne() throws IOException {
+    Path rows = Files.createDirectories(volume.resolve("data")).resolve("rows");
+    Files.writeString(rows, "row");
+    assertThat(readInventory().getFirst().getManifest().hasSlotIndex()).isFalse();
+
+    useStore(store -> store.writeManifests(List.of(MANIFEST)));
+    assertThat(readInventory().getFirst().getManifest()).isEqualTo(MANIFEST);
+
+    Files.write(volume.resolve(".manifest"), new byte[] {-1, 0});
+    assertThat(prepareVolume(true)).isEqualTo(TaskReport.getDefaultInstance());
+    assertThat(readInventory().getFirst().getManifest()).isEqualTo(MANIFEST);
+    assertThat(rows).hasContent("row");
+  }
+
+  @Test
+  void interruptedDeletionIsResumedAndLeavesNoVolume() {
+    prepareVolume(false);
+    useStore(store -> store.deleteVolumes(List.of(5L)));
+    long deletionId = deletedIds.removeFirst();
+
+    assertThat(readInventory()).isEmpty();
+
+    assertThat(deletedIds).containsExactly(deletionId);
+    assertThat(directory.getVolumesDirectory().toFile().list())
+        .containsExactly("deleted." + deletionId);
+  }
+
+  private TaskReport prepareVolume(boolean created) {
+    List<TaskReport> reports = new ArrayList<>();
+    useStore(store -> store.prepareVolume(launch.setVolumeCreated(created).build(), reports::add));
+    return reports.getFirst();
+  }
+
+  private List<HeldVolume> readInventory() {
+    List<HeldVolume> volumes = new ArrayList<>();
+    useStore(
+        store -> store.attachListener(inventory -> volumes.addAll(inventory.getVolumesList())));
+    return volumes;
+  }
+
+  private void useStore(Consumer<DiskVolumeStore> action) {
+    try (var store = new DiskVolumeStore(directory, Runnable::run, deletedIds::addAll)) {
+      action.accept(store);
+    }
+  }
+}
