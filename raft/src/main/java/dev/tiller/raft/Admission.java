@@ -2,6 +2,7 @@ package dev.tiller.raft;
 
 import dev.tiller.raft.model.Epoch;
 import dev.tiller.raft.model.HardState;
+import dev.tiller.raft.model.LogLineage;
 import dev.tiller.raft.model.Peer;
 import dev.tiller.raft.model.Position;
 import dev.tiller.raft.model.RaftMessage;
@@ -62,7 +63,9 @@ final class Admission {
     if (recovery == null || epoch.getNumber() <= node.getEpoch().getNumber()) {
       return false;
     }
-    HardState.Builder state = node.getHardState().toBuilder().setEpoch(epoch);
+    HardState.Builder state =
+        Lineages.enterEpoch(
+            node.getHardState(), node.getLog().getLastMembership().getEpoch(), epoch);
     if (node.isAwaitingSurvivors()
         && epoch.getSurvivorsHash() == node.getEpoch().getSurvivorsHash()) {
       // The survivors agree on the largest number that any of them has chosen.
@@ -101,7 +104,7 @@ final class Admission {
     Leader leader = elections.getLeader();
     if (leader != null) {
       Replication replication = leader.findReplication(message.getFrom());
-      if (replication != null) {
+      if (replication != null && !EpochProbe.isProbe(message)) {
         replication.discardAcknowledgements(query.getBootId());
       }
       answer.setLeaderFloor(leader.getFloor());
@@ -126,6 +129,10 @@ final class Admission {
     Position lastPosition = node.getLog().getLastPosition();
     RecoveryAnswer.Builder answer = RecoveryAnswer.newBuilder().setLastPosition(lastPosition);
     if (node.isAwaitingSurvivors()) {
+      LogLineage lineage = Lineages.describeLog(node);
+      if (lineage != null) {
+        answer.setLineage(lineage);
+      }
       return isSameEpoch ? answer : null;
     }
     // A server that has merely rebooted answers, or no cluster could restart after a power loss.

@@ -53,11 +53,21 @@ final class EpochProbe {
     }
   }
 
+  static boolean isProbe(RaftMessage message) {
+    return message.hasRecoveryQuery()
+        && !message.hasEpoch()
+        && message.getRecoveryQuery().getBootId() == BOOT_ID;
+  }
+
+  static RaftMessage.Builder createQuery(Node node, Peer receiver) {
+    return node.createMessage(receiver)
+        .clearEpoch()
+        .setRecoveryQuery(RecoveryQuery.newBuilder().setBootId(BOOT_ID));
+  }
+
   /** Returns the answer of a survivor whose epoch has not begun; null unless it is probed. */
   static RaftMessage.@Nullable Builder createPendingAnswer(Node node, RaftMessage message) {
-    if (!message.hasRecoveryQuery()
-        || message.hasEpoch()
-        || message.getRecoveryQuery().getBootId() != BOOT_ID) {
+    if (!isProbe(message)) {
       return null;
     }
     return node.createMessage(message.getFrom())
@@ -96,10 +106,7 @@ final class EpochProbe {
     nextQueryMillis = node.getMillis() + timing.heartbeatMillis();
     deadlineMillis = Math.min(deadlineMillis, node.getMillis() + timing.getProbeTimeoutMillis());
     for (Peer member : silentMembers) {
-      node.sendMessage(
-          node.createMessage(member)
-              .clearEpoch()
-              .setRecoveryQuery(RecoveryQuery.newBuilder().setBootId(BOOT_ID)));
+      node.sendMessage(createQuery(node, member));
     }
   }
 

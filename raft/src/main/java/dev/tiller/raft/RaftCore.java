@@ -72,9 +72,8 @@ public final class RaftCore {
             .setNumber(stored.findEpoch().getNumber() + 1)
             .setSurvivorsHash(survivorsHash)
             .build();
-    return stored.hardState().toBuilder()
+    return Lineages.enterEpoch(stored.hardState(), stored.findLoggedMembership().getEpoch(), epoch)
         .clearKeepsEpoch()
-        .setEpoch(epoch)
         .setForcedMembership(Membership.newBuilder().addAllVoters(voters).setEpoch(epoch))
         .build();
   }
@@ -101,6 +100,11 @@ public final class RaftCore {
   public @Nullable RaftMessage createProbeAnswer(RaftMessage message) {
     RaftMessage.Builder answer = EpochProbe.createPendingAnswer(node, message);
     return answer == null ? null : answer.build();
+  }
+
+  /** Returns a query that a server of any epoch answers. Neither of them changes any state. */
+  public RaftMessage createProbe(Peer receiver) {
+    return EpochProbe.createQuery(node, receiver).build();
   }
 
   /** Reports that {@code write} and all earlier writes are durable. */

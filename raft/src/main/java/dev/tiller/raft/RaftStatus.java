@@ -36,6 +36,10 @@ public record RaftStatus(
     FOUNDERS,
     /** An answer from every survivor of a forced recovery, each with the same list. */
     SURVIVORS,
+    /** A survivor that holds a snapshot or a log. */
+    STATE,
+    /** An operator's choice between the histories of survivors from different epochs. */
+    COMMON_HISTORY,
     /** Contact with a cluster that has this server as a member, or is adding it. */
     MEMBERSHIP,
     /** Answers from more undamaged voters. */
@@ -50,6 +54,7 @@ public record RaftStatus(
    * The progress of recovery.
    *
    * @param missingCount how many of {@code silentIds} must still answer
+   * @param silentIds at {@link RecoveryStage#COMMON_HISTORY}, the survivors that have diverged
    */
   public record RecoveryStatus(
       DiskStatus diskStatus, RecoveryStage stage, int missingCount, List<Integer> silentIds) {}

@@ -4,6 +4,7 @@ import dev.tiller.raft.RaftStatus.RecoveryStage;
 import dev.tiller.raft.RaftStatus.RecoveryStatus;
 import dev.tiller.raft.RecoveryAnswers.Answer;
 import dev.tiller.raft.model.HardState;
+import dev.tiller.raft.model.LogLineage;
 import dev.tiller.raft.model.Membership;
 import dev.tiller.raft.model.Peer;
 import dev.tiller.raft.model.Position;
@@ -14,7 +15,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -106,7 +109,7 @@ final class Recovery {
       boundByAll(answers.listAll(), Positions.ZERO);
     } else if (isForced()) {
       List<Answer> survivors = listSurvivorAnswers();
-      if (survivors.size() == node.getCommittedMembership().getVotersCount() - 1) {
+      if (findSurvivorProblem(survivors) == null) {
         resolveSurvivors(survivors);
         boundByAll(
             survivors,
@@ -140,10 +143,12 @@ final class Recovery {
     if (floor != null) {
       return new RecoveryStatus(diskStatus, RecoveryStage.LOG, 0, List.of());
     }
-    if (isForced() || isPristineFounder()) {
-      List<Integer> silentIds = listSilentIds(node.getCommittedMembership().getVotersList());
-      RecoveryStage stage = isForced() ? RecoveryStage.SURVIVORS : RecoveryStage.FOUNDERS;
-      return new RecoveryStatus(diskStatus, stage, silentIds.size(), silentIds);
+    RecoveryStatus survivorProblem = isForced() ? findSurvivorProblem(listSurvivorAnswers()) : null;
+    if (survivorProblem != null) {
+      return survivorProblem;
+    }
+    if (isPristineFounder()) {
+      return describeSilentVoters(RecoveryStage.FOUNDERS);
     }
     RecoveryAnswers.Shortfall shortfall =
         answers.findShortfall(answers.listUndamaged()).orElse(null);
@@ -243,6 +248,42 @@ final class Recovery {
           .ifPresent(survivors::add);
     }
     return survivors;
+  }
+
+  /**
+   * Returns null if the epoch can begin with the newest log of this server and {@code survivors}.
+   */
+  private @Nullable RecoveryStatus findSurvivorProblem(List<Answer> survivors) {
+    if (survivors.size() != node.getCommittedMembership().getVotersCount() - 1) {
+      return describeSilentVoters(RecoveryStage.SURVIVORS);
+    }
+    if (node.getLog().getLastIndex() == 0
+        && survivors.stream().allMatch(answer -> answer.getLastPosition().getIndex() == 0)) {
+      return new RecoveryStatus(diskStatus, RecoveryStage.STATE, 0, List.of());
+    }
+    Map<Integer, LogLineage> lineagesById = new TreeMap<>();
+    LogLineage ownLineage = Lineages.describeLog(node);
+    if (ownLineage != null) {
+      lineagesById.put(node.getSelf().getId(), ownLineage);
+    }
+    survivors.stream()
+        .filter(answer -> answer.body().hasLineage())
+        .forEach(answer -> lineagesById.put(answer.sender().getId(), answer.body().getLineage()));
+    List<Integer> divergedIds = new ArrayList<>();
+    lineagesById.forEach((id, lineage) -> {
+      if (!lineagesById.values().stream()
+          .allMatch(other -> Lineages.areComparable(lineage, other))) {
+        divergedIds.add(id);
+      }
+    });
+    return divergedIds.isEmpty()
+        ? null
+        : new RecoveryStatus(diskStatus, RecoveryStage.COMMON_HISTORY, 0, divergedIds);
+  }
+
+  private RecoveryStatus describeSilentVoters(RecoveryStage stage) {
+    List<Integer> silentIds = listSilentIds(node.getCommittedMembership().getVotersList());
+    return new RecoveryStatus(diskStatus, stage, silentIds.size(), silentIds);
   }
 
   /** The survivors' own answers give their incarnations, which an old log may not know. */

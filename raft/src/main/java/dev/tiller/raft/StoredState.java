@@ -27,12 +27,28 @@ public record StoredState(
   /** Every entry that a leader has written has a larger index. */
   public static final long FOUNDING_INDEX = 1;
 
+  /** The result may be forced, uncommitted or empty. */
+  public Membership findNewestMembership() {
+    Membership logged = findLoggedMembership();
+    Membership forced = hardState.getForcedMembership();
+    return forced.getEpoch().getNumber() > logged.getEpoch().getNumber() ? forced : logged;
+  }
+
+  /** Returns whether the survivors have yet to log the first entry of their epoch. */
+  public boolean isForcedRecoveryPending() {
+    return status == DiskStatus.UNVERIFIED
+        && hardState.hasForcedMembership()
+        && findNewestMembership().equals(hardState.getForcedMembership());
+  }
+
   Epoch findEpoch() {
-    if (hardState.hasEpoch()) {
-      return hardState.getEpoch();
-    }
+    return hardState.hasEpoch() ? hardState.getEpoch() : findLoggedMembership().getEpoch();
+  }
+
+  /** Returns the newest membership of the log and the snapshot, which may be empty. */
+  public Membership findLoggedMembership() {
     Membership last = memberships.isEmpty() ? snapshot.getMembership() : memberships.getLast();
     boolean isCovered = last.getPosition().getIndex() <= snapshot.getPosition().getIndex();
-    return (isCovered ? snapshot.getMembership() : last).getEpoch();
+    return isCovered ? snapshot.getMembership() : last;
   }
 }

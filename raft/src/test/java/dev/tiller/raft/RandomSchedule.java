@@ -273,7 +273,8 @@ final class RandomSchedule {
     current.stream()
         .filter(_ -> random.nextBoolean())
         .forEach(server -> survivors.put(server.getId(), server));
-    if (survivors.values().stream().noneMatch(server -> server.disk.snapshot.hasPosition())) {
+    if (survivors.values().stream()
+        .noneMatch(server -> server.disk.snapshot.getPosition().getIndex() > 0)) {
       TestServer source =
           current.stream().filter(server -> server.getId() == 1).findFirst().orElseThrow();
       source.disk = new TestCluster(1, 0).getServer(1).disk;

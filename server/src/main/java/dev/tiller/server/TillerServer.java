@@ -20,7 +20,6 @@ import dev.tiller.server.consensus.RaftLogOptions;
 import dev.tiller.server.consensus.ReplicatedLog;
 import dev.tiller.server.consensus.storage.DataDirectory;
 import dev.tiller.server.consensus.storage.DirectoryLock;
-import dev.tiller.server.consensus.storage.LocalDisk;
 import dev.tiller.server.consensus.storage.TimelineFile;
 import dev.tiller.server.consensus.storage.UnrevokedTokensFile;
 import dev.tiller.server.http.HttpApiServer;
@@ -125,7 +124,7 @@ public final class TillerServer implements AutoCloseable {
             new RaftLogOptions(
                 IncarnationFile.readIdentity(config),
                 Peers.toMembership(config.members(), _ -> 0),
-                new LocalDisk(config.getRaftDirectory(), hooks.getMarkDirectory()),
+                IncarnationFile.openDisk(config, hooks.getMarkDirectory()),
                 hooks.getDiskHook(),
                 DataDirectory.DEFAULT_SEGMENT_BYTES,
                 CompactionPolicy.DEFAULT,

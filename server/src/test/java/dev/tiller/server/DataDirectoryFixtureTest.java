@@ -71,7 +71,8 @@ class DataDirectoryFixtureTest {
         files.getAdminTokenFile(),
         StandardCopyOption.REPLACE_EXISTING);
     RaftAdmin.forceMembers(
-        new DataDirectory.Options(new LocalDisk(config.getRaftDirectory(), directory), 1), members);
+        new DataDirectory.Options(new LocalDisk(config.getRaftDirectory(), directory, 1), 1),
+        members);
 
     try (var cluster = new TestCluster(files, members, FIXTURE_TIME)) {
       assertFixtureJobs(cluster);

@@ -17,6 +17,7 @@ import dev.tiller.client.model.ClusterStatus;
 import dev.tiller.client.model.ServerRole;
 import dev.tiller.client.model.ServerStatus;
 import dev.tiller.core.model.Member;
+import dev.tiller.core.state.SnapshotVerifier;
 import dev.tiller.protocol.tls.PrivateFiles;
 import dev.tiller.server.admin.ClusterFiles;
 import dev.tiller.server.admin.ClusterInitializer;
@@ -158,6 +159,14 @@ public final class ClusterCommands {
       throw new FileAlreadyExistsException(file.toString());
     }
     byte[] backup = client.execute(Api.getBackup());
+    try {
+      SnapshotVerifier.verifySnapshot(backup);
+    } catch (IOException e) {
+      throw new IOException(
+          "the received backup is unusable, so %s was not written: %s"
+              .formatted(file, e.getMessage()),
+          e);
+    }
     PrivateFiles.writeBytes(file, backup);
     output.printMessage(
         new BackupFile(file.toString(), backup.length),

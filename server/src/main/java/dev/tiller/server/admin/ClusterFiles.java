@@ -40,9 +40,9 @@ public record ClusterFiles(Path directory) {
   public void deleteMarks() throws IOException {
     try (var serverDirectories = Files.newDirectoryStream(directory, "server-*")) {
       for (Path serverDirectory : serverDirectories) {
-        Path raftDirectory = ServerConfig.loadConfig(serverDirectory).getRaftDirectory();
-        if (Files.exists(raftDirectory)) {
-          new LocalDisk(raftDirectory, LocalDisk.DEFAULT_MARK_DIRECTORY).deleteMark();
+        ServerConfig config = ServerConfig.loadConfig(serverDirectory);
+        if (Files.exists(config.getRaftDirectory())) {
+          IncarnationFile.openDisk(config, LocalDisk.DEFAULT_MARK_DIRECTORY).deleteMark();
         }
       }
     }

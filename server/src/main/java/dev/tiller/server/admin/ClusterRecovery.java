@@ -6,7 +6,6 @@ import dev.tiller.server.config.ServerConfig;
 import dev.tiller.server.consensus.RaftAdmin;
 import dev.tiller.server.consensus.storage.DataDirectory;
 import dev.tiller.server.consensus.storage.DirectoryLock;
-import dev.tiller.server.consensus.storage.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -57,7 +56,7 @@ public final class ClusterRecovery {
       FileSync.syncWithAncestors(config.dataDirectory());
       task.run(
           new DataDirectory.Options(
-              new LocalDisk(config.getRaftDirectory(), markDirectory), config.serverId()));
+              IncarnationFile.openDisk(config, markDirectory), config.serverId()));
     }
   }
 }

@@ -6,6 +6,7 @@ import dev.tiller.raft.model.Peer;
 import dev.tiller.server.config.ServerConfig;
 import dev.tiller.server.consensus.Peers;
 import dev.tiller.server.consensus.storage.LegacyFormat;
+import dev.tiller.server.consensus.storage.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,6 +32,12 @@ public final class IncarnationFile {
       throw new IOException("%s does not hold 16 hexadecimal digits".formatted(file));
     }
     return Peers.toPeer(self, HexFormat.fromHexDigitsToLong(text));
+  }
+
+  /** Opens the existing Raft directory, with the high-water mark of the server's incarnation. */
+  public static LocalDisk openDisk(ServerConfig config, Path markDirectory) throws IOException {
+    return new LocalDisk(
+        config.getRaftDirectory(), markDirectory, readIdentity(config).getIncarnation());
   }
 
   static void createFile(ServerConfig config) throws IOException {

@@ -3,9 +3,13 @@ package dev.tiller.server.consensus;
 import dev.tiller.raft.RaftCore;
 import dev.tiller.raft.model.Epoch;
 import dev.tiller.raft.model.ForkNotice;
+import dev.tiller.raft.model.Peer;
 import dev.tiller.raft.model.RaftMessage;
 import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.consensus.model.PeerFrame;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -18,6 +22,8 @@ final class FormerLeaderWatch {
   private final Epoch epoch;
   private final Consumer<String> onMistake;
   private final long startNanos;
+  private final Set<Peer> targets = new LinkedHashSet<>();
+  private long nextProbeNanos;
   private boolean isWatching;
   private boolean hasHeardLeader;
 
@@ -31,6 +37,7 @@ final class FormerLeaderWatch {
     this.epoch = epoch;
     isWatching = isRecoveryPending;
     startNanos = environment.readNanos();
+    nextProbeNanos = startNanos;
   }
 
   /** Returns whether the consensus core must still get no input and emit no action. */
@@ -48,10 +55,23 @@ final class FormerLeaderWatch {
     if (answer != null) {
       environment.sendFrame(message.getFrom(), PeerFrame.newBuilder().setRaft(answer).build());
     }
-    if (!hasHeardLeader
-        && (message.hasAppendRequest() || message.hasSnapshotOffer())
-        && message.getEpoch().getNumber() < epoch.getNumber()) {
-      hasHeardLeader = true;
+    List<Peer> members =
+        message.getRecoveryAnswer().getMembershipsList().stream()
+            .flatMap(membership -> Peers.listPeers(membership).stream())
+            .toList();
+    addTargets(members);
+    boolean isReplicating = message.hasAppendRequest() || message.hasSnapshotOffer();
+    boolean isOtherHistory =
+        message.getEpoch().getNumber() < epoch.getNumber()
+            || message.getEpoch().getSurvivorsHash() != epoch.getSurvivorsHash();
+    if (hasHeardLeader
+        || !isOtherHistory
+        || !(isReplicating || message.getRecoveryAnswer().hasLeaderFloor())) {
+      return;
+    }
+    hasHeardLeader = true;
+    // The leader would never clear its alert for a server that is not a member.
+    if (isReplicating || members.contains(message.getTo())) {
       RaftMessage.Builder notice =
           RaftMessage.newBuilder()
               .setFrom(message.getTo())
@@ -59,10 +79,28 @@ final class FormerLeaderWatch {
               .setEpoch(epoch)
               .setForkNotice(ForkNotice.getDefaultInstance());
       environment.sendFrame(message.getFrom(), PeerFrame.newBuilder().setRaft(notice).build());
-      onMistake.accept(
-          ("`tiller cluster recover` was run here while server %d still led a quorum. If that was"
-                  + " intended, stop every server and run it again. If not, this server is a fork")
-              .formatted(message.getFrom().getId()));
+    }
+    onMistake.accept(
+        ("`tiller cluster recover` was run here while server %d still led a quorum. If that was"
+                + " intended, stop every server and run it again. If not, this server is a fork")
+            .formatted(message.getFrom().getId()));
+  }
+
+  void addTargets(List<Peer> peers) {
+    peers.forEach(peer -> targets.add(peer.toBuilder().clearIncarnation().build()));
+  }
+
+  /** A leader sends nothing by itself to a server that it has removed or left out. */
+  void sendProbes(RaftCore core, Peer self) {
+    if (environment.readNanos() - nextProbeNanos < 0) {
+      return;
+    }
+    nextProbeNanos = environment.readNanos() + Timeouts.STATUS_INTERVAL_NANOS;
+    for (Peer target : targets) {
+      if (!target.getAddress().equals(self.getAddress())) {
+        environment.sendFrame(
+            target, PeerFrame.newBuilder().setRaft(core.createProbe(target)).build());
+      }
     }
   }
 

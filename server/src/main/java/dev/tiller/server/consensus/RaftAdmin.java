@@ -19,7 +19,7 @@ public final class RaftAdmin {
   /** Returns the latest membership in the log, or nothing if the directory is empty. */
   public static List<Member> readMembers(DataDirectory.Options options) throws IOException {
     try (DataDirectory storage = DataDirectory.open(options)) {
-      return Peers.toMembers(findNewestMembership(storage.readStoredState()));
+      return Peers.toMembers(storage.readStoredState().findNewestMembership());
     }
   }
 
@@ -35,6 +35,9 @@ public final class RaftAdmin {
           "the survivors must include this server, " + options.serverId());
     }
     try (DataDirectory storage = DataDirectory.open(options)) {
+      if (survivors.size() == 1 && storage.getLog().getLastPosition().getIndex() == 0) {
+        throw new IOException(RecoveryText.NO_STATE);
+      }
       storage.forceMembership(survivors.stream().map(member -> Peers.toPeer(member, 0)).toList());
     }
   }
@@ -54,7 +57,7 @@ public final class RaftAdmin {
       if (storage.getStatus() == DiskStatus.FOUNDING) {
         throw new IOException("the disk cannot be trusted, because the server has never run");
       }
-      if (isForcedRecoveryPending(storage.readStoredState())) {
+      if (storage.readStoredState().isForcedRecoveryPending()) {
         throw new IOException(
             "the disk cannot be trusted before the survivors of the last recovery have all started");
       }
@@ -75,7 +78,7 @@ public final class RaftAdmin {
       if (storage.getLog().getLastPosition().getIndex() <= StoredState.FOUNDING_INDEX) {
         throw new IOException("the epoch cannot be kept, because this server holds no log");
       }
-      if (isForcedRecoveryPending(stored)) {
+      if (stored.isForcedRecoveryPending()) {
         throw new IOException(
             "the epoch cannot be kept, because `tiller cluster recover --survivors` has replaced it"
                 + " on this server");
@@ -98,25 +101,5 @@ public final class RaftAdmin {
             .setMembership(founders.toBuilder().setPosition(position))
             .build(),
         state);
-  }
-
-  /** The result may be uncommitted or empty. */
-  static Membership findNewestMembership(StoredState stored) {
-    List<Membership> logged = stored.memberships();
-    Membership newest =
-        logged.isEmpty()
-                || logged.getLast().getPosition().getIndex()
-                    < stored.snapshot().getPosition().getIndex()
-            ? stored.snapshot().getMembership()
-            : logged.getLast();
-    Membership forced = stored.hardState().getForcedMembership();
-    return forced.getEpoch().getNumber() > newest.getEpoch().getNumber() ? forced : newest;
-  }
-
-  /** Returns whether the survivors have yet to log the first entry of their epoch. */
-  static boolean isForcedRecoveryPending(StoredState stored) {
-    return stored.status() == DiskStatus.UNVERIFIED
-        && stored.hardState().hasForcedMembership()
-        && findNewestMembership(stored).equals(stored.hardState().getForcedMembership());
   }
 }

@@ -259,7 +259,7 @@ public final class RaftLog implements ReplicatedLog {
       opened.close();
       throw new IncompatibleDataException(RecoveryText.describeFork(opened.getFork()));
     }
-    for (Peer stored : Peers.listPeers(RaftAdmin.findNewestMembership(opened.readStoredState()))) {
+    for (Peer stored : Peers.listPeers(opened.readStoredState().findNewestMembership())) {
       if (isSameDirectory(stored, self)
           && !stored.getAddress().equals(self.getAddress())
           && opened.getDamage().isEmpty()) {
@@ -286,7 +286,7 @@ public final class RaftLog implements ReplicatedLog {
     try {
       DataDirectory opened = storage == null ? openStorage() : storage;
       storage = opened;
-      opened.getLog().checkWritable();
+      opened.ensureWritable();
       runOn(LogThread.CONSENSUS, () -> startSession(opened));
     } catch (IOException e) {
       runOn(LogThread.CONSENSUS, () -> handleFailure(e));

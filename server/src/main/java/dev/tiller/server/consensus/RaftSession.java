@@ -71,8 +71,10 @@ final class RaftSession {
         new FormerLeaderWatch(
             context.environment,
             status.epoch(),
-            RaftAdmin.isForcedRecoveryPending(stored),
+            stored.isForcedRecoveryPending(),
             this::haltServer);
+    watch.addTargets(Peers.listPeers(stored.findLoggedMembership()));
+    watch.addTargets(Peers.listPeers(options.contacts()));
     if (status.membership().getVotersCount() == 0) {
       context.feed.deliverMembership(options.contacts());
     } else {
@@ -130,6 +132,9 @@ final class RaftSession {
   LogStatus handleTick() {
     long nowNanos = context.readNanos();
     core.advanceTime(nowNanos);
+    if (watch.isWatching()) {
+      watch.sendProbes(core, self);
+    }
     refreshStatus();
     long backlog = Math.max(0, status.commitIndex() - context.feed.getAppliedIndex());
     fitness.recordApply(
@@ -291,6 +296,10 @@ final class RaftSession {
     Peer laterEpochMember = status.laterEpochMember();
     if (laterEpochMember != null) {
       return RecoveryText.describeLaterEpoch(laterEpochMember.getId());
+    }
+    String storeFailure = installer.getStoreFailure(nowNanos);
+    if (!storeFailure.isEmpty()) {
+      return "it cannot store the snapshot that it needs: " + storeFailure;
     }
     RaftStatus.RecoveryStatus recovery = status.recovery();
     if (recovery != null) {

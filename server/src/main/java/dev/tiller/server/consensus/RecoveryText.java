@@ -5,6 +5,10 @@ import dev.tiller.raft.RaftStatus.RecoveryStatus;
 
 /** Tells the operator what a recovering server waits for, and what would end the wait. */
 final class RecoveryText {
+  static final String NO_STATE =
+      "no survivor holds a usable snapshot or log; put a copy of the snapshot back and run"
+          + " `tiller cluster recover` again, or run `tiller cluster restore` with a backup";
+
   private RecoveryText() {}
 
   /** {@code isOverdue} adds advice, which can lose data if it is followed without need. */
@@ -21,6 +25,12 @@ final class RecoveryText {
               .formatted(status.silentIds());
       case SURVIVORS ->
           "after `tiller cluster recover`, servers %s must start, each recovered with the same list"
+              .formatted(status.silentIds());
+      case STATE -> NO_STATE;
+      case COMMON_HISTORY ->
+          ("servers %s hold different histories, because an earlier `tiller cluster recover` left"
+                  + " some of them out; stop those whose history you give up, move their data"
+                  + " directories aside, and run the command on them again")
               .formatted(status.silentIds());
       case MEMBERSHIP -> cause + ", and no cluster has contacted this server as its member";
       case ANSWERS ->

@@ -31,6 +31,7 @@ final class SnapshotFetch {
   private final SessionContext context;
   private final Peer source;
   private final long transferId;
+  private final FetchTimeouts timeouts;
   private final long startNanos;
   private final BiConsumer<SnapshotFetch, SnapshotInfo> onStored;
   private final CompletableFuture<Boolean> end = new CompletableFuture<>();
@@ -44,6 +45,7 @@ final class SnapshotFetch {
   private boolean isStored;
   private boolean isParsing;
   private long requestedNanos;
+  private int resendCount;
   private long heardNanos;
   private long progressNanos;
   private long firstChunkNanos;
@@ -60,11 +62,13 @@ final class SnapshotFetch {
       Peer source,
       long minIndex,
       long transferId,
+      FetchTimeouts timeouts,
       BiConsumer<SnapshotFetch, SnapshotInfo> onStored) {
     this.context = context;
     this.source = source;
     this.index = minIndex;
     this.transferId = transferId;
+    this.timeouts = timeouts;
     this.onStored = onStored;
     startNanos = context.readNanos();
     requestNextChunk();
@@ -109,19 +113,21 @@ final class SnapshotFetch {
     if (!isAwaitingChunk) {
       return;
     }
-    if (nowNanos - heardNanos > Timeouts.STALL_NANOS
+    if (nowNanos - heardNanos > timeouts.getSilenceNanos()
         || nowNanos - progressNanos > Timeouts.SNAPSHOT_PROGRESS_NANOS) {
+      timeouts.recordTimeout();
       abandonFetch("it did not answer in time");
-    } else if (nowNanos - requestedNanos > Timeouts.RESEND_NANOS) {
+    } else if (nowNanos - requestedNanos > (timeouts.getResendNanos() << resendCount)) {
+      resendCount++;
       sendRequest();
     }
   }
 
   void handleChunk(SnapshotChunk chunk) {
+    recordArrival(chunk);
     if (!isAwaitingChunk || chunk.getTransferId() != transferId || chunk.getOffset() != offset) {
       return;
     }
-    heardNanos = context.readNanos();
     if (!chunk.getRefusal().isEmpty()) {
       abandonFetch(chunk.getRefusal());
     } else if (!chunk.getData().isEmpty()) {
@@ -132,8 +138,6 @@ final class SnapshotFetch {
       }
       offset += chunk.getData().size();
       isAwaitingChunk = chunk.getHasNext();
-      requestedNanos = heardNanos;
-      progressNanos = heardNanos;
       hasLastChunk = chunk.getIsLast();
       pendingChunkCount++;
       context.runOnDisk(LogThread.SNAPSHOTS, () -> writeChunk(chunk));
@@ -156,6 +160,24 @@ final class SnapshotFetch {
   /** Frees the partly built state. */
   void dropParser() {
     context.environment.getExecutor(LogThread.PARSER).execute(() -> parser = null);
+  }
+
+  /** The awaited chunk is queued behind any duplicate or late one, so those restart the timers. */
+  private void recordArrival(SnapshotChunk chunk) {
+    boolean hasData = !chunk.getData().isEmpty();
+    if (chunk.getTransferId() != transferId) {
+      if (!hasData || !timeouts.recordObsoleteChunk()) {
+        return;
+      }
+    } else if (hasData && isAwaitingChunk) {
+      timeouts.recordChunk(context.readNanos() - heardNanos);
+    }
+    heardNanos = context.readNanos();
+    resendCount = 0;
+    if (hasData) {
+      requestedNanos = heardNanos;
+      progressNanos = heardNanos;
+    }
   }
 
   private void startParsingIfNeeded() {
@@ -189,7 +211,8 @@ final class SnapshotFetch {
                     .setTransferId(transferId)
                     .setIndex(index)
                     .setOffset(offset)
-                    .setExtraChunkCount(SnapshotSender.CHUNKS_PER_REQUEST - 1))
+                    .setExtraChunkCount(resendCount > 0 ? 0 : timeouts.getExtraChunkCount())
+                    .setTimeoutMillis(NANOSECONDS.toMillis(timeouts.getSilenceNanos())))
             .build());
   }
 
@@ -218,7 +241,12 @@ final class SnapshotFetch {
       }
     } catch (IOException e) {
       hasFailed = true;
-      context.runOnConsensus(() -> abandonFetch(e.toString()));
+      context.runOnConsensus(() -> {
+        if (!end.isDone()) {
+          timeouts.recordStoreFailure(e.toString(), context.readNanos());
+        }
+        abandonFetch(e.toString());
+      });
     }
   }
 

@@ -33,7 +33,9 @@ final class SnapshotInstaller {
   private final RaftCore core;
   private final Random random;
   private final Consumer<SnapshotInfo> onStored;
+  private final FetchTimeouts timeouts = new FetchTimeouts();
   private @Nullable SnapshotFetch fetch;
+  private long requiredNanos;
   private boolean isFetchOptional;
   private long earliestRetryNanos;
   private int pendingLoadCount;
@@ -49,6 +51,7 @@ final class SnapshotInstaller {
     this.random = random;
     this.onStored = onStored;
     earliestRetryNanos = context.readNanos();
+    requiredNanos = earliestRetryNanos - Timeouts.STALL_NANOS;
     long index = context.storage.getSnapshots().getLatest().getIndex();
     if (index > context.feed.getDeliveredIndex()) {
       startLoad(new CompletableFuture<>());
@@ -65,10 +68,18 @@ final class SnapshotInstaller {
     return loadFailure;
   }
 
+  /** Returns why a snapshot that is still required could not be stored, or an empty string. */
+  String getStoreFailure(long nowNanos) {
+    return nowNanos - requiredNanos < Timeouts.STALL_NANOS ? timeouts.getStoreFailure() : "";
+  }
+
   /** Begins a fetch unless one is running or has just begun. The caller repeats the call. */
   void ensureFetch(Peer source, long minIndex) {
     isFetchOptional = false;
-    if (!isFetching() && context.readNanos() - earliestRetryNanos >= 0) {
+    requiredNanos = context.readNanos();
+    if (!isFetching()
+        && requiredNanos - earliestRetryNanos >= 0
+        && !timeouts.isBackingOff(requiredNanos)) {
       var _ = beginFetch(source, minIndex);
     }
   }
@@ -95,7 +106,9 @@ final class SnapshotInstaller {
     }
     abandonFetch("a later snapshot is needed");
     earliestRetryNanos = context.readNanos() + Timeouts.RESEND_NANOS;
-    fetch = new SnapshotFetch(context, source, index, random.nextLong(), this::installSnapshot);
+    fetch =
+        new SnapshotFetch(
+            context, source, index, random.nextLong(), timeouts, this::installSnapshot);
     return fetch.getEnd();
   }
 
@@ -138,6 +151,7 @@ final class SnapshotInstaller {
   }
 
   private void installSnapshot(SnapshotFetch finished, SnapshotInfo snapshot) {
+    timeouts.clearStoreFailure();
     var _ = core.onSnapshotStored(snapshot);
     onStored.accept(snapshot);
     long index = snapshot.getPosition().getIndex();

@@ -33,6 +33,7 @@ final class SnapshotScheduler {
   private boolean isRunning;
   private long earliestStartNanos;
   private long lastSnapshotNanos;
+  private long storedIndex;
 
   // The earlier snapshot up to which the log is deleted next.
   private long compactionIndex;
@@ -54,6 +55,7 @@ final class SnapshotScheduler {
             - MILLISECONDS.toNanos(Math.clamp(ageMillis, 0, policy.minInterval().toMillis()));
     compactionIndex = context.storage.getSnapshots().getLatest().getIndex();
     compactionNanos = lastSnapshotNanos;
+    storedIndex = compactionIndex;
   }
 
   void requestSnapshot() {
@@ -80,7 +82,7 @@ final class SnapshotScheduler {
             && isOwnSlot();
     // A peer that is fetching the latest snapshot needs that file, and the log after it.
     if (logBytes >= policy.maxLogBytes()
-        || ((isDue || isRequested || sender.isAwaited(index)) && !sender.isSending(nowNanos))) {
+        || ((isDue || isRequested || sender.isAwaited(index)) && !sender.deferSnapshot(nowNanos))) {
       startSnapshot(core.describeSnapshot(index));
     }
   }
@@ -88,15 +90,20 @@ final class SnapshotScheduler {
   /** Deletes the log up to an earlier snapshot, if that is older than the retention. */
   void onSnapshotStored(SnapshotInfo snapshot) {
     lastSnapshotNanos = context.readNanos();
+    storedIndex = snapshot.getPosition().getIndex();
     long index = compactionIndex;
     if (lastSnapshotNanos - compactionNanos >= policy.getRetention().toNanos()
         || context.storage.getLog().countBytesAfter(index) >= policy.maxLogBytes()) {
-      compactionIndex = snapshot.getPosition().getIndex();
+      compactionIndex = storedIndex;
       compactionNanos = lastSnapshotNanos;
-      core.compactLog(index);
-      context.runOnDisk(LogThread.SEGMENTS, () -> context.storage.getLog().truncatePrefix(index));
+      compactLog(index);
     }
-    sender.answerWaitingRequests();
+    sender.onSnapshotStored();
+  }
+
+  private void compactLog(long index) {
+    core.compactLog(index);
+    context.runOnDisk(LogThread.SEGMENTS, () -> context.storage.getLog().truncatePrefix(index));
   }
 
   /** The wall clock only spreads the work; if clocks differ, snapshots may coincide. */
@@ -130,7 +137,11 @@ final class SnapshotScheduler {
     try {
       context.storage.getSnapshots().writeSnapshot(info, content);
     } catch (IOException e) {
-      context.runOnConsensus(() -> abandonSnapshot(e, wasRequested));
+      context.runOnConsensus(() -> {
+        // The entries that are kept only for followers may take the space that the snapshot needs.
+        compactLog(Math.min(storedIndex, core.getStatus().durableIndex()));
+        abandonSnapshot(e, wasRequested);
+      });
       return;
     }
     context.runOnConsensus(() -> {

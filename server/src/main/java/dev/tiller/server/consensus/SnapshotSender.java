@@ -1,5 +1,7 @@
 package dev.tiller.server.consensus;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.google.protobuf.ByteString;
 import dev.tiller.raft.RaftOptions;
 import dev.tiller.raft.model.Peer;
@@ -10,10 +12,12 @@ import dev.tiller.server.consensus.model.SnapshotChunk;
 import dev.tiller.server.consensus.model.SnapshotRequest;
 import dev.tiller.server.consensus.storage.StoredSnapshot;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -32,6 +36,11 @@ final class SnapshotSender {
   private final Set<Peer> readingPeers = new HashSet<>();
   private long sendingEndNanos;
 
+  /** The transfer of each peer that may defer the next snapshot. */
+  private final Map<Peer, Long> deferringTransferIds = new HashMap<>();
+
+  private boolean isSnapshotDeferred;
+
   SnapshotSender(SessionContext context, RaftOptions.Limits limits) {
     chunkBytes = 2 * limits.maxMessageBytes();
     this.context = context;
@@ -48,8 +57,16 @@ final class SnapshotSender {
         .anyMatch(waiting -> waiting.request().getIndex() <= index);
   }
 
-  boolean isSending(long nowNanos) {
-    return !readingPeers.isEmpty() || nowNanos - sendingEndNanos < 0;
+  /**
+   * Returns whether a due snapshot must wait for a transfer. Transfers that begin afterwards do not
+   * prolong the wait, or a peer whose fetches keep failing would prevent every snapshot.
+   */
+  boolean deferSnapshot(long nowNanos) {
+    boolean isSending =
+        readingPeers.stream().anyMatch(deferringTransferIds::containsKey)
+            || nowNanos - sendingEndNanos < 0;
+    isSnapshotDeferred |= isSending;
+    return isSending;
   }
 
   void handleRequest(Peer peer, SnapshotRequest request) {
@@ -58,13 +75,21 @@ final class SnapshotSender {
     if (request.getOffset() == 0 && latestIndex < Math.max(1, request.getIndex())) {
       waitingByPeer.put(peer, new Waiting(request, context.readNanos()));
     } else if (readingPeers.add(peer)) {
+      if (!isSnapshotDeferred && (request.getOffset() == 0 || request.getIndex() == latestIndex)) {
+        deferringTransferIds.put(peer, request.getTransferId());
+      } else if (!Objects.equals(deferringTransferIds.get(peer), request.getTransferId())) {
+        deferringTransferIds.remove(peer);
+      }
       context.runOnDisk(LogThread.SNAPSHOTS, () -> readChunk(peer, request));
       return;
     }
     sendChunk(peer, request, SnapshotChunk.newBuilder());
   }
 
-  void answerWaitingRequests() {
+  void onSnapshotStored() {
+    isSnapshotDeferred = false;
+    deferringTransferIds.clear();
+    sendingEndNanos = context.readNanos();
     for (Map.Entry<Peer, Waiting> waiting : List.copyOf(waitingByPeer.entrySet())) {
       handleRequest(waiting.getKey(), waiting.getValue().request());
     }
@@ -98,7 +123,15 @@ final class SnapshotSender {
       if (!hasNext) {
         readingPeers.remove(peer);
       }
-      sendingEndNanos = context.readNanos() + Timeouts.STALL_NANOS;
+      if (deferringTransferIds.containsKey(peer)) {
+        long nowNanos = context.readNanos();
+        long timeoutNanos =
+            Math.clamp(
+                MILLISECONDS.toNanos(request.getTimeoutMillis()),
+                Timeouts.STALL_NANOS,
+                Timeouts.SNAPSHOT_PROGRESS_NANOS);
+        sendingEndNanos = nowNanos + Math.max(timeoutNanos, sendingEndNanos - nowNanos);
+      }
       sendChunk(peer, request, chunk.setHasNext(hasNext));
     });
     if (hasNext) {

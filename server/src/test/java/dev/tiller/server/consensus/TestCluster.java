@@ -122,7 +122,7 @@ final class TestCluster implements AutoCloseable {
               new RaftLogOptions(
                   getPeer(),
                   Peers.toMembership(initialMembers, _ -> 0),
-                  new LocalDisk(dataDirectory, markDirectory),
+                  new LocalDisk(dataDirectory, markDirectory, getId()),
                   target -> diskHook.beforeWrite(target),
                   DataDirectory.DEFAULT_SEGMENT_BYTES,
                   compaction,
@@ -156,7 +156,8 @@ final class TestCluster implements AutoCloseable {
     }
 
     DataDirectory.Options getStorageOptions() throws IOException {
-      return new DataDirectory.Options(new LocalDisk(dataDirectory, markDirectory), getId());
+      return new DataDirectory.Options(
+          new LocalDisk(dataDirectory, markDirectory, getId()), getId());
     }
 
     void seedSnapshot(List<Long> values) throws IOException {

@@ -94,6 +94,7 @@ public final class DataDirectory implements Closeable {
       directory.checkTokenUnused();
       directory.compareLogWithMark();
       directory.upgradeMetadata();
+      directory.checkLogExists();
       return directory;
     } catch (IOException e) {
       directory.close();
@@ -159,6 +160,16 @@ public final class DataDirectory implements Closeable {
         log.listMemberships());
   }
 
+  /** Throws if no segment can be allocated, even without the entries that the snapshot covers. */
+  public void ensureWritable() throws IOException {
+    try {
+      log.checkWritable();
+    } catch (IOException _) {
+      log.truncatePrefix(getSnapshotPosition().getIndex());
+      log.checkWritable();
+    }
+  }
+
   public void saveHardState(HardState state) throws IOException {
     detachedSegments.discardFiles();
     metadata.updateMetadata(builder -> builder.setHardState(state));
@@ -221,7 +232,7 @@ public final class DataDirectory implements Closeable {
       recordDamage(
           "the metadata has sequence %d, but the high-water mark has %d"
               .formatted(metadata.get().getSequence(), mark.getMetadataSequence()));
-    } else if (mark.isPresent() && metadata.get().getSequence() > mark.getMetadataSequence()) {
+    } else if (mark.isPresent() && metadata.get().getSequence() > mark.getMaxMetadataSequence()) {
       // The directory may have run under another mark, for example on another machine.
       mark.delete();
     }
@@ -243,6 +254,16 @@ public final class DataDirectory implements Closeable {
     }
   }
 
+  /** A server that has taken part has a segment file at all times, and a snapshot or an entry. */
+  private void checkLogExists() throws IOException {
+    if (getStatus() == DiskStatus.UNVERIFIED
+        && !readStoredState().isForcedRecoveryPending()
+        && (log.getLastPosition().getIndex() == 0
+            || disk.listFiles().stream().noneMatch(name -> name.endsWith(Segment.SUFFIX)))) {
+      recordDamage("the data directory has lost its log");
+    }
+  }
+
   private void compareLogWithMark() throws IOException {
     if (getStatus() != DiskStatus.INTACT) {
       // No mark says which entries were synced, and a recovered server acknowledges them all.
@@ -254,9 +275,14 @@ public final class DataDirectory implements Closeable {
     long storedTerm = log.findTerm(markIndex);
     if (markIndex <= snapshot.getIndex()
         || (storedTerm != 0 && mark.compareLogTerm(storedTerm) == 0)) {
-      // Later entries were never acknowledged. If their sync failed, Linux may have kept them in
-      // the page cache as clean pages, which a second sync would not write.
-      log.truncateSuffix(Math.max(markIndex, snapshot.getIndex()));
+      // If the sync of later entries failed, Linux may have kept them in the page cache as clean
+      // pages, which a second sync would not write.
+      if (mark.isExact()) {
+        log.truncateSuffix(Math.max(markIndex, snapshot.getIndex()));
+      } else {
+        log.rewriteLastSegment();
+        mark.create(mark.getTokenHash(), metadata.get().getSequence(), log.getLastPosition());
+      }
     } else if (storedTerm != 0 || mark.compareLogTerm(snapshot.getTerm()) >= 0) {
       // Otherwise a fetched snapshot of a later term has superseded the marked entry.
       recordDamage(

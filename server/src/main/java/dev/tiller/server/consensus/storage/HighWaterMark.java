@@ -16,11 +16,15 @@ import org.jspecify.annotations.Nullable;
  * cannot tear it. Updates have no effect until the mark exists.
  */
 final class HighWaterMark {
-  private static final long MAGIC_AND_VERSION = 0x544c484d_00000001L; // TLHM
+  private static final long MAGIC_AND_VERSION = 0x544c484d_00000002L; // TLHM
+  private static final long LEGACY_MAGIC_AND_VERSION = 0x544c484d_00000001L;
   private static final int TOKEN_OFFSET = 8;
   private static final int SEQUENCE_OFFSET = 16;
   private static final int POSITION_OFFSET = 24;
   private static final int FILE_BYTES = 32;
+
+  /** Set in the sequence field while the metadata of the next sequence may be on the disk. */
+  private static final long WRITE_PENDING_BIT = Long.MIN_VALUE;
 
   /** A position is its index in the high bits, and the low bits of its term. */
   private static final int TERM_BITS = 18;
@@ -35,7 +39,10 @@ final class HighWaterMark {
   HighWaterMark(Disk disk) throws IOException {
     this.disk = disk;
     ByteBuffer stored = disk.openMark();
-    if (stored != null && stored.limit() == FILE_BYTES && stored.getLong(0) == MAGIC_AND_VERSION) {
+    if (stored != null
+        && stored.limit() >= FILE_BYTES
+        && (stored.getLong(0) == MAGIC_AND_VERSION
+            || stored.getLong(0) == LEGACY_MAGIC_AND_VERSION)) {
       mapping = stored;
     }
   }
@@ -50,7 +57,21 @@ final class HighWaterMark {
   }
 
   long getMetadataSequence() {
-    return readField(SEQUENCE_OFFSET);
+    return readField(SEQUENCE_OFFSET) & ~WRITE_PENDING_BIT;
+  }
+
+  /** Returns the highest sequence that a server with this mark can have stored. */
+  long getMaxMetadataSequence() {
+    return getMetadataSequence() + (isMetadataWritePending() ? 1 : 0);
+  }
+
+  /**
+   * Returns whether no entry after the mark can have been acknowledged. A legacy mark may be
+   * another server's, and a pending write may conceal that the directory has run under another
+   * mark.
+   */
+  boolean isExact() {
+    return readField(0) == MAGIC_AND_VERSION && !isMetadataWritePending();
   }
 
   long getLogIndex() {
@@ -62,6 +83,10 @@ final class HighWaterMark {
    */
   long compareLogTerm(long term) {
     return (readField(POSITION_OFFSET) - term) << (Long.SIZE - TERM_BITS);
+  }
+
+  void beginMetadataWrite(long sequence) {
+    writeField(SEQUENCE_OFFSET, (sequence - 1) | WRITE_PENDING_BIT);
   }
 
   void setMetadataSequence(long sequence) {
@@ -87,6 +112,10 @@ final class HighWaterMark {
   void delete() throws IOException {
     mapping = null;
     disk.deleteMark();
+  }
+
+  private boolean isMetadataWritePending() {
+    return (readField(SEQUENCE_OFFSET) & WRITE_PENDING_BIT) != 0;
   }
 
   private long readField(int offset) {

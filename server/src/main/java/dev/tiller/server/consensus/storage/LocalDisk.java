@@ -33,11 +33,14 @@ public final class LocalDisk implements Disk {
   private final Path tokenFile;
   private boolean hasPreservedFiles;
 
-  /** {@code directory} must exist. {@code markDirectory} may be shared by servers. */
-  public LocalDisk(Path directory, Path markDirectory) throws IOException {
+  /**
+   * {@code directory} must exist. {@code markDirectory} may be shared by servers, whose marks
+   * differ in {@code incarnation}.
+   */
+  public LocalDisk(Path directory, Path markDirectory, long incarnation) throws IOException {
     this.directory = directory;
     tokenFile = getTokenFile(directory);
-    markFile = new MarkFile(markDirectory, directory);
+    markFile = new MarkFile(markDirectory, directory, incarnation);
   }
 
   /** Returns the file whose random content lets the server of {@code directory} found a cluster. */

@@ -7,6 +7,9 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -21,15 +24,23 @@ import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** The mapped file of a {@link HighWaterMark}, in a directory where any user may create files. */
+/**
+ * The mapped file of a {@link HighWaterMark}, in a directory where any user may create files. It
+ * ends with its server's incarnation, because servers in containers can have the same data path.
+ */
 final class MarkFile {
   private static final int ROOT_USER_ID = 0;
+
+  /** A mark of version 0.2.0 or earlier has this size, and no incarnation. */
+  private static final int LEGACY_FILE_BYTES = 32;
 
   private final Path markDirectory;
   private final Path dataDirectory;
   private final String namePrefix;
+  private final byte[] incarnationBytes;
 
-  MarkFile(Path markDirectory, Path dataDirectory) throws IOException {
+  MarkFile(Path markDirectory, Path dataDirectory, long incarnation) throws IOException {
+    incarnationBytes = Longs.toByteArray(incarnation);
     this.markDirectory = Files.createDirectories(markDirectory);
     this.dataDirectory = dataDirectory;
     String pathHash =
@@ -52,11 +63,16 @@ final class MarkFile {
     Path file = files.isEmpty() ? markDirectory.resolve(namePrefix + ".mark") : files.getFirst();
     Path temporaryFile = Files.createTempFile(markDirectory, "tiller-", ".tmp");
     try {
-      Files.write(temporaryFile, content);
+      Files.write(temporaryFile, Bytes.concat(content, incarnationBytes));
       try {
-        Files.move(temporaryFile, file, ATOMIC_MOVE);
+        if (files.isEmpty()) {
+          // Unlike a rename, this fails if the name exists.
+          Files.createLink(file, temporaryFile);
+        } else {
+          Files.move(temporaryFile, file, ATOMIC_MOVE);
+        }
       } catch (FileSystemException _) {
-        // Another user holds the name, and cannot predict a random one.
+        // Another user or server holds the name, and cannot predict a random one.
         file = markDirectory.resolve("%s-%s.mark".formatted(namePrefix, UUID.randomUUID()));
         Files.move(temporaryFile, file, ATOMIC_MOVE);
       }
@@ -77,7 +93,7 @@ final class MarkFile {
     try (DirectoryStream<Path> files =
         Files.newDirectoryStream(markDirectory, namePrefix + "*.mark")) {
       for (Path candidate : files) {
-        if (isTrusted(candidate)) {
+        if (isTrusted(candidate) && matchesIncarnation(candidate)) {
           trustedFiles.add(candidate);
         }
       }
@@ -97,6 +113,16 @@ final class MarkFile {
         && Files.isWritable(file)
         && (Integer.valueOf(ROOT_USER_ID).equals(ownerId)
             || Files.getAttribute(dataDirectory, "unix:uid").equals(ownerId));
+  }
+
+  private boolean matchesIncarnation(Path file) throws IOException {
+    try {
+      ByteString content = ByteString.copyFrom(Files.readAllBytes(file));
+      return content.size() == LEGACY_FILE_BYTES
+          || content.endsWith(ByteString.copyFrom(incarnationBytes));
+    } catch (NoSuchFileException _) {
+      return false;
+    }
   }
 
   private static ByteBuffer mapFile(Path file) throws IOException {

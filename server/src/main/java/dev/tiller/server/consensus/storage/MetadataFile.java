@@ -31,6 +31,7 @@ final class MetadataFile {
     long sequence = Math.max(metadata.getSequence(), mark.getMetadataSequence()) + 1;
     Metadata updated = builder.setServerId(serverId).setSequence(sequence).build();
     byte[] content = FileHeader.METADATA.encodeHeader(updated.toByteArray()).array();
+    mark.beginMetadataWrite(sequence);
     directory.writeFile(FILE_NAME, Target.METADATA, output -> output.write(content));
     mark.setMetadataSequence(sequence);
     metadata = updated;

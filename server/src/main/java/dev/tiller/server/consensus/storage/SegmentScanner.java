@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the segments that continue the snapshot, and removes all others but the detached ones.
@@ -26,6 +27,7 @@ final class SegmentScanner {
   // Reused, because an array of a segment's size is allocated in the old generation.
   private ByteBuffer buffer = ByteBuffer.allocate(0);
   private String damage = "";
+  private @Nullable String emptyFile;
 
   private SegmentScanner(long snapshotIndex, DetachedSegments detachedSegments) {
     this.detachedSegments = detachedSegments;
@@ -76,6 +78,7 @@ final class SegmentScanner {
     }
     if (segment.isEmpty()) {
       segment.close();
+      emptyFile = file;
     } else if (!segments.isEmpty() && segment.getFirstIndex() == getNextIndex()) {
       // No record is missing, whatever lay between the two segments.
       damage = "";
@@ -116,6 +119,13 @@ final class SegmentScanner {
   private void removeOtherData(DurableFiles directory, List<String> files) throws IOException {
     Set<String> keptFiles = new HashSet<>(segments.stream().map(Segment::getName).toList());
     keptFiles.addAll(detachedSegments.listFiles());
+    if (keptFiles.isEmpty() && damage.isEmpty() && emptyFile != null) {
+      // Its header stays, so that an empty log is distinguishable from lost files.
+      try (Segment empty = Segment.scanFile(directory.getDisk(), emptyFile, this::resetBuffer)) {
+        empty.sealAtIndex(0);
+      }
+      keptFiles.add(emptyFile);
+    }
     for (String file : files.reversed()) {
       if (keptFiles.contains(file)) {
         continue;

@@ -51,7 +51,7 @@ class DataDirectoryTest {
   @BeforeEach
   void bootstrapDirectory() throws IOException {
     dataDirectory = Files.createDirectories(root.resolve("raft"));
-    var disk = new LocalDisk(dataDirectory, markDirectory);
+    var disk = new LocalDisk(dataDirectory, markDirectory, 1);
     options =
         new DataDirectory.Options(
             disk, 1, DiskHook.NONE, SEGMENT_BYTES, new Random(2), Runnable::run);
@@ -177,6 +177,30 @@ class DataDirectoryTest {
 
     assertThat(storage.getStatus()).isEqualTo(DiskStatus.UNVERIFIED);
     assertThat(storage.getLog().getLastPosition().getIndex()).isEqualTo(4);
+  }
+
+  @Test
+  void crashAfterTheRenameOfTheMetadataLeavesTheDiskIntact() throws IOException {
+    appendBatch(1, 2, 20);
+    Map<Path, byte[]> markDuringWrite = new TreeMap<>();
+    storage.close();
+    storage =
+        DataDirectory.open(
+            new DataDirectory.Options(
+                options.disk(),
+                1,
+                _ -> markDuringWrite.putAll(readFiles(markDirectory)),
+                SEGMENT_BYTES,
+                random,
+                Runnable::run));
+    storage.saveHardState(HardState.newBuilder().setTerm(7).build());
+
+    restoreFiles(markDirectory, markDuringWrite);
+    for (int startCount = 0; startCount < 2; startCount++) {
+      reopenDirectory();
+      assertThat(storage.getStatus()).isEqualTo(DiskStatus.INTACT);
+      assertThat(storage.readStoredState().hardState().getTerm()).isEqualTo(7);
+    }
   }
 
   @Test

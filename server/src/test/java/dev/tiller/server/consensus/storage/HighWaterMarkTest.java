@@ -40,7 +40,7 @@ final class HighWaterMarkTest {
   }
 
   private HighWaterMark openMark() throws IOException {
-    return new HighWaterMark(new LocalDisk(dataDirectory, markDirectory));
+    return new HighWaterMark(new LocalDisk(dataDirectory, markDirectory, 1));
   }
 
   private Path createMark(long metadataSequence) throws IOException {

@@ -1,0 +1,105 @@
+package dev.tiller.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.Snapshot;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http2.DefaultHttp2DataFrame;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.DefaultHttp2HeadersFrame;
+import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
+import io.netty.handler.codec.http2.Http2HeadersFrame;
+import java.io.ByteArrayOutputStream;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** {@code tiller cluster backup} through a proxy that ends a truncated response normally. */
+class BackupCommandTest {
+  @TempDir Path directory;
+
+  /** The end marker has 5 bytes. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5, 6})
+  void backupIsWrittenOnlyIfItIsComplete(int missingByteCount) throws Exception {
+    var snapshot = new ByteArrayOutputStream();
+    new Snapshot(ClusterState.EMPTY, 1).writeTo(snapshot);
+    byte[] body = Arrays.copyOf(snapshot.toByteArray(), snapshot.size() - missingByteCount);
+    Path file = directory.resolve("backup");
+
+    Cli.Result result = runBackup(file, body);
+
+    if (missingByteCount == 0) {
+      assertThat(result.exitCode()).as(result.stderr()).isZero();
+      assertThat(file).hasBinaryContent(body);
+    } else {
+      assertThat(result.exitCode()).isOne();
+      assertThat(result.stderr()).contains("truncated");
+      assertThat(file).doesNotExist();
+    }
+  }
+
+  private Cli.Result runBackup(Path file, byte[] body) throws Exception {
+    var group = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+    try {
+      Channel proxy =
+          new ServerBootstrap()
+              .group(group)
+              .channel(NioServerSocketChannel.class)
+              .childHandler(
+                  new ChannelInitializer<Channel>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                      channel
+                          .pipeline()
+                          .addLast(Http2FrameCodecBuilder.forServer().build(), new Responder(body));
+                    }
+                  })
+              .bind("127.0.0.1", 0)
+              .sync()
+              .channel();
+      int port = ((InetSocketAddress) proxy.localAddress()).getPort();
+      Path envFile =
+          Files.writeString(
+              directory.resolve("env"),
+              "export TILLER_TOKEN=token TILLER_ADDR=http://127.0.0.1:" + port);
+      return new Cli(directory, envFile).runCommand("cluster", "backup", file);
+    } finally {
+      group.shutdownGracefully(0, 0, TimeUnit.SECONDS).sync();
+    }
+  }
+
+  private static final class Responder extends SimpleChannelInboundHandler<Http2HeadersFrame> {
+    private final byte[] body;
+
+    Responder(byte[] body) {
+      this.body = body;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, Http2HeadersFrame request) {
+      var _ =
+          context.write(
+              new DefaultHttp2HeadersFrame(new DefaultHttp2Headers().status("200"))
+                  .stream(request.stream()));
+      var _ =
+          context.writeAndFlush(
+              new DefaultHttp2DataFrame(Unpooled.wrappedBuffer(body), true)
+                  .stream(request.stream()));
+    }
+  }
+}
