@@ -137,6 +137,26 @@ class ConsistencyTest extends DirectedTest {
     }
   }
 
+  /** T3: only a server that is slower than its peers leaves service, not one that is busier. */
+  @Test
+  void healthyServersRefuseNothingDuringABurst() {
+    Server busyServer = getFollower();
+    List<Clients.Write> writes = new ArrayList<>();
+    List<CompletableFuture<ClusterState>> reads = new ArrayList<>();
+
+    for (int index = 0; index < 5_000; index++) {
+      writes.add(cluster.clients.createWrite(Jobs.putJob(Jobs.createService("job-" + index, 0))));
+      cluster.clients.sendWrite(writes.getLast(), busyServer);
+      reads.add(cluster.clients.readState(cluster.getServer(index % 3 + 1)));
+      cluster.runFor(500 * MICROSECOND);
+    }
+    cluster.runFor(SECOND);
+
+    assertThat(cluster.clients.getAnswerCount(Code.UNAVAILABLE)).isZero();
+    assertThat(writes).allMatch(write -> write.result.getCode() == Code.APPLIED);
+    assertThat(reads).allSatisfy(read -> assertThat(read).isCompleted());
+  }
+
   @Test
   void serverWithoutAQuorumRefusesWrites() {
     Server leader = cluster.findLeader();

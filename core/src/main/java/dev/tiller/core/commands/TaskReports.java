@@ -19,6 +19,7 @@ import dev.tiller.core.model.TaskReport;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.Volumes;
 import dev.tiller.core.model.WorkerReports;
+import dev.tiller.core.model.WorkerSession;
 import dev.tiller.core.placement.FaultyWorkers;
 import dev.tiller.core.reconcile.TrackedJobs;
 import dev.tiller.core.state.AssignedSlot;
@@ -26,6 +27,7 @@ import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.ReportPrefetcher;
 import dev.tiller.core.state.WorkerState;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +72,41 @@ public final class TaskReports {
 
   void recordReports(List<WorkerReports> batch) {
     ReportPrefetcher.loadRecords(tip.getState(), batch);
+    // A separate transaction gives each of these starts its event and its latency sample.
+    recordTransaction(createMissingStarts(batch));
+    recordTransaction(batch);
+  }
+
+  /** Returns a report of the start of each task whose end arrives without one. */
+  private List<WorkerReports> createMissingStarts(List<WorkerReports> batch) {
+    List<WorkerReports> starts = new ArrayList<>();
+    for (WorkerReports reports : batch) {
+      for (TaskReport report : reports.getReportsList()) {
+        if (hasRun(report) && isAwaitingStart(reports.getSession(), report.getTaskId())) {
+          starts.add(
+              WorkerReports.newBuilder()
+                  .setSession(reports.getSession())
+                  .addReports(TaskReport.newBuilder().setTaskId(report.getTaskId()))
+                  .build());
+        }
+      }
+    }
+    return starts;
+  }
+
+  private boolean isAwaitingStart(WorkerSession session, long taskId) {
+    WorkerState worker = tip.getState().findWorker(session.getWorkerId());
+    AssignedSlot assigned = worker == null ? null : worker.findSlotOfTask(taskId);
+    Task task = assigned == null ? null : Slots.findTask(assigned.slot(), taskId);
+    return task != null && !Slots.isStarted(task) && !Slots.isStopping(task);
+  }
+
+  /** Returns whether {@code report} ends a task whose command has run. */
+  private static boolean hasRun(TaskReport report) {
+    return report.getStarted() || report.getStopReason() == StopReason.COMPLETED;
+  }
+
+  private void recordTransaction(List<WorkerReports> batch) {
     Map<String, JobChanges> changesByJob = new LinkedHashMap<>();
     for (WorkerReports reports : batch) {
       WorkerState worker = tip.getState().findWorker(reports.getSession().getWorkerId());
@@ -127,12 +164,14 @@ public final class TaskReports {
     String detail =
         report.getDetail().substring(0, Math.min(report.getDetail().length(), MAX_DETAIL_LENGTH));
     if (report.getStopReason() != StopReason.NONE) {
-      TaskEnd end =
+      TaskEnd.Builder end =
           TaskEnds.createEnd(task, getEndReason(task, report), tip.getWallMillis())
               .setExitCode(report.getExitCode())
-              .setDetail(detail)
-              .build();
-      Slot ended = TaskEnds.endTask(changes.job, slot, end, changes.write);
+              .setDetail(detail);
+      if (hasRun(report) && !Slots.isStarted(task)) {
+        end.setStartedAtMs(end.getEndedAtMs());
+      }
+      Slot ended = TaskEnds.endTask(changes.job, slot, end.build(), changes.write);
       if (isVolumeMissing(report) && ended.hasVolume()) {
         ended = ended.toBuilder().setVolume(ended.getVolume().toBuilder().setMissing(true)).build();
       }

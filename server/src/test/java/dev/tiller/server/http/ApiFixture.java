@@ -13,6 +13,7 @@ import dev.tiller.protocol.tls.CertificateAuthority;
 import dev.tiller.protocol.tls.Identity;
 import dev.tiller.protocol.transport.ServerAddresses;
 import dev.tiller.server.TestCluster;
+import dev.tiller.server.health.SlowExclusion;
 import dev.tiller.worker.agent.GatewayConnector.GatewayAddress;
 import dev.tiller.worker.simulated.SimulatedFleet;
 import dev.tiller.worker.simulated.TaskObserver;
@@ -26,11 +27,20 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** Real servers, two simulated workers, and an HTTP/1.1 client that is independent of Tiller's. */
 final class ApiFixture implements AutoCloseable {
+  /** Exceeds the 64 s for which a slow server can stay out of service. */
+  private static final Duration SERVICE_TIMEOUT = Duration.ofSeconds(90);
+
+  private static final Pattern DELAY_REASON =
+      Pattern.compile(
+          "is not serving: (%s|catching up|no quorum|its replica thread|no leader has applied)"
+              .formatted(SlowExclusion.REASON));
+
   final TestCluster cluster;
   final String adminToken;
 
@@ -122,11 +132,31 @@ final class ApiFixture implements AutoCloseable {
     if (headers.length > 0) {
       request.headers(headers);
     }
+    long deadlineNanos = System.nanoTime() + SERVICE_TIMEOUT.toNanos();
     try {
-      return http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+      while (true) {
+        HttpResponse<String> response =
+            http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+        if (!isRefusalOfDelayedServer(response) || System.nanoTime() - deadlineNanos > 0) {
+          return response;
+        }
+        Thread.sleep(20);
+      }
     } catch (IOException | InterruptedException failure) {
       throw new AssertionError(method + " " + target, failure);
     }
+  }
+
+  /**
+   * A server leaves service while other processes keep it from the processors. {@code
+   * ConsistencyTest} checks, in simulated time, that servers without such a delay refuse nothing.
+   */
+  private boolean isRefusalOfDelayedServer(HttpResponse<String> response) {
+    return response.statusCode() == 503
+        && cluster.getMembers().stream()
+            .allMatch(member -> cluster.getServer(member.getId()) != null)
+        && parseBody(response).path("outcome").asString().equals("refused")
+        && DELAY_REASON.matcher(parseBody(response).path("detail").asString()).find();
   }
 
   @Override

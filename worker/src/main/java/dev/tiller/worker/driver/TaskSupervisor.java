@@ -197,6 +197,7 @@ public final class TaskSupervisor implements Driver {
     private StopReason stopReason = StopReason.NONE;
     private String stopDetail = "";
     private boolean live;
+    private boolean started;
 
     SupervisedTask(TaskLaunch launch) {
       this.launch = launch;
@@ -242,6 +243,7 @@ public final class TaskSupervisor implements Driver {
 
     @Override
     public void onStarted() {
+      started = true;
       if (process == null || stopReason != StopReason.NONE) {
         return;
       }
@@ -302,6 +304,7 @@ public final class TaskSupervisor implements Driver {
       publishReport(
           TaskReport.newBuilder()
               .setStopReason(stopped ? stopReason : reason)
+              .setStarted(started)
               .setExitCode(exitCode)
               .setDetail(stopped ? stopDetail : detail));
     }
