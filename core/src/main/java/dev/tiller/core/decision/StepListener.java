@@ -15,4 +15,9 @@ public interface StepListener {
 
   /** {@code subject} may be empty. It is not called for a step that found nothing to do. */
   void onStepEnded(StepKind kind, String subject);
+
+  /** Returns the measured duration of all steps that have ended, or 0 without a clock. */
+  default long getTotalStepNanos() {
+    return 0;
+  }
 }

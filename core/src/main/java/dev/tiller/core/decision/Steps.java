@@ -21,6 +21,10 @@ public final class Steps {
     listener.onStepStarted();
   }
 
+  public long getTotalStepNanos() {
+    return listener.getTotalStepNanos();
+  }
+
   /** Names what the current step works on. */
   public void setSubject(String newSubject) {
     subject = newSubject;

@@ -1,5 +1,7 @@
 package dev.tiller.core.decision;
 
+import dev.tiller.core.model.WorkerInfo;
+import dev.tiller.core.planner.WorkLimit;
 import dev.tiller.core.model.Constraint;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobWrite;
@@ -33,6 +35,8 @@ public final class Work {
   private static final int RECORD_WRITE = 30;
   private static final int RENEWAL = 3;
   private static final int REGEXP_MATCH = 100;
+  private static final int MAX_SHORT_VALUE_LENGTH = 64;
+  private static final int REGEXP_MATCH_PER_CHARACTER = 16;
   private static final int BYTES_PER_UNIT = 64;
   private static final int COMPARISONS_PER_UNIT = 4;
 
@@ -64,6 +68,7 @@ public final class Work {
   public static int estimatePlacement(JobSpec spec, @Nullable WorkerState worker) {
     // The slot is classified again afterwards, which matches the worker a second time.
     int work = PLACEMENT_CHECK + 2 * estimateMatch(spec.getPlacement());
+    work += worker == null ? 0 : estimateLongValues(spec.getPlacement(), worker.info());
     if (worker != null && spec.getTask().getResources().getPortNamesCount() > 0) {
       return work + worker.getSlotCount() + worker.usage().portCount();
     }
@@ -84,5 +89,35 @@ public final class Work {
               : 1 + constraint.getValuesCount() / COMPARISONS_PER_UNIT;
     }
     return work;
+  }
+
+  private static int estimateLongValues(Placement placement, WorkerInfo worker) {
+    int work = 0;
+    for (int index = 0; index < placement.getConstraintsCount(); index++) {
+      Constraint constraint = placement.getConstraints(index);
+      String value =
+          constraint.getOperator() == Constraint.Operator.REGEXP
+              ? Fit.getAttribute(worker, constraint.getAttribute())
+              : null;
+      if (value != null && value.length() > MAX_SHORT_VALUE_LENGTH) {
+        work += REGEXP_MATCH_PER_CHARACTER * value.length();
+      }
+    }
+    return work;
+  }
+
+  /**
+   * Tests a placement in a step that may be another job's, under a {@link WorkLimit} of its own.
+   * Beyond that limit it returns true, which leaves the test to a step of the placement's job.
+   */
+  public static boolean mayMatchPlacement(Tip tip, WorkerState worker, Placement placement) {
+    boolean[] matches = {false};
+    try {
+      WorkLimit.runWithinLimit(
+          tip::addWork, () -> matches[0] = Fit.matchesPlacement(worker, placement));
+    } catch (WorkLimit.ExceededException _) {
+      return true;
+    }
+    return matches[0];
   }
 }

@@ -119,7 +119,7 @@ final class BlockedJobs {
       return false;
     }
     tip.addWork(work);
-    if (Fit.matchesPlacement(worker.info(), workerClass.placement)) {
+    if (Work.mayMatchPlacement(tip, worker, workerClass.placement)) {
       addWorker(workerClass, worker.id());
     }
     return true;

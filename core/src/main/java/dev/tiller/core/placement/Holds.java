@@ -275,7 +275,7 @@ final class Holds {
     }
     Placement placement = job.position.workerClass().placement;
     tip.addWork(Work.estimateMatch(placement));
-    return !Fit.matchesPlacement(worker.info(), placement);
+    return !Work.mayMatchPlacement(tip, worker, placement);
   }
 
   private boolean needsServiceExit(WaitingJob job, WorkerState worker) {

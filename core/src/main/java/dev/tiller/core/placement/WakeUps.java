@@ -353,7 +353,7 @@ final class WakeUps {
     offers.setDeclinedRank(workerId, offer.job().rank);
     BlockedJobs.Position position = offer.job().position;
     if (position != null
-        && !Fit.matchesPlacement(offer.worker().info(), position.workerClass().placement)) {
+        && !Work.mayMatchPlacement(tip, offer.worker(), position.workerClass().placement)) {
       blockedJobs.removeWorker(position.workerClass(), workerId);
     }
   }

@@ -30,7 +30,7 @@ final class WorkerMatches {
     if (!testedWorkerIds.get(worker.id())) {
       tip.addWork(matchWork);
       testedWorkerIds.set(worker.id());
-      matchingWorkerIds.set(worker.id(), Fit.matchesPlacement(worker, placement));
+      matchingWorkerIds.set(worker.id(), Work.mayMatchPlacement(tip, worker, placement));
     }
     return matchingWorkerIds.get(worker.id());
   }

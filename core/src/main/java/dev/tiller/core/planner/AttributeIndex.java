@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class AttributeIndex {
   private static final int MAX_COLUMN_COUNT = 64;
   private static final int MAX_FILTER_COUNT = 512;
+  private static final int MAX_FILTER_BYTES = 4 << 20;
 
   private static final int UNITS_PER_COLUMN_CELL = 10;
 
@@ -29,6 +30,8 @@ final class AttributeIndex {
   private final Map<String, AttributeColumn> columns = new HashMap<>();
   private final LinkedHashMap<AttributeRule, ConstraintFilter> filters =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+
+  private long filterBytes;
 
   AttributeIndex(WorkMeter meter) {
     this.meter = meter;
@@ -50,6 +53,7 @@ final class AttributeIndex {
       for (String attribute : AttributeRule.listAttributeNames(info)) {
         if (attributeNames.add(attribute, 1) == 0 && columns.containsKey(ABSENT_ATTRIBUTE)) {
           filters.keySet().removeIf(rule -> rule.attribute().equals(attribute));
+          filterBytes = filters.values().stream().mapToLong(ConstraintFilter::estimateRuleBytes).sum();
         }
       }
     }
@@ -66,6 +70,7 @@ final class AttributeIndex {
   private void clearColumns() {
     columns.clear();
     filters.clear();
+    filterBytes = 0;
   }
 
   boolean containsWorker(int workerId) {
@@ -111,8 +116,9 @@ final class AttributeIndex {
     if (filter == null) {
       filter = new ConstraintFilter(rule, getColumn(rule.attribute()), meter);
       filters.put(rule, filter);
-      if (filters.size() > MAX_FILTER_COUNT) {
-        filters.pollFirstEntry();
+      filterBytes += filter.estimateRuleBytes();
+      while (filters.size() > MAX_FILTER_COUNT || filterBytes > MAX_FILTER_BYTES) {
+        filterBytes -= filters.sequencedValues().removeFirst().estimateRuleBytes();
       }
     }
     return filter;

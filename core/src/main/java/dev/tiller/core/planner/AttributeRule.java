@@ -103,6 +103,10 @@ record AttributeRule(String attribute, Kind kind, List<String> values) {
     return kind == Kind.REGEXP ? Regexp.compileExpression(values.getFirst()) : null;
   }
 
+  boolean acceptsWorker(WorkerInfo worker) {
+    return acceptsValue(getAttribute(worker, attribute));
+  }
+
   /** A null {@code value} is an attribute that the worker lacks. */
   boolean acceptsValue(@Nullable String value) {
     if (value == null) {

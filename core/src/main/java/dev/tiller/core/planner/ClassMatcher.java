@@ -21,21 +21,12 @@ import org.jspecify.annotations.Nullable;
 public final class ClassMatcher {
   private record Key(String attribute, String value) {}
 
-  private record CompiledRule(AttributeRule rule, @Nullable Regexp regexp) {
-    boolean acceptsWorker(WorkerInfo worker) {
-      String value = AttributeRule.getAttribute(worker, rule.attribute());
-      return (regexp == null || value == null)
-          ? rule.acceptsValue(value)
-          : regexp.matchesValue(value);
-    }
-  }
-
   private static final class Definition {
     final long classId;
-    final List<CompiledRule> rules;
+    final List<AttributeRule> rules;
     final List<Key> keys;
 
-    Definition(long classId, List<CompiledRule> rules, List<Key> keys) {
+    Definition(long classId, List<AttributeRule> rules, List<Key> keys) {
       this.classId = classId;
       this.rules = rules;
       this.keys = keys;
@@ -57,11 +48,7 @@ public final class ClassMatcher {
                 rule.values().stream().map(value -> new Key(rule.attribute(), value)).toList())
             .min(Comparator.comparingInt(this::countDefinitions))
             .orElse(List.of(ANY_WORKER));
-    var definition =
-        new Definition(
-            classId,
-            rules.stream().map(rule -> new CompiledRule(rule, rule.findRegexp())).toList(),
-            keys);
+    var definition = new Definition(classId, rules, keys);
     definitionsById.put(classId, definition);
     keys.forEach(key -> definitionsByKey.put(key, definition));
   }

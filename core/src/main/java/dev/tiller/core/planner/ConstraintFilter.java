@@ -13,6 +13,7 @@ final class ConstraintFilter {
   private static final byte ACCEPTED = 1;
   private static final byte REJECTED = 2;
   private static final int VALUES_PER_UNIT = 4;
+  private static final int STRING_BYTES = 48;
   private static final int MAX_LITERAL_HIT_COUNT = 256;
 
   private final AttributeRule rule;
@@ -37,6 +38,12 @@ final class ConstraintFilter {
 
   AttributeRule getRule() {
     return rule;
+  }
+
+  /** Returns the heap that the rule takes, without the results. */
+  long estimateRuleBytes() {
+    return rule.values().stream().mapToLong(value -> STRING_BYTES + 2L * value.length()).sum()
+        + (regexp == null ? 0 : regexp.estimateBytes());
   }
 
   boolean acceptsWorker(int workerId) {
@@ -67,8 +74,8 @@ final class ConstraintFilter {
     if (!regexp.passesPrefilter(value)) {
       return false;
     }
-    meter.addRegexpMatch();
-    return regexp.matchesValue(value);
+    meter.addRegexpMatches(1);
+    return regexp.matchPattern(value, meter::addRegexpMatches);
   }
 
   /**

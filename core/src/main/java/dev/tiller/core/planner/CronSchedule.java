@@ -1,5 +1,9 @@
 package dev.tiller.core.planner;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.Cache;
+import com.google.common.collect.Comparators;
+import java.time.Duration;
 import com.cronutils.model.Cron;
 import com.cronutils.model.CronType;
 import com.cronutils.model.definition.CronDefinitionBuilder;
@@ -38,21 +42,16 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 public final class CronSchedule {
-  private static final int MAX_EXPRESSION_LENGTH = 256;
-  private static final CronParser PARSER =
-      new CronParser(CronDefinitionBuilder.instanceDefinitionFor(CronType.UNIX));
-  private static final Map<String, String> EXPRESSIONS_BY_ALIAS =
-      Map.of(
-          "@hourly", "0 * * * *",
-          "@daily", "0 0 * * *",
-          "@weekly", "0 0 * * 0",
-          "@monthly", "0 0 1 * *",
-          "@yearly", "0 0 1 1 *");
+  // Units of WorkLimit.
+  private static final int SEARCH_WORK = 10;
+  private static final int PARSE_WORK_PER_CHARACTER = 10;
 
-  /** Returns the first matching minute after {@code after}, or null if there is none. */
-  private interface Matcher {
-    @Nullable LocalDateTime findNextMatch(LocalDateTime after);
-  }
+  /** More than any transition moves the local time. */
+  private static final Duration MAX_OFFSET_CHANGE = Duration.ofDays(2);
+
+  /** An entry takes less than 1 kB. */
+  private static final Cache<String, CronExpression> EXPRESSIONS =
+      CacheBuilder.newBuilder().maximumSize(4096).build();
 
   private CronSchedule() {}
 
@@ -71,20 +70,52 @@ public final class CronSchedule {
 
   /** Returns the first launch time greater than {@code afterMillis}, or {@code Long.MAX_VALUE}. */
   public static long findNextLaunchMillis(Schedule schedule, long afterMillis) {
-    String expression = normalizeExpression(schedule.getCron());
-    Cron cron = parseExpression(expression, schedule.getCron());
+    CronExpression matcher = getExpression(schedule.getCron());
     ZoneRules rules = parseTimeZone(schedule.getTimeZone()).getRules();
-    Matcher matcher = createMatcher(cron, expression);
+    WorkLimit.chargeWork(SEARCH_WORK, "cron", schedule.getCron());
     Instant after = Instant.ofEpochMilli(afterMillis);
     Instant launch =
-        cron.retrieve(CronFieldName.HOUR).getExpression() instanceof Always
+        matcher.isHourly()
             ? findNextIntervalLaunch(matcher, rules, after)
             : findNextTimeOfDayLaunch(matcher, rules, after);
     return launch == null ? Long.MAX_VALUE : launch.toEpochMilli();
   }
 
+  /**
+   * Returns the last launch time greater than {@code afterMillis} and at most {@code endMillis}, or
+   * 0. It bisects the interval, so its cost does not depend on the number of launches.
+   */
+  public static long findLatestLaunchMillis(Schedule schedule, long afterMillis, long endMillis) {
+    long latestMillis = 0;
+    long lowMillis = afterMillis;
+    long highMillis = endMillis;
+    long nextMillis;
+    while ((nextMillis = findNextLaunchMillis(schedule, lowMillis)) <= highMillis) {
+      long middleMillis = (nextMillis + highMillis) / 2;
+      long laterMillis = findNextLaunchMillis(schedule, middleMillis);
+      if (laterMillis <= highMillis) {
+        latestMillis = laterMillis;
+      } else {
+        latestMillis = nextMillis;
+        highMillis = middleMillis;
+      }
+      lowMillis = latestMillis;
+    }
+    return latestMillis;
+  }
+
+  private static CronExpression getExpression(String text) {
+    WorkLimit.chargeOnce(text, (long) PARSE_WORK_PER_CHARACTER * text.length(), "cron", text);
+    CronExpression expression = EXPRESSIONS.getIfPresent(text);
+    if (expression == null) {
+      expression = CronExpression.parseExpression(text);
+      EXPRESSIONS.put(text, expression);
+    }
+    return expression;
+  }
+
   private static @Nullable Instant findNextIntervalLaunch(
-      Matcher matcher, ZoneRules rules, Instant after) {
+      CronExpression matcher, ZoneRules rules, Instant after) {
     // Each iteration searches one period of constant offset.
     for (Instant earliest = after.plusMillis(1); ; ) {
       ZoneOffset offset = rules.getOffset(earliest);
@@ -97,12 +128,17 @@ public final class CronSchedule {
       if (transition == null || match.toInstant(offset).isBefore(transition.getInstant())) {
         return match.toInstant(offset);
       }
-      earliest = transition.getInstant();
+      // Only a near transition can repeat a local time that this search has not covered.
+      earliest =
+          transition.getInstant().isBefore(earliest.plus(MAX_OFFSET_CHANGE))
+              ? transition.getInstant()
+              : Comparators.max(
+                  transition.getInstant(), match.toInstant(offset).minus(MAX_OFFSET_CHANGE));
     }
   }
 
   private static @Nullable Instant findNextTimeOfDayLaunch(
-      Matcher matcher, ZoneRules rules, Instant after) {
+      CronExpression matcher, ZoneRules rules, Instant after) {
     LocalDateTime match = LocalDateTime.ofInstant(after, rules.getOffset(after));
     while ((match = matcher.findNextMatch(match)) != null) {
       ZoneOffsetTransition transition = rules.getTransition(match);
@@ -116,63 +152,6 @@ public final class CronSchedule {
       }
     }
     return null;
-  }
-
-  /** The library accepts either day field unless one is exactly "*". */
-  private static Matcher createMatcher(Cron cron, String expression) {
-    List<String> fields = Splitter.on(' ').splitToList(expression);
-    String day = fields.get(2);
-    String weekday = fields.get(4);
-    if (day.equals("*")
-        || weekday.equals("*")
-        || !(day.startsWith("*") || weekday.startsWith("*"))) {
-      return createLibraryMatcher(cron);
-    }
-    Matcher dates =
-        createLibraryMatcher(PARSER.parse(String.join(" ", fields.subList(0, 4)) + " *"));
-    Matcher weekdays = createLibraryMatcher(PARSER.parse("* * * * " + weekday));
-    // Every date falls on each day of the week within 40 years.
-    return after -> {
-      LocalDateTime match = dates.findNextMatch(after);
-      while (match != null && !match.equals(weekdays.findNextMatch(match.minusMinutes(1)))) {
-        match = dates.findNextMatch(match.with(LocalTime.MAX));
-      }
-      return match;
-    };
-  }
-
-  /** Matches in UTC, so that the library's own handling of transitions never applies. */
-  private static Matcher createLibraryMatcher(Cron cron) {
-    ExecutionTime times = ExecutionTime.forCron(cron);
-    return after ->
-        times
-            .nextExecution(after.truncatedTo(ChronoUnit.MINUTES).atZone(ZoneOffset.UTC))
-            .map(match -> match.toLocalDateTime())
-            .orElse(null);
-  }
-
-  private static String normalizeExpression(String expression) {
-    if (expression.length() > MAX_EXPRESSION_LENGTH) {
-      throw new IllegalArgumentException(
-          "cron expression has %d characters; the limit is %d"
-              .formatted(expression.length(), MAX_EXPRESSION_LENGTH));
-    }
-    // The library maps SUN to 7, and would reject SUN-THU as a descending range.
-    return EXPRESSIONS_BY_ALIAS
-        .getOrDefault(expression.strip(), expression.trim())
-        .replaceAll("\\s+", " ")
-        .replaceAll("(?i)SUN-", "0-");
-  }
-
-  private static Cron parseExpression(String normalized, String expression) {
-    try {
-      return PARSER.parse(normalized);
-    } catch (RuntimeException e) {
-      throw new IllegalArgumentException(
-          "cron expression \"%s\" is invalid (expected: minute hour day-of-month month day-of-week): %s"
-              .formatted(expression, e.getMessage()),
-          e);
-    }
   }
 
   private static ZoneId parseTimeZone(String timeZone) {

@@ -1,5 +1,7 @@
 package dev.tiller.core.planner;
 
+import java.util.function.LongConsumer;
+import java.util.Optional;
 import com.google.common.base.CharMatcher;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
@@ -16,16 +18,53 @@ import org.jspecify.annotations.Nullable;
  * search, and most values lack a literal that every match must contain. Thread-safe.
  */
 final class Regexp {
+  // Upper bounds of heap use. An instruction's share includes the matching machine that RE2/J keeps.
+  private static final int ENTRY_BYTES = 256;
+  private static final int PREFILTER_BYTES_PER_CHARACTER = 64;
+  private static final int INSTRUCTION_BYTES = 160;
+  private static final int UNICODE_CLASS_BYTES = 8192;
+
+  // Units of WorkLimit. The callers' own estimates cover a match of up to MAX_CHEAP_WORK.
+  private static final int MAX_CHEAP_WORK = 200;
+  private static final int UNICODE_CLASS_WORK = 1100;
+  private static final int NFA_STEPS_PER_UNIT = 6;
+
+  private record Match(String expression, String value) {
+    int estimateBytes() {
+      return ENTRY_BYTES + 2 * (expression.length() + value.length());
+    }
+  }
+
   private static final LoadingCache<String, Regexp> CACHE =
-      CacheBuilder.newBuilder().maximumSize(4096).build(CacheLoader.from(Regexp::new));
+      CacheBuilder.newBuilder()
+          .maximumWeight(16 << 20)
+          .<String, Regexp>weigher((_, regexp) -> regexp.estimateBytes())
+          .build(CacheLoader.from(Regexp::new));
+
+  /**
+   * The only references to compiled patterns, which take up to 700 kB each. A pattern is empty for
+   * a malformed expression, which only a damaged record can hold.
+   */
+  private static final LoadingCache<String, Optional<Pattern>> PATTERNS =
+      CacheBuilder.newBuilder()
+          .maximumWeight(32 << 20)
+          .weigher(Regexp::estimatePatternBytes)
+          .build(CacheLoader.from(Regexp::compilePattern));
+
+  /** The results of costly matches, which every slot of a job on one worker would repeat. */
+  private static final LoadingCache<Match, Boolean> RESULTS =
+      CacheBuilder.newBuilder()
+          .maximumWeight(8 << 20)
+          .<Match, Boolean>weigher((match, _) -> match.estimateBytes())
+          .build(CacheLoader.from(Regexp::computeMatch));
 
   private static final CharMatcher METACHARACTER = CharMatcher.anyOf("\\.+*?()|[]{}^$");
   private static final CharMatcher ESCAPABLE = METACHARACTER.or(CharMatcher.anyOf("-/"));
   private static final CharMatcher TWO_CHARACTER_ESCAPE = CharMatcher.anyOf("dDwWsSbBAz");
   private static final CharMatcher QUANTIFIER = CharMatcher.anyOf("*?{");
 
-  /** Null for a malformed expression, which only a damaged record can hold. */
-  private final @Nullable Pattern pattern;
+  private final String expression;
+  private final int unicodeClassCount;
 
   /**
    * A match contains all the literals of at least one top-level alternative. The longest is first.
@@ -33,8 +72,42 @@ final class Regexp {
   private final List<List<String>> literalsByAlternative;
 
   private Regexp(String expression) {
-    pattern = compilePattern(expression);
-    literalsByAlternative = pattern == null ? List.of() : findRequiredLiterals(expression);
+    this.expression = expression;
+    unicodeClassCount = countUnicodeClasses(expression);
+    List<List<String>> literals;
+    try {
+      literals = findRequiredLiterals(expression);
+    } catch (IndexOutOfBoundsException _) {
+      // The expression is malformed, and matches nothing.
+      literals = List.of();
+    }
+    literalsByAlternative = literals;
+  }
+
+  /** Returns the heap that a reference to this object retains. */
+  int estimateBytes() {
+    return ENTRY_BYTES + PREFILTER_BYTES_PER_CHARACTER * expression.length();
+  }
+
+  private static int estimatePatternBytes(String expression, Optional<Pattern> pattern) {
+    // Each of a machine's threads has two offsets for every group.
+    int programBytes =
+        pattern
+            .map(compiled -> compiled.programSize() * (INSTRUCTION_BYTES + 16 * compiled.groupCount()))
+            .orElse(0);
+    return ENTRY_BYTES
+        + 8 * expression.length()
+        + programBytes
+        + UNICODE_CLASS_BYTES * countUnicodeClasses(expression);
+  }
+
+  /** Each such class compiles to a table of its own, with up to 700 ranges. */
+  private static int countUnicodeClasses(String expression) {
+    int count = 0;
+    for (int index = 0; index < expression.length(); index++) {
+      count += expression.regionMatches(/* ignoreCase= */ true, index, "\\p", 0, 2) ? 1 : 0;
+    }
+    return count;
   }
 
   static Regexp compileExpression(String expression) {
@@ -67,14 +140,44 @@ final class Regexp {
 
   /** Returns whether the expression matches anywhere in {@code value}. */
   boolean matchesValue(String value) {
-    return pattern != null && passesPrefilter(value) && pattern.matcher(value).find();
+    return passesPrefilter(value) && matchPattern(value, _ -> {});
   }
 
-  private static @Nullable Pattern compilePattern(String expression) {
+  /**
+   * Like {@link #matchesValue}, without the prefilter. Before any costly work, {@code onCost} gets
+   * the number of cheap matches that it equals.
+   */
+  boolean matchPattern(String value, LongConsumer onCost) {
+    if (unicodeClassCount > 0) {
+      chargeWork(expression, (long) UNICODE_CLASS_WORK * unicodeClassCount, onCost);
+    }
+    Pattern pattern = PATTERNS.getUnchecked(expression).orElse(null);
+    if (pattern == null) {
+      return false;
+    }
+    long work = (long) pattern.programSize() * (value.length() + 1) / NFA_STEPS_PER_UNIT;
+    if (work <= MAX_CHEAP_WORK) {
+      return pattern.matcher(value).find();
+    }
+    var match = new Match(expression, value);
+    chargeWork(match, work, onCost);
+    return RESULTS.getUnchecked(match);
+  }
+
+  private void chargeWork(Object cacheKey, long work, LongConsumer onCost) {
+    onCost.accept(work / MAX_CHEAP_WORK);
+    WorkLimit.chargeOnce(cacheKey, work, "regexp", expression);
+  }
+
+  private static boolean computeMatch(Match match) {
+    return PATTERNS.getUnchecked(match.expression()).orElseThrow().matcher(match.value()).find();
+  }
+
+  private static Optional<Pattern> compilePattern(String expression) {
     try {
-      return Pattern.compile(expression);
+      return Optional.of(Pattern.compile(expression));
     } catch (PatternSyntaxException _) {
-      return null;
+      return Optional.empty();
     }
   }
 

@@ -30,8 +30,9 @@ final class WorkMeter {
     }
   }
 
-  void addRegexpMatch() {
-    if (++regexpMatchCount > effort.maxRegexpMatchCount) {
+  void addRegexpMatches(long count) {
+    regexpMatchCount += count;
+    if (regexpMatchCount > effort.maxRegexpMatchCount) {
       throw new LimitExceededException();
     }
   }

@@ -1,5 +1,6 @@
 package dev.tiller.core.reconcile;
 
+import dev.tiller.core.planner.WorkLimit;
 import dev.tiller.core.decision.JobQueue;
 import dev.tiller.core.decision.StepKind;
 import dev.tiller.core.decision.Steps;
@@ -11,7 +12,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the reconciler. A job whose records make it throw is repaired or set aside; others go on.
+ * Runs the reconciler. A job whose step throws or exceeds its {@link WorkLimit} is repaired or set aside; others go on.
  */
 public final class GuardedReconciler implements Placer.Client {
   private final Tip tip;
@@ -46,7 +47,7 @@ public final class GuardedReconciler implements Placer.Client {
   @Override
   public void runGuarded(String jobName, Runnable action) {
     steps.setSubject(jobName);
-    String failure = steps.tryDecision(action);
+    String failure = steps.tryDecision(() -> WorkLimit.runWithinLimit(tip::addWork, action));
     if (failure == null) {
       return;
     }

@@ -1,5 +1,6 @@
 package dev.tiller.core.reconcile;
 
+import dev.tiller.core.planner.WorkLimit;
 import dev.tiller.core.decision.TimerSet;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.state.IntTrie;
@@ -133,16 +134,17 @@ final class SlotTable {
    */
   boolean refreshSlots(SlotClassifier classifier, long workLimit) {
     findChanges(classifier);
+    long endWork = WorkLimit.getChargedWork() + Math.min(workLimit, Long.MAX_VALUE / 2);
     for (int index = staleIndexes.nextSetBit(0);
         index >= 0;
         index = staleIndexes.nextSetBit(index + 1)) {
-      if (classifier.getWork() >= workLimit) {
+      if (classifier.getWork() + WorkLimit.getChargedWork() >= endWork) {
         return false;
       }
       refreshSlot(classifier, index);
     }
     while (timers != null && timers.isAnyDue(classifier.getNowNanos())) {
-      if (classifier.getWork() >= workLimit) {
+      if (classifier.getWork() + WorkLimit.getChargedWork() >= endWork) {
         return false;
       }
       refreshSlot(classifier, timers.getFirstKey());

@@ -95,6 +95,7 @@ class CronScheduleTest {
     "60 * * * *, UTC, 60",
     "*/0 * * * *, UTC, is invalid",
     "0 22-2 * * *, UTC, is invalid",
+    "0 0 * * * || 0 1 * * *, UTC, is invalid",
     "0 0 30 2 *, UTC, matches no date",
     "0 0 * * *, New York, time zone \"New York\" is unknown"
   })
@@ -164,6 +165,32 @@ class CronScheduleTest {
     assertThat(CronSchedule.findNextLaunchMillis(createSchedule(cron, zone), afterMillis))
         .as("%s in %s after %d", cron, zone, afterMillis)
         .isEqualTo(expected.toEpochMilli());
+  }
+
+  @Property(seed = "1", tries = 500, shrinking = ShrinkingMode.OFF)
+  void latestLaunchIsTheLastOneInTheInterval(@ForAll long seed) {
+    var random = new Random(seed);
+    String cron =
+        String.join(
+            " ",
+            createRandomField(random, 0, 59).text(),
+            createRandomField(random, 0, 23).text(),
+            createRandomField(random, 1, 31).text(),
+            createRandomField(random, 1, 12).text(),
+            createRandomField(random, 0, 7).text());
+    Schedule schedule = createSchedule(cron, NEW_YORK);
+    long endMillis = 1_800_000_000_000L + 60_000L * random.nextInt(600_000) + random.nextInt(-1, 2);
+    long afterMillis = endMillis - random.nextLong(1L << random.nextInt(16, 34));
+    long expected = 0;
+    for (long millis = CronSchedule.findNextLaunchMillis(schedule, afterMillis);
+        millis <= endMillis;
+        millis = CronSchedule.findNextLaunchMillis(schedule, millis)) {
+      expected = millis;
+    }
+
+    assertThat(CronSchedule.findLatestLaunchMillis(schedule, afterMillis, endMillis))
+        .as("%s from %d to %d", cron, afterMillis, endMillis)
+        .isEqualTo(expected);
   }
 
   private static boolean isLaunch(

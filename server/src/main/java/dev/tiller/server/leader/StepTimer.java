@@ -17,6 +17,7 @@ final class StepTimer implements StepListener {
 
   private final ServerEnvironment environment;
   private long startNanos;
+  private long totalNanos;
   private long loggedNanos;
   private long loggedDurationNanos;
   private int unloggedCount;
@@ -35,6 +36,7 @@ final class StepTimer implements StepListener {
   public void onStepEnded(StepKind kind, String subject) {
     long nowNanos = environment.readNanos();
     long durationNanos = nowNanos - startNanos;
+    totalNanos += durationNanos;
     environment.recordStep(kind, durationNanos);
     if (durationNanos < SLOW_STEP_NANOS) {
       return;
@@ -52,5 +54,10 @@ final class StepTimer implements StepListener {
     loggedNanos = nowNanos;
     loggedDurationNanos = durationNanos;
     unloggedCount = 0;
+  }
+
+  @Override
+  public long getTotalStepNanos() {
+    return totalNanos;
   }
 }
