@@ -3,6 +3,7 @@ package dev.tiller.simulator;
 import dev.tiller.core.model.EndedTask;
 import dev.tiller.core.model.Entry;
 import dev.tiller.core.model.Incident;
+import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobType;
@@ -58,7 +59,7 @@ final class LogChecker {
     fairness.forgetBlockedJobs();
     state
         .getJobs()
-        .forEach(job -> launchTimesByTemplate.put(job.name(), job.job().getLastLaunchAtMs()));
+        .forEach(job -> launchTimesByTemplate.put(job.name(), getPassedMillis(job.job())));
   }
 
   List<Incident> getIncidents(Incident.Kind kind) {
@@ -192,7 +193,7 @@ final class LogChecker {
     int separatorIndex = write.getName().indexOf(JobSpecs.CHILD_SEPARATOR);
     long scheduledAtMillis = write.getJob().getScheduledAtMs();
     if (separatorIndex < 0) {
-      launchTimesByTemplate.put(write.getName(), write.getJob().getLastLaunchAtMs());
+      launchTimesByTemplate.put(write.getName(), getPassedMillis(write.getJob()));
     } else if (scheduledAtMillis != 0) {
       long previous =
           launchTimesByTemplate.put(
@@ -202,5 +203,12 @@ final class LogChecker {
             "job=%s is launched again, or after scheduledAtMillis=%d", write.getName(), previous);
       }
     }
+  }
+
+  /** A change of the schedule passes over the times before it, except for those that wait. */
+  private static long getPassedMillis(Job template) {
+    return template.getWaitingLaunchesAtMsCount() == 0
+        ? template.getLastLaunchAtMs()
+        : Math.min(template.getLastLaunchAtMs(), template.getWaitingLaunchesAtMs(0) - 1);
   }
 }

@@ -126,7 +126,7 @@ public final class NamespaceCommands {
     String name = Namespaces.getNamespace(jobName);
     Namespace namespace = after.getNamespaces().findNamespace(name);
     JobState job = after.findVisibleJob(jobName);
-    if (job != null && (command.hasPutJob() || command.hasRevertJob())) {
+    if (job != null && needsAdmission(before, command, job)) {
       if (namespace == null) {
         return createNotFound(name);
       } else if (namespace.hasMaxPriority()
@@ -141,6 +141,17 @@ public final class NamespaceCommands {
     }
     String excess = command.hasStopJob() ? null : Quotas.findExcess(before, after, jobName);
     return excess == null ? null : Results.createError(Code.CONFLICT, "%s", excess);
+  }
+
+  /** Returns whether {@code command} gave {@code job} a spec, or began a run of it. */
+  private static boolean needsAdmission(ClusterState before, Command command, JobState job) {
+    JobState old = before.findJob(job.name());
+    boolean runsAgain =
+        old != null
+            && old.job().getFinishedAtMs() != 0
+            && job.job().getFinishedAtMs() == 0
+            && !job.job().getStopped();
+    return runsAgain || command.hasPutJob() || command.hasRevertJob() || command.hasDispatchJob();
   }
 
   static CommandResult createNotFound(String name) {

@@ -39,7 +39,9 @@ final class WorkRounds {
    */
   private static final int BULK_BYTES_PER_ENTRY = 4 << 10;
 
-  /** Ends a round whose steps cost more than their estimates, so that its decisions are proposed. */
+  /**
+   * Ends a round whose steps cost more than their estimates, so that its decisions are proposed.
+   */
   private static final long MAX_ROUND_NANOS = 20_000_000;
 
   private static final Flow CLUSTER_FLOW = new Flow(Flow.NO_NAMESPACE, "");
@@ -214,7 +216,9 @@ final class WorkRounds {
     bulkWork = 0;
     boolean worked = false;
     long startNanos = steps.getTotalStepNanos();
-    while (steps.getTotalStepNanos() - startNanos < MAX_ROUND_NANOS &&tip.getWork() - startWork - bulkWork < SMALL_WORK_PER_ROUND && !tip.isEntryFull()) {
+    while (steps.getTotalStepNanos() - startNanos < MAX_ROUND_NANOS
+        && tip.getWork() - startWork - bulkWork < SMALL_WORK_PER_ROUND
+        && !tip.isEntryFull()) {
       handleNewWorkerChanges();
       boolean placed = steps.runStep(StepKind.PLACEMENT, placer::runUnit);
       handleNewWorkerChanges();

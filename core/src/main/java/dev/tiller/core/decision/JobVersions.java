@@ -11,7 +11,9 @@ import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
@@ -43,18 +45,29 @@ public final class JobVersions {
     // Task ids tell apart two runs that start within one entry.
     Job.Builder job =
         newRun
-            ? Job.newBuilder().setRunId(tip.getSequence() + tip.getState().getLastTaskId())
+            ? Job.newBuilder()
+                .setRunId(tip.getSequence() + tip.getState().getLastTaskId())
+                .setLastChild(old.job().getLastChild())
             : old.job().toBuilder().clearFinishedAtMs().clearFailed().clearQuarantineReason();
     job.setVersion(old.job().getVersion() + 1);
     long revision = findRevision(tip.getState(), old, spec, job.getRunId());
     JobVersion previous = newRun ? null : old.findVersion(old.job().getVersion());
+    boolean changesDependencies =
+        previous != null && !previous.getSpec().getDependsOnList().equals(spec.getDependsOnList());
+    if (changesDependencies
+        && revision == old.getCurrentVersion().getRevision()
+        && FeatureLevels.hasLevel3(tip.getState())) {
+      // The current revision dates from before depends_on counted.
+      revision = HashCommon.mix(revision + job.getVersion());
+    }
     boolean sameRevision = previous != null && previous.getRevision() == revision;
-    if (previous == null || !previous.getSpec().getSchedule().equals(spec.getSchedule())) {
+    if (previous == null || !hasSameLaunchTimes(previous.getSpec(), spec)) {
       job.setLastLaunchAtMs(spec.hasSchedule() ? tip.getWallMillis() : 0);
     }
-    if (!sameRevision
-        || (previous != null
-            && !previous.getSpec().getDependsOnList().equals(spec.getDependsOnList()))) {
+    if (!spec.hasSchedule()) {
+      job.clearWaitingLaunchesAtMs();
+    }
+    if (!sameRevision || changesDependencies) {
       job.clearDependenciesMet().clearAwaitedChildren();
     }
     Rollout.Status status = job.getRollout().getStatus();
@@ -74,17 +87,30 @@ public final class JobVersions {
     return appendVersion(tip, old, write.setJob(job), spec, revision);
   }
 
-  /** A spec that feature level 1 stored unpacked keeps the revision of that form within its run. */
+  private static boolean hasSameLaunchTimes(JobSpec old, JobSpec spec) {
+    return old.getSchedule().getCron().equals(spec.getSchedule().getCron())
+        && old.getSchedule().getTimeZone().equals(spec.getSchedule().getTimeZone());
+  }
+
+  /**
+   * Within its run, a spec keeps the revision that an earlier feature level gave it. Level 1 hashed
+   * the unpacked form, and {@code depends_on} counts from level 3.
+   */
   private static long findRevision(ClusterState state, JobState job, JobSpec spec, long runId) {
-    long revision = JobSpecs.computeRevision(spec, runId);
+    long taskRevision = JobSpecs.computeRevision(spec, runId);
+    boolean hasLevel3 = FeatureLevels.hasLevel3(state);
+    long revision = taskRevision + (hasLevel3 ? JobSpecs.hashDependencies(spec) : 0);
     ByteString contentIds = spec.getTask().getContentIds();
-    if (contentIds.isEmpty() || job.job().getRunId() != runId) {
+    if ((contentIds.isEmpty() && spec.getType() != JobType.BATCH)
+        || job.job().getRunId() != runId) {
       return revision;
     }
     for (JobVersion version : job.versions().reversed()) {
       if (version.getSpec().getTask().getContentIds().equals(contentIds)
-          && JobSpecs.computeRevision(version.getSpec(), runId) == revision
+          && (!hasLevel3 || version.getSpec().getDependsOnList().equals(spec.getDependsOnList()))
+          && JobSpecs.computeRevision(version.getSpec(), runId) == taskRevision
           && (version.getRevision() == revision
+              || version.getRevision() == taskRevision
               || version.getVersion() == job.job().getVersion()
               || version.getRevision()
                   == JobSpecs.computeRevision(state.unpackSpec(spec), runId))) {

@@ -1,13 +1,13 @@
 package dev.tiller.core.decision;
 
-import dev.tiller.core.model.WorkerInfo;
-import dev.tiller.core.planner.WorkLimit;
 import dev.tiller.core.model.Constraint;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Placement;
 import dev.tiller.core.model.Transaction;
+import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.core.planner.Fit;
+import dev.tiller.core.planner.WorkLimit;
 import dev.tiller.core.state.WorkerState;
 import org.jspecify.annotations.Nullable;
 

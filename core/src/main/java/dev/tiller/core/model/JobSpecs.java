@@ -48,7 +48,16 @@ public final class JobSpecs {
     return spec.getPlacement();
   }
 
-  /** Returns the value for {@code JobVersion.revision}. */
+  /** Returns what {@code depends_on} adds to the revision of a batch job; 0 if it is empty. */
+  public static long hashDependencies(JobSpec spec) {
+    long sum = 0;
+    for (String name : spec.getDependsOnList()) {
+      sum += Hashing.farmHashFingerprint64().hashUnencodedChars(name).asLong();
+    }
+    return sum;
+  }
+
+  /** Returns the value for {@code JobVersion.revision}, without {@link #hashDependencies}. */
   public static long computeRevision(JobSpec spec, long runId) {
     JobSpec replacingParts =
         JobSpec.newBuilder()

@@ -3,7 +3,6 @@ package dev.tiller.core.placement;
 import dev.tiller.core.decision.Tip;
 import dev.tiller.core.decision.Work;
 import dev.tiller.core.model.Placement;
-import dev.tiller.core.planner.Fit;
 import dev.tiller.core.state.WorkerState;
 import java.util.BitSet;
 

@@ -53,7 +53,8 @@ final class AttributeIndex {
       for (String attribute : AttributeRule.listAttributeNames(info)) {
         if (attributeNames.add(attribute, 1) == 0 && columns.containsKey(ABSENT_ATTRIBUTE)) {
           filters.keySet().removeIf(rule -> rule.attribute().equals(attribute));
-          filterBytes = filters.values().stream().mapToLong(ConstraintFilter::estimateRuleBytes).sum();
+          filterBytes =
+              filters.values().stream().mapToLong(ConstraintFilter::estimateRuleBytes).sum();
         }
       }
     }

@@ -11,7 +11,6 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds, among many sets of constraints, those that one worker satisfies. Each set defines a class

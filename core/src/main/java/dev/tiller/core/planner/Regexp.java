@@ -1,7 +1,5 @@
 package dev.tiller.core.planner;
 
-import java.util.function.LongConsumer;
-import java.util.Optional;
 import com.google.common.base.CharMatcher;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
@@ -11,6 +9,8 @@ import com.google.re2j.PatternSyntaxException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * search, and most values lack a literal that every match must contain. Thread-safe.
  */
 final class Regexp {
-  // Upper bounds of heap use. An instruction's share includes the matching machine that RE2/J keeps.
+  // Upper bounds of heap use. An instruction's share includes the matching machine that RE2/J
+  // keeps.
   private static final int ENTRY_BYTES = 256;
   private static final int PREFILTER_BYTES_PER_CHARACTER = 64;
   private static final int INSTRUCTION_BYTES = 160;
@@ -93,7 +94,8 @@ final class Regexp {
     // Each of a machine's threads has two offsets for every group.
     int programBytes =
         pattern
-            .map(compiled -> compiled.programSize() * (INSTRUCTION_BYTES + 16 * compiled.groupCount()))
+            .map(compiled ->
+                compiled.programSize() * (INSTRUCTION_BYTES + 16 * compiled.groupCount()))
             .orElse(0);
     return ENTRY_BYTES
         + 8 * expression.length()

@@ -15,14 +15,16 @@ import org.jspecify.annotations.Nullable;
 /** Evaluates one job's {@code depends_on}. */
 final class Dependencies {
   private final ClusterState state;
+  private final long nowMillis;
   private final JobState job;
   private final List<String> awaitedChildren = new ArrayList<>();
   private final List<String> watchedNames = new ArrayList<>();
   private @Nullable String waitReason;
   private @Nullable String failureReason;
 
-  private Dependencies(ClusterState state, JobState job) {
-    this.state = state;
+  private Dependencies(Tip tip, JobState job) {
+    this.state = tip.getState();
+    this.nowMillis = tip.getWallMillis();
     this.job = job;
   }
 
@@ -33,7 +35,7 @@ final class Dependencies {
    * @return why the job must fail, in which case nothing was recorded; or null
    */
   static @Nullable String checkDependencies(Tip tip, JobQueue queue, JobState job) {
-    var check = new Dependencies(tip.getState(), job);
+    var check = new Dependencies(tip, job);
     job.getSpec().getDependsOnList().forEach(check::checkDependency);
     if (check.failureReason != null) {
       return check.failureReason;
@@ -55,7 +57,12 @@ final class Dependencies {
   private void checkDependency(String name) {
     watchedNames.add(name);
     JobState dependency = state.findVisibleJob(name);
-    if (dependency == null) {
+    if (dependency != null) {
+      awaitedChildren.add(name);
+    }
+    if (dependency == null && job.job().getAwaitedChildrenList().contains(name)) {
+      failureReason = "dependency %s was purged".formatted(name);
+    } else if (dependency == null) {
       recordWait("waiting for job %s, which does not exist".formatted(name));
     } else if (JobSpecs.isTemplate(dependency.getSpec())) {
       checkTemplate(dependency);
@@ -71,17 +78,17 @@ final class Dependencies {
   private void checkTemplate(JobState template) {
     String childName = findAwaitedChild(template);
     if (childName == null) {
-      long scheduledAtMillis = job.job().getScheduledAtMs();
-      String skipReason = Templates.findSkipReason(state, template, scheduledAtMillis);
-      if (skipReason != null) {
+      Templates.Choice choice =
+          Templates.chooseChild(state, template, job.job().getScheduledAtMs(), nowMillis);
+      if (choice.skipReason() != null) {
         failureReason =
-            "dependency %s has no run for this time: %s".formatted(template.name(), skipReason);
+            "dependency %s has no run for this time: %s"
+                .formatted(template.name(), choice.skipReason());
         return;
       }
-      childName = Templates.findChildFor(state, template, scheduledAtMillis);
+      childName = choice.childName();
     }
     if (childName != null) {
-      awaitedChildren.add(childName);
       checkDependency(childName);
     } else if (template.job().getStopped()) {
       failureReason = "dependency %s failed or was stopped".formatted(template.name());
@@ -90,11 +97,10 @@ final class Dependencies {
     }
   }
 
-  /** A choice lasts as long as the child exists, so that later launches do not replace it. */
+  /** Later launches do not replace a choice. */
   private @Nullable String findAwaitedChild(JobState template) {
     for (String name : job.job().getAwaitedChildrenList()) {
-      if (template.name().equals(JobSpecs.findTemplateName(name))
-          && state.findVisibleJob(name) != null) {
+      if (template.name().equals(JobSpecs.findTemplateName(name))) {
         return name;
       }
     }

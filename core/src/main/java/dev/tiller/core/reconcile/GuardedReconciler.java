@@ -1,18 +1,19 @@
 package dev.tiller.core.reconcile;
 
-import dev.tiller.core.planner.WorkLimit;
 import dev.tiller.core.decision.JobQueue;
 import dev.tiller.core.decision.StepKind;
 import dev.tiller.core.decision.Steps;
 import dev.tiller.core.decision.Tip;
 import dev.tiller.core.placement.Placer;
 import dev.tiller.core.placement.WorkerRequest;
+import dev.tiller.core.planner.WorkLimit;
 import dev.tiller.core.state.JobState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the reconciler. A job whose step throws or exceeds its {@link WorkLimit} is repaired or set aside; others go on.
+ * Runs the reconciler. A job whose step throws or exceeds its {@link WorkLimit} is repaired or set
+ * aside; others go on.
  */
 public final class GuardedReconciler implements Placer.Client {
   private final Tip tip;

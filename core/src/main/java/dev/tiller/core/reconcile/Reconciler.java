@@ -245,6 +245,8 @@ public final class Reconciler {
     if (!goal.active()) {
       placements.setRequest(name, null);
       reconcileInactiveJob(goal.job(), table);
+    } else if (isEmptyChild(goal, table)) {
+      finishJob(goal.job(), true, "the count is 0, so no slot has completed");
     } else if (isBatchEnded(goal, table)) {
       finishJob(goal.job(), table.getCount(SlotFlag.ABANDONED) > 0, "");
     } else {
@@ -318,6 +320,14 @@ public final class Reconciler {
         finishJob(job, true, failure);
       }
     }
+  }
+
+  /** Such a child would hold up its template's launches and its dependents for ever. */
+  private static boolean isEmptyChild(JobGoal goal, SlotTable table) {
+    return goal.getSpec().getCount() == 0
+        && goal.strategy().runsToCompletion()
+        && table.getCount(SlotFlag.LIVE) == 0
+        && JobSpecs.findTemplateName(goal.job().name()) != null;
   }
 
   private static boolean isBatchEnded(JobGoal goal, SlotTable table) {
@@ -395,13 +405,20 @@ public final class Reconciler {
     }
   }
 
-  /** While the job has vacancies, their placement gives the reason. */
+  /** While the job has vacancies, the hold or else their placement gives the reason. */
   private void updateBlockedReason(JobGoal goal, SlotTable table) {
     Job record = goal.job().job();
     String reason = WaitReasons.explainMissingVolumes(goal.job(), table);
     if (table.countVacancies() == 0 && !record.getBlockedReason().equals(reason)) {
       writeRecord(
           goal.job().name(), record.toBuilder().setBlockedReason(reason).clearWaitingSinceUs());
+    } else if (table.countVacancies() > 0
+        && isStartHeld() != record.getBlockedReason().equals(WaitReasons.START_HOLD)
+        // A job that waited for capacity before the hold keeps its rank only with a reason.
+        && (isStartHeld() || record.getWaitingSinceUs() == 0)) {
+      writeRecord(
+          goal.job().name(),
+          record.toBuilder().setBlockedReason(isStartHeld() ? WaitReasons.START_HOLD : ""));
     }
   }
 

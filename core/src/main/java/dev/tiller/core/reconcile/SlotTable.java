@@ -1,8 +1,8 @@
 package dev.tiller.core.reconcile;
 
-import dev.tiller.core.planner.WorkLimit;
 import dev.tiller.core.decision.TimerSet;
 import dev.tiller.core.model.Slot;
+import dev.tiller.core.planner.WorkLimit;
 import dev.tiller.core.state.IntTrie;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -1,7 +1,9 @@
 package dev.tiller.core.reconcile;
 
+import com.google.common.base.Strings;
 import dev.tiller.core.decision.JobQueue;
 import dev.tiller.core.decision.JobVersions;
+import dev.tiller.core.decision.Lane;
 import dev.tiller.core.decision.Quotas;
 import dev.tiller.core.decision.Tip;
 import dev.tiller.core.model.Job;
@@ -14,6 +16,7 @@ import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.Variable;
 import dev.tiller.core.planner.CronSchedule;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobLinks.Relation;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.StateBudget;
@@ -21,6 +24,7 @@ import io.lacuna.bifurcan.ISet;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -33,105 +37,171 @@ public final class Templates {
   private static final DateTimeFormatter SUFFIX_FORMAT =
       DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss'Z'").withZone(ZoneOffset.UTC);
 
+  private static final int MAX_WAITING_LAUNCH_COUNT = 1000;
+
   private Templates() {}
 
-  /** Launches the latest scheduled time that is due. Earlier ones that were missed are dropped. */
+  /** Returns the next scheduled time of {@code template}, or {@code Long.MAX_VALUE}. */
+  public static long findNextLaunchMillis(JobState template, long nowMillis) {
+    return CronSchedule.findNextLaunchMillis(
+        template.getSpec().getSchedule(), Math.max(nowMillis, template.job().getLastLaunchAtMs()));
+  }
+
+  /** Launches or skips the oldest scheduled time that is due, or records that it waits. */
   static void launchDueChild(Tip tip, JobQueue queue, JobState template) {
-    Schedule schedule = template.getSpec().getSchedule();
     long nowMillis = tip.getWallMillis();
-    long dueMillis = findLatestDueMillis(schedule, template.job().getLastLaunchAtMs(), nowMillis);
-    long nextMillis =
-        CronSchedule.findNextLaunchMillis(
-            schedule, Math.max(nowMillis, template.job().getLastLaunchAtMs()));
-    queue.markDirtyAfter(template.name(), nextMillis - nowMillis);
-    if (dueMillis == 0) {
+    Job adjusted =
+        ClockSteps.adjustRecord(template, nowMillis, FeatureLevels.hasLevel3(tip.getState()));
+    if (!adjusted.equals(template.job())) {
+      commitTemplate(tip, queue, template, adjusted.toBuilder());
+      queue.markDirty(template.name(), Lane.TIMERS);
       return;
     }
-    Job.Builder job = template.job().toBuilder().setLastLaunchAtMs(dueMillis);
-    String suffix = formatSuffix(dueMillis);
-    // The child exists if the template was submitted again after the wall clock stepped back.
-    boolean launched = tip.getState().findJob(getChildName(template, suffix)) != null;
+    queue.markDirtyAfter(template.name(), findNextLaunchMillis(template, nowMillis) - nowMillis);
+    List<Long> dueTimes = listDueTimes(template, nowMillis);
+    if (dueTimes.isEmpty()) {
+      return;
+    }
+    long dueMillis = dueTimes.getFirst();
+    // The child exists if the wall clock has stepped back.
+    boolean launched =
+        tip.getState().findJob(getChildName(template, formatSuffix(dueMillis))) != null;
     ISet<String> unfinishedNames =
         tip.getState().getJobLinks().getNames(Relation.UNFINISHED_CHILD, template.name());
-    if (!launched
-        && (unfinishedNames.size() == 0 || schedule.getOverlap() == Schedule.Overlap.ALLOW)) {
-      Tip.Savepoint savepoint = tip.createSavepoint();
-      commitChild(tip, queue, template, job.clone(), suffix, List.of(), dueMillis);
-      String refusal = StateBudget.findRefusal(savepoint.state(), tip.getState(), template.name());
-      if (refusal == null) {
-        refusal = Quotas.findExcess(savepoint.state(), tip.getState(), template.name());
-      }
-      if (refusal != null) {
-        tip.rollBack(savepoint);
-        job.setBlockedReason("the launch at %s was skipped: %s".formatted(suffix, refusal));
-        tip.commitTransaction(JobWrite.newBuilder().setName(template.name()).setJob(job));
-        queue.notifyWatchers(template.name());
-      }
-    } else if (!launched && schedule.getOverlap() == Schedule.Overlap.WAIT) {
+    Schedule.Overlap overlap =
+        unfinishedNames.size() == 0
+            ? Schedule.Overlap.ALLOW
+            : template.getSpec().getSchedule().getOverlap();
+    if (!launched && overlap == Schedule.Overlap.WAIT) {
       queue.watchJob(unfinishedNames.nth(0), template.name());
+      recordWaitingLaunches(tip, queue, template, dueTimes);
+      return;
+    }
+    long lastLaunchMillis = template.job().getLastLaunchAtMs();
+    Job.Builder job =
+        template.job().toBuilder()
+            .setLastLaunchAtMs(Math.max(lastLaunchMillis, dueMillis))
+            .clearWaitingLaunchesAtMs()
+            .addAllWaitingLaunchesAtMs(dueTimes.subList(1, dueTimes.size()));
+    if (launched || overlap != Schedule.Overlap.ALLOW) {
+      commitTemplate(tip, queue, template, job);
     } else {
-      tip.commitTransaction(JobWrite.newBuilder().setName(template.name()).setJob(job));
-      queue.notifyWatchers(template.name());
+      String refusal = tryLaunch(tip, queue, template, job.clone(), dueMillis);
+      if (refusal != null) {
+        commitTemplate(
+            tip, queue, template, job.setBlockedReason(describeSkip(dueMillis, refusal)));
+      }
+    }
+    if (dueTimes.size() > 1) {
+      queue.markDirty(template.name(), Lane.TIMERS);
     }
   }
 
+  /** Returns the waiting times, and the latest new one. Earlier new ones passed in an outage. */
+  private static List<Long> listDueTimes(JobState template, long nowMillis) {
+    List<Long> times = new ArrayList<>(template.job().getWaitingLaunchesAtMsList());
+    long afterMillis = ClockSteps.getLastDueMillis(template.job());
+    long dueMillis =
+        CronSchedule.findLatestLaunchMillis(
+            template.getSpec().getSchedule(), afterMillis, nowMillis);
+    if (dueMillis != 0) {
+      times.add(dueMillis);
+    }
+    return times;
+  }
+
+  /** Below feature level 3 nothing is recorded, so only the latest time launches. */
+  private static void recordWaitingLaunches(
+      Tip tip, JobQueue queue, JobState template, List<Long> dueTimes) {
+    if (dueTimes.size() == template.job().getWaitingLaunchesAtMsCount()
+        || !FeatureLevels.hasLevel3(tip.getState())) {
+      return;
+    }
+    Job.Builder job = template.job().toBuilder();
+    long dueMillis = dueTimes.getLast();
+    if (dueTimes.size() <= MAX_WAITING_LAUNCH_COUNT) {
+      job.addWaitingLaunchesAtMs(dueMillis);
+    } else {
+      job.setLastLaunchAtMs(dueMillis)
+          .setBlockedReason(
+              describeSkip(dueMillis, MAX_WAITING_LAUNCH_COUNT + " earlier launches were waiting"));
+    }
+    commitTemplate(tip, queue, template, job);
+  }
+
+  /** Returns why the child was not launched, or null. */
+  private static @Nullable String tryLaunch(
+      Tip tip, JobQueue queue, JobState template, Job.Builder templateJob, long dueMillis) {
+    if (template.getSpec().getCount() == 0) {
+      return "the count is 0";
+    }
+    Tip.Savepoint savepoint = tip.createSavepoint();
+    commitChild(tip, queue, template, templateJob, formatSuffix(dueMillis), List.of(), dueMillis);
+    String refusal = StateBudget.findRefusal(savepoint.state(), tip.getState(), template.name());
+    if (refusal == null) {
+      refusal = Quotas.findExcess(savepoint.state(), tip.getState(), template.name());
+    }
+    if (refusal != null) {
+      tip.rollBack(savepoint);
+    }
+    return refusal;
+  }
+
+  private static void commitTemplate(Tip tip, JobQueue queue, JobState template, Job.Builder job) {
+    tip.commitTransaction(JobWrite.newBuilder().setName(template.name()).setJob(job));
+    queue.notifyWatchers(template.name());
+  }
+
+  private static String describeSkip(long dueMillis, String cause) {
+    return "the launch at %s was skipped: %s".formatted(formatSuffix(dueMillis), cause);
+  }
+
   /**
-   * Returns the child that {@code template} stands for in a dependency, or null if that is still to
-   * be launched.
+   * What a template stands for in a dependency. Both are null if the child is still to be launched.
    *
-   * @param scheduledAtMillis the scheduled time of the dependent job, or 0 if it has none
+   * @param skipReason why the template has no run for the dependent's scheduled time
    */
-  static @Nullable String findChildFor(
-      ClusterState state, JobState template, long scheduledAtMillis) {
-    String lastName = template.job().getLastChild();
-    if (scheduledAtMillis != 0 && template.getSpec().hasSchedule()) {
-      long dueMillis = findLatestDueMillis(template.getSpec().getSchedule(), 0, scheduledAtMillis);
-      long lastLaunchMillis = template.job().getLastLaunchAtMs();
-      // Two jobs that are due at one time may be launched in either order.
-      if (dueMillis > lastLaunchMillis) {
-        return null;
-      }
-      // Otherwise the last child is that of dueMillis, or one that was dispatched in its place.
-      boolean exact = dueMillis == scheduledAtMillis || dueMillis < lastLaunchMillis;
-      String dueName = getChildName(template, formatSuffix(dueMillis));
-      if (exact && state.findVisibleJob(dueName) != null) {
-        return dueName;
-      }
+  record Choice(@Nullable String childName, @Nullable String skipReason) {}
+
+  /** {@code scheduledAtMillis} is the scheduled time of the dependent job, or 0 if it has none. */
+  static Choice chooseChild(
+      ClusterState state, JobState template, long scheduledAtMillis, long nowMillis) {
+    Job record = template.job();
+    String lastName = Strings.emptyToNull(record.getLastChild());
+    if (scheduledAtMillis == 0 || !template.getSpec().hasSchedule()) {
+      return new Choice(lastName, null);
     }
-    return lastName.isEmpty() ? null : lastName;
+    long dueMillis =
+        CronSchedule.findLatestLaunchMillis(template.getSpec().getSchedule(), 0, scheduledAtMillis);
+    String dueName = getChildName(template, formatSuffix(dueMillis));
+    if (state.findVisibleJob(dueName) != null) {
+      return new Choice(dueName, null);
+    }
+    // Two jobs that are due at one time may be launched in either order.
+    if (dueMillis > record.getLastLaunchAtMs()
+        || record.getWaitingLaunchesAtMsList().contains(dueMillis)) {
+      return new Choice(null, null);
+    }
+    String skipReason = findSkipReason(state, record, dueMillis);
+    return new Choice(skipReason == null ? lastName : null, skipReason);
   }
 
-  /**
-   * Returns why {@code template} has no run for a dependent job of {@code scheduledAtMillis}, so
-   * that its last child holds the result of an earlier time; or null. A later run, scheduled or
-   * dispatched, stands in for a skipped one.
-   */
-  static @Nullable String findSkipReason(
-      ClusterState state, JobState template, long scheduledAtMillis) {
-    if (scheduledAtMillis == 0 || !template.getSpec().hasSchedule()) {
-      return null;
-    }
-    Job record = template.job();
-    long dueMillis = findLatestDueMillis(template.getSpec().getSchedule(), 0, scheduledAtMillis);
-    String suffix = formatSuffix(dueMillis);
+  /** Returns null if a later run, scheduled or dispatched, stands in for that of dueMillis. */
+  private static @Nullable String findSkipReason(ClusterState state, Job record, long dueMillis) {
     JobState lastChild = state.findVisibleJob(record.getLastChild());
     boolean neverDue = record.getLastChild().isEmpty() && record.getBlockedReason().isEmpty();
-    if (neverDue
-        || dueMillis > record.getLastLaunchAtMs()
-        || record.getLastChild().equals(getChildName(template, suffix))
-        || (lastChild != null && getLaunchMillis(lastChild) >= dueMillis)) {
+    if (neverDue || (lastChild != null && getLaunchMillis(lastChild) >= dueMillis)) {
       return null;
     } else if (lastChild == null && record.getBlockedReason().isEmpty()) {
       return "its last run, %s, was purged".formatted(record.getLastChild());
-    } else if (record.getBlockedReason().contains(suffix) || lastChild == null) {
+    } else if (record.getBlockedReason().contains(formatSuffix(dueMillis)) || lastChild == null) {
       return record.getBlockedReason();
     }
-    return "the launch at %s was skipped: %s"
-        .formatted(
-            suffix,
-            dueMillis == record.getLastLaunchAtMs()
-                ? "an earlier run was unfinished"
-                : "the schedule was changed, or later launches were skipped too");
+    return describeSkip(
+        dueMillis,
+        dueMillis == record.getLastLaunchAtMs()
+            ? "an earlier run was unfinished"
+            : "the schedule was changed or stopped, or later launches were skipped too");
   }
 
   private static long getLaunchMillis(JobState child) {
@@ -155,23 +225,6 @@ public final class Templates {
     return commitChild(tip, queue, template, template.job().toBuilder(), suffix, arguments, 0);
   }
 
-  /** Searches backwards in doubling windows, so that a long outage costs few steps. */
-  private static long findLatestDueMillis(Schedule schedule, long afterMillis, long nowMillis) {
-    if (CronSchedule.findNextLaunchMillis(schedule, afterMillis) > nowMillis) {
-      return 0;
-    }
-    long dueMillis = 0;
-    for (long windowMillis = 2_000; dueMillis == 0; windowMillis *= 2) {
-      long startMillis = Math.max(afterMillis, nowMillis - windowMillis);
-      for (long millis = CronSchedule.findNextLaunchMillis(schedule, startMillis);
-          millis <= nowMillis;
-          millis = CronSchedule.findNextLaunchMillis(schedule, millis)) {
-        dueMillis = millis;
-      }
-    }
-    return dueMillis;
-  }
-
   private static String commitChild(
       Tip tip,
       JobQueue queue,
@@ -182,8 +235,16 @@ public final class Templates {
       long scheduledAtMillis) {
     String name = getChildName(template, suffix);
     PackedSpec packed = addArguments(tip.getState(), template.getSpec(), arguments);
+    // The namespace's limit may have been lowered since the template was submitted.
+    int priority =
+        Math.min(packed.spec().getPriority(), tip.getState().getNamespaces().getMaxPriority(name));
     JobSpec spec =
-        packed.spec().toBuilder().setName(name).clearSchedule().clearParameters().build();
+        packed.spec().toBuilder()
+            .setName(name)
+            .setPriority(priority)
+            .clearSchedule()
+            .clearParameters()
+            .build();
     JobWrite.Builder child =
         JobVersions.writeSpec(tip, tip.getState().findJob(name), spec)
             .addAllPutContents(

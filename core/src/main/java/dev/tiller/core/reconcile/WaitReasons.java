@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
  * visits every slot of the job, which must be visible.
  */
 public final class WaitReasons {
+  static final String START_HOLD =
+      "the cluster was restored or recovered, and starts no task until every earlier lease has"
+          + " run out, or `tiller cluster release-hold` is run";
+
   private WaitReasons() {}
 
   /** Returns null unless the job's rollout waits for its availability budget. */

@@ -100,7 +100,9 @@ public final class JobLinks {
     boolean unfinished = job.job().getFinishedAtMs() == 0;
     List<String> dependencyNames = job.getSpec().getDependsOnList();
     addLinks(links, Relation.DEPENDENT, dependencyNames);
-    if (unfinished && !job.job().getStopped() && !job.job().getDependenciesMet()) {
+    if (JobSpecs.isTemplate(job.getSpec())) {
+      addLinks(links, Relation.WAITER, dependencyNames);
+    } else if (unfinished && !job.job().getStopped() && !job.job().getDependenciesMet()) {
       addLinks(links, Relation.WAITER, dependencyNames);
       addLinks(links, Relation.WAITER, job.job().getAwaitedChildrenList());
     }

@@ -33,6 +33,12 @@ public final class NamespaceTable {
     return records.get(Namespaces.getNamespace(qualifiedName), UNLIMITED_DEFAULT).getCreationId();
   }
 
+  /** Returns the highest priority that the namespace of {@code qualifiedName} permits. */
+  public int getMaxPriority(String qualifiedName) {
+    Namespace namespace = records.get(Namespaces.getNamespace(qualifiedName), UNLIMITED_DEFAULT);
+    return namespace.hasMaxPriority() ? namespace.getMaxPriority() : Integer.MAX_VALUE;
+  }
+
   /** Returns every namespace, the default one included, in no particular order. */
   public List<Namespace> listNamespaces() {
     List<Namespace> namespaces = new ArrayList<>(records.values().toList());

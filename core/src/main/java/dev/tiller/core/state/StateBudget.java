@@ -193,7 +193,11 @@ public final class StateBudget {
     int slotCount = Math.max(job.slots().size(), active ? spec.getCount() + extraCount : 0);
     return active && spec.getType() == JobType.SYSTEM
         ? new NamespaceCharge(JOB_BYTES, slotBytes)
-        : new NamespaceCharge(JOB_BYTES + slotCount * slotBytes, 0);
+        : new NamespaceCharge(
+            JOB_BYTES
+                + slotCount * slotBytes
+                + 2L * Long.BYTES * record.getWaitingLaunchesAtMsCount(),
+            0);
   }
 
   /** A string takes up to two bytes of heap for each serialized one. */

@@ -3,6 +3,8 @@ package dev.tiller.core.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.core.decision.ControllerCounters;
+import dev.tiller.core.decision.StepKind;
+import dev.tiller.core.decision.StepListener;
 import dev.tiller.core.decision.Tip;
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.Command;
@@ -53,11 +55,18 @@ public final class ControllerFixture {
   List<Integer> plannerIds = List.of(LOCAL_PLANNER_ID);
   List<Attestation> attestations = List.of();
   boolean isMatcherStalled;
+
+  /** How long each step seems to take. It moves no other clock. */
+  long stepNanos;
+
+  long totalStepNanos;
   final ControllerCounters counters = new ControllerCounters(_ -> {});
   Controller controller;
   Tip tip;
   private ClusterState applied;
   private long term;
+  private final int featureLevel;
+  private long wallOffsetMillis;
   private long nowMillis = 1_800_000_000_000L;
 
   public ControllerFixture() {
@@ -65,6 +74,15 @@ public final class ControllerFixture {
   }
 
   ControllerFixture(ClusterState state) {
+    this(state, FeatureLevels.SUPPORTED);
+  }
+
+  ControllerFixture(int featureLevel) {
+    this(ClusterState.EMPTY, featureLevel);
+  }
+
+  private ControllerFixture(ClusterState state, int featureLevel) {
+    this.featureLevel = featureLevel;
     applied = state;
     changeLeader();
   }
@@ -95,7 +113,7 @@ public final class ControllerFixture {
 
   void startTerm() {
     tip = new Tip(applied, 1, ++term);
-    tip.setTime(nowMillis * 1_000_000, nowMillis);
+    tip.setTime(nowMillis * 1_000_000, nowMillis + wallOffsetMillis);
     InlinePlanners pool =
         new InlinePlanners(tip, new Random(term)) {
           @Override
@@ -122,9 +140,24 @@ public final class ControllerFixture {
             onDone.accept(results.getFirst());
           }
         };
-    controller = new Controller(tip, pool, new Random(term), counters);
+    StepListener listener =
+        new StepListener() {
+          @Override
+          public void onStepStarted() {}
+
+          @Override
+          public void onStepEnded(StepKind kind, String subject) {
+            totalStepNanos += stepNanos;
+          }
+
+          @Override
+          public long getTotalStepNanos() {
+            return totalStepNanos;
+          }
+        };
+    controller = new Controller(tip, pool, new Random(term), counters, listener);
     pool.setPlanReceiver(controller::addPlan);
-    controller.recordClusterInfo(MEMBERS, FeatureLevels.SUPPORTED);
+    controller.recordClusterInfo(MEMBERS, featureLevel);
   }
 
   public ClusterState getState() {
@@ -213,9 +246,13 @@ public final class ControllerFixture {
     runUntilSettled();
   }
 
+  void stepWallClock(long millis) {
+    wallOffsetMillis += millis;
+  }
+
   void advanceClock(long millis) {
     nowMillis += millis;
-    tip.setTime(nowMillis * 1_000_000, nowMillis);
+    tip.setTime(nowMillis * 1_000_000, nowMillis + wallOffsetMillis);
     controller.handleTimers(() -> attestations);
   }
 

@@ -185,6 +185,8 @@ class DependencyTest {
 
     fixture.stopJob("report", false);
     fixture.advanceBy(FinishedJobs.RETENTION_MILLIS);
+    assertThat(fixture.getJob("report")).isNull();
+    fixture.advanceBy(60_000);
     assertThat(fixture.getJob("setup")).isNull();
   }
 

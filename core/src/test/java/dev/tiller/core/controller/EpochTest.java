@@ -64,6 +64,21 @@ class EpochTest {
   }
 
   @Test
+  void holdBlocksOnlyTheJobsThatLackATask() {
+    recordHistory(fixture, 1);
+    fixture.putJob(createSpec("new", 1, 100));
+    fixture.putJob(createSpec("system", 0, 100).setType(JobType.SYSTEM));
+    assertThat(fixture.getJob("old").job().getBlockedReason()).isEmpty();
+    assertThat(fixture.getJob("new").job().getBlockedReason()).contains("release-hold");
+    assertThat(fixture.getJob("system").job().getBlockedReason()).contains("release-hold");
+
+    fixture.decideCommand(Command.newBuilder().setReleaseHold(ReleaseHold.getDefaultInstance()));
+    fixture.advanceBy(1_000);
+    assertThat(fixture.getState().getJobs())
+        .allMatch(job -> job.job().getBlockedReason().isEmpty());
+  }
+
+  @Test
   void holdCoversALeaseThatExceedsALoweredMaxLease() {
     JobSpec.Builder spec = createSpec("long", 1, 100);
     spec.getTaskBuilder().setLeaseMs(200_000);

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tiller.core.model.Constraint.Operator;
 import dev.tiller.core.model.Placement;
 import dev.tiller.core.state.ClusterState;
-import java.lang.ref.Reference;
 import java.nio.file.Path;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -33,14 +32,15 @@ class PlannerMemoryTest {
                 .mapToObj(number -> text + "-" + number)
                 .toArray(String[]::new);
         Placement placement =
-            Placement.newBuilder().addConstraints(createConstraint("name", operator, values)).build();
+            Placement.newBuilder()
+                .addConstraints(createConstraint("name", operator, values))
+                .build();
         planner.createPlan(state, createEvaluation(1, 1).setPlacement(placement).build(), 0);
         if (operator == Operator.REGEXP) {
           matcher.addClass(index, placement);
         }
       }
       assertThat(matcher.matchWorker(state.findWorker(0).info()).size()).isZero();
-      Reference.reachabilityFence(planner);
     }
   }
 

@@ -25,8 +25,8 @@ import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.Volumes;
-import dev.tiller.core.planner.CronSchedule;
 import dev.tiller.core.reconcile.CrashLoops;
+import dev.tiller.core.reconcile.Templates;
 import dev.tiller.core.reconcile.WaitReasons;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
@@ -37,9 +37,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Renders visible jobs. */
 public final class JobViews {
-  private static final String RESTORE_HOLD_REASON =
-      "the cluster was restored or recovered, and starts no task until every earlier lease has"
-          + " run out, or `tiller cluster release-hold` is run";
 
   private JobViews() {}
 
@@ -57,7 +54,7 @@ public final class JobViews {
       return record.getFailed() ? JobStatus.FAILED : JobStatus.COMPLETED;
     } else if (spec.getDependsOnCount() > 0 && !record.getDependenciesMet()) {
       return JobStatus.WAITING;
-    } else if (!record.getBlockedReason().isEmpty() || isHeld(state, job)) {
+    } else if (!record.getBlockedReason().isEmpty()) {
       return JobStatus.BLOCKED;
     } else if (record.getRollout().getStatus() == Rollout.Status.FAILED
         && counts.healthyCount() == 0) {
@@ -89,9 +86,7 @@ public final class JobViews {
             counts.completedCount(),
             counts.failedCount()),
         job.job().hasRollout() && !job.job().getStopped() ? renderRollout(state, job) : null,
-        status == JobStatus.BLOCKED && isHeld(state, job)
-            ? RESTORE_HOLD_REASON
-            : emptyToNull(job.job().getBlockedReason()),
+        emptyToNull(job.job().getBlockedReason()),
         emptyToNull(job.job().getQuarantineReason()),
         Instant.ofEpochMilli(job.getCurrentVersion().getCreatedAtMs()),
         explainCrashLoop(job, visibility),
@@ -112,8 +107,7 @@ public final class JobViews {
     Job record = job.job();
     long nextLaunchMillis =
         job.getSpec().hasSchedule() && !record.getStopped()
-            ? CronSchedule.findNextLaunchMillis(
-                job.getSpec().getSchedule(), Math.max(nowMillis, record.getLastLaunchAtMs()))
+            ? Templates.findNextLaunchMillis(job, nowMillis)
             : Long.MAX_VALUE;
     return new JobDetail(
         renderSummary(state, job, visibility),
@@ -175,11 +169,6 @@ public final class JobViews {
     return reason == null
         ? null
         : TaskText.ofDetail(reason.lastEnd()).appendTo(reason.summary(), ": ", visibility);
-  }
-
-  private static boolean isHeld(ClusterState state, JobState job) {
-    return state.getClusterInfo().getHoldMs() > 0
-        && (job.getSpec().getType() == JobType.SYSTEM || job.getSpec().getCount() > 0);
   }
 
   /** A system job also keeps a slot for the volume on a worker that it no longer runs on. */

@@ -1,0 +1,123 @@
+package dev.tiller.core.controller;
+
+import static dev.tiller.core.controller.ControllerFixture.createSpec;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import dev.tiller.core.model.Constraint;
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.Registration;
+import dev.tiller.core.model.Schedule;
+import dev.tiller.core.model.Variable;
+import dev.tiller.core.model.WorkerBatch;
+import dev.tiller.core.model.WorkerInfo;
+import java.lang.management.ManagementFactory;
+import org.junit.jupiter.api.Test;
+
+/** Allocated bytes stand for a step's cost, because they do not depend on the machine's load. */
+class CostlyInputTest {
+  private final ControllerFixture fixture = new ControllerFixture();
+
+  private static JobSpec.Builder createTemplate(String name, String cron) {
+    return createSpec(name, 1, 100)
+        .setType(JobType.BATCH)
+        .setSchedule(Schedule.newBuilder().setCron(cron).setTimeZone("America/New_York"));
+  }
+
+  private static long measureAllocatedBytes(Runnable action) {
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    action.run();
+    return threads.getCurrentThreadAllocatedBytes() - startBytes;
+  }
+
+  private void registerWorkerWithLongAttribute(int index) {
+    WorkerInfo.Builder info =
+        WorkerInfo.newBuilder()
+            .setName("w" + index)
+            .setCpuMillis(1000)
+            .setMemoryMib(1024)
+            .addAttributes(
+                Variable.newBuilder()
+                    .setName("meta.tags")
+                    .setValue("gpu" + index + "x".repeat(30_000)));
+    fixture.decideBatch(
+        WorkerBatch.newBuilder()
+            .addRegistrations(Registration.newBuilder().setInfo(info).setIncarnation(index + 1)));
+  }
+
+  private static JobSpec.Builder addRegexp(JobSpec.Builder spec, String expression) {
+    spec.getPlacementBuilder()
+        .addConstraints(
+            Constraint.newBuilder()
+                .setAttribute("meta.tags")
+                .setOperator(Constraint.Operator.REGEXP)
+                .addValues(expression));
+    return spec;
+  }
+
+  @Test
+  void dependencyOnAScheduleThatIsOutOfSeasonEnumeratesNoLaunches() {
+    fixture.putJob(createTemplate("poll", "* * * 5,6,7,8 *"));
+    fixture.putJob(createTemplate("report", "* * * * *").addDependsOn("poll"));
+
+    assertThat(measureAllocatedBytes(() -> fixture.advanceBy(60_000))).isLessThan(10_000_000);
+    String child = fixture.getJob("report").job().getLastChild();
+    assertThat(fixture.getJob(child).job().getBlockedReason())
+        .isEqualTo("waiting for job poll to launch");
+  }
+
+  @Test
+  void rareDatesCostANewLeaderLittle() {
+    for (int index = 0; index < 20; index++) {
+      fixture.putJob(createTemplate("job-" + index, "* * 29 2 */7" + ",0".repeat(100 + index)));
+    }
+
+    assertThat(measureAllocatedBytes(fixture::changeLeader)).isLessThan(10_000_000);
+  }
+
+  @Test
+  void roundEndsWhenItsStepsTakeLongerThanTheirEstimates() {
+    for (int index = 0; index < 100; index++) {
+      fixture.putJob(createTemplate("job-" + index, "0 0 1 1 *"));
+    }
+    fixture.stepNanos = 45_000_000;
+    fixture.advanceClock(60_000);
+
+    boolean moreWork = true;
+    while (moreWork) {
+      long startNanos = fixture.totalStepNanos;
+      moreWork = fixture.runRound();
+      assertThat(fixture.totalStepNanos - startNanos).isLessThanOrEqualTo(3 * fixture.stepNanos);
+    }
+    assertThat(fixture.totalStepNanos).isGreaterThan(100 * fixture.stepNanos);
+  }
+
+  @Test
+  void jobWhoseStepExceedsTheWorkLimitIsQuarantinedForEveryLeader() {
+    fixture.putJob(addRegexp(createSpec("service", 1, 100), "(.?){120}$"));
+    fixture.putJob(addRegexp(createSpec("system", 0, 100).setType(JobType.SYSTEM), "(.?){119}$"));
+    fixture.putJob(createSpec("other", 1, 100));
+    registerWorkerWithLongAttribute(0);
+    fixture.changeLeader();
+
+    assertThat(fixture.getJob("service").job().getQuarantineReason()).contains("regexp", "limit");
+    assertThat(fixture.getJob("system").job().getQuarantineReason()).contains("regexp", "limit");
+    assertThat(fixture.getTasks("other")).hasSize(1);
+  }
+
+  @Test
+  void simpleRegexpOnManyLongAttributesIsSpreadOverSteps() {
+    for (int index = 0; index < 100; index++) {
+      registerWorkerWithLongAttribute(index);
+    }
+    String expression = "^(gpu|tpu|fpga|asic)[0-9]+";
+    fixture.putJob(addRegexp(createSpec("service", 100, 100), expression));
+    fixture.putJob(addRegexp(createSpec("system", 0, 100).setType(JobType.SYSTEM), expression));
+    fixture.changeLeader();
+
+    assertThat(fixture.getState().getIncidents()).isEmpty();
+    assertThat(fixture.findTasks(_ -> true)).hasSize(200);
+  }
+}
