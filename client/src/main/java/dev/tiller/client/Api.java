@@ -342,11 +342,12 @@ public final class Api {
   /** Creates a token that is limited to {@code namespaces}, unless that is null. */
   public static ApiRequest<CreatedToken> createToken(
       String name, TokenRole role, @Nullable Instant expiresAt, @Nullable List<String> namespaces) {
-    return createWrite(
-        "POST",
-        "/v1/tokens",
-        new TokenRequest(name, role, expiresAt, TokenSecrets.generateSecret(), namespaces),
-        CreatedToken.class);
+    return createToken(
+        new TokenRequest(name, role, expiresAt, TokenSecrets.generateSecret(), namespaces));
+  }
+
+  public static ApiRequest<CreatedToken> createToken(TokenRequest token) {
+    return createWrite("POST", "/v1/tokens", token, CreatedToken.class);
   }
 
   /** Lists the volumes of slots, also of purged jobs, and the unclaimed ones. */

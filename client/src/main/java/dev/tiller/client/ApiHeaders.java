@@ -4,6 +4,8 @@ package dev.tiller.client;
 public final class ApiHeaders {
   public static final String IDEMPOTENCY_KEY = "idempotency-key";
   public static final String PREDECESSOR = "tiller-after";
+  public static final String KEY_AGE = "tiller-key-age-ms";
+  public static final String FINAL_REFUSAL = "tiller-final";
   public static final String LOG_NEXT_OFFSET = "tiller-next-offset";
   public static final String LOG_COMPLETE = "tiller-complete";
 

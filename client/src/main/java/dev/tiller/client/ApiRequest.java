@@ -95,7 +95,8 @@ public final class ApiRequest<T> {
                 namespace));
   }
 
-  ApiRequest<T> withDefaultNamespace(@Nullable String namespace) {
+  /** Like {@link #withNamespace}, unless the request has a namespace or takes none. */
+  public ApiRequest<T> withDefaultNamespace(@Nullable String namespace) {
     return namespace != null && options.namespace == null && Api.isNamespaced(target)
         ? withNamespace(namespace)
         : this;
@@ -155,7 +156,11 @@ public final class ApiRequest<T> {
     return options.namespace;
   }
 
-  @Nullable String getIdempotencyKey() {
+  public boolean isWrite() {
+    return write;
+  }
+
+  public @Nullable String getIdempotencyKey() {
     return options.idempotencyKey;
   }
 

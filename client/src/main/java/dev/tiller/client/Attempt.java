@@ -28,6 +28,11 @@ final class Attempt implements Transport.Listener {
   }
 
   @Override
+  public long getKeyAgeMillis() {
+    return call.getKeyAgeMillis();
+  }
+
+  @Override
   public void onReply(HttpReply reply) {
     call.handleReply(this, reply);
   }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +54,12 @@ final class Call {
   private long registryFailureNanos;
 
   private @Nullable AttemptFailure lastFailure;
+
+  /** One server's refusal, with which the call fails unless an attempt in flight succeeds. */
+  private @Nullable AttemptFailure pendingRefusal;
+
+  /** When the oldest attempt that may take effect was sent. */
+  private long keySentNanos;
 
   Call(
       Dispatcher dispatcher,
@@ -140,6 +147,7 @@ final class Call {
     ServerRoute route = predecessor == null ? null : predecessor.findLiveRoute();
     if (queued
         || finished
+        || pendingRefusal != null
         || (predecessor != null
             && (route == null || route.isAvoided() || !mayFollow(predecessor)))) {
       return false;
@@ -208,11 +216,21 @@ final class Call {
     } else {
       dispatcher.recordFirstAttempt(this);
     }
+    if (!mayTakeEffect()) {
+      keySentNanos = nowNanos;
+    }
     var attempt = new Attempt(this, route, nowNanos, sent, !sequence.isFirst(this));
     sent = true;
     inFlight.add(attempt);
     updateWindowSlot();
     route.transport.sendRequest(Objects.requireNonNull(sentRequest), idempotencyKey, attempt);
+  }
+
+  /** Returns 0 unless an attempt other than the newest may take effect. */
+  long getKeyAgeMillis() {
+    return request.write && (endedAttemptMayTakeEffect || inFlight.size() > 1)
+        ? TimeUnit.NANOSECONDS.toMillis(dispatcher.clock.getAsLong() - keySentNanos)
+        : 0;
   }
 
   private void updateWindowSlot() {
@@ -301,6 +319,7 @@ final class Call {
         flow.hedgePolicy.findHedgeCause(latest, getWaitStartNanos(latest), nowNanos);
     // Attempts on a majority include one on a healthy server.
     if (cause == null
+        || pendingRefusal != null
         || registryFailureNanos > 0
         || inFlight.size() > Math.max(1, dispatcher.pool.routes.size() / 2)) {
       return;
@@ -417,11 +436,12 @@ final class Call {
     Problem problem = recordProblem(attempt, reply);
     if (status == PREDECESSOR_UNKNOWN_STATUS && sentRequest != request) {
       replaceKey();
+    } else if (reply.headers().contains(ApiHeaders.FINAL_REFUSAL, "true")) {
+      pendingRefusal = null;
+      failCall(problem.detail(), false);
     } else if (status != 410 || ++goneCount >= dispatcher.pool.routes.size()) {
-      // After a 410 another server may retain more events. Any other refusal is the same for every
-      // attempt with this idempotency key, but a token can have been revoked, or have expired,
-      // after an earlier attempt took effect.
-      failCall(problem.detail(), status == 401 && mayTakeEffect());
+      // After a 410 another server may retain more events.
+      pendingRefusal = new AttemptFailure(problem.detail(), problem);
     }
   }
 
@@ -473,6 +493,9 @@ final class Call {
   }
 
   private void sendReadyCalls() {
+    if (pendingRefusal != null && !(request.write && isInFlight())) {
+      failCall(pendingRefusal.message(), mayTakeEffect());
+    }
     sequence.sendReadyCalls();
     flow.window.sendQueuedCalls();
   }
@@ -485,6 +508,9 @@ final class Call {
   }
 
   private AttemptFailure getLastFailure() {
+    if (pendingRefusal != null) {
+      return pendingRefusal;
+    }
     return lastFailure != null ? lastFailure : sent ? AttemptFailure.NO_RESPONSE : flow.lastFailure;
   }
 
@@ -503,6 +529,10 @@ final class Call {
   private void finishCall(boolean outcomeUnknown) {
     finished = true;
     updateWindowSlot();
+    if (outcomeUnknown) {
+      // A server keeps a write alive, as during a registry lookup, while its stream is open.
+      inFlight.forEach(attempt -> attempt.route.transport.cancelRequest(attempt));
+    }
     dispatcher.removeCall(this, outcomeUnknown);
   }
 }

@@ -39,7 +39,9 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.UnknownHostException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +61,7 @@ final class Http2Transport implements Transport {
   private final @Nullable SslContext sslContext;
   private final AsciiString authorization;
   private final AsciiString authority;
+  private final Map<Listener, StreamHandler> handlersByListener = new HashMap<>();
   private @Nullable Connection connection;
 
   Http2Transport(EventLoop eventLoop, URI server, @Nullable SslContext sslContext, String token) {
@@ -77,13 +80,26 @@ final class Http2Transport implements Transport {
       connection.openConnection();
     }
     Promise<Channel> ready = connection.ready;
+    var handler = new StreamHandler(listener);
+    handlersByListener.put(listener, handler);
     ready.addListener(_ -> {
-      if (ready.isSuccess()) {
-        openStream(ready.getNow(), request, idempotencyKey, new StreamHandler(listener));
-      } else {
-        eventLoop.execute(() -> listener.onFailure(ready.cause(), false));
+      if (!ready.isSuccess()) {
+        handler.failRequest(ready.cause(), false);
+      } else if (!handler.finished) {
+        openStream(ready.getNow(), request, idempotencyKey, handler);
       }
     });
+  }
+
+  @Override
+  public void cancelRequest(Listener listener) {
+    StreamHandler handler = handlersByListener.get(listener);
+    if (handler != null) {
+      handler.failRequest(new IOException("the request was cancelled"), handler.stream != null);
+      if (handler.stream != null) {
+        handler.stream.close();
+      }
+    }
   }
 
   @Override
@@ -106,9 +122,13 @@ final class Http2Transport implements Transport {
         return;
       }
       Channel stream = opened.getNow();
+      handler.stream = stream;
       byte[] body = request.body;
       stream
-          .write(new DefaultHttp2HeadersFrame(createHeaders(request, idempotencyKey), body == null))
+          .write(
+              new DefaultHttp2HeadersFrame(
+                  createHeaders(request, idempotencyKey, handler.listener.getKeyAgeMillis()),
+                  body == null))
           .addListener(written -> {
             if (!written.isSuccess()) {
               handler.failRequest(written.cause(), true);
@@ -122,7 +142,8 @@ final class Http2Transport implements Transport {
     });
   }
 
-  private Http2Headers createHeaders(ApiRequest<?> request, @Nullable String idempotencyKey) {
+  private Http2Headers createHeaders(
+      ApiRequest<?> request, @Nullable String idempotencyKey, long keyAgeMillis) {
     Http2Headers headers =
         new DefaultHttp2Headers(false)
             .method(request.method)
@@ -135,6 +156,9 @@ final class Http2Transport implements Transport {
     }
     if (idempotencyKey != null) {
       headers.add(ApiHeaders.IDEMPOTENCY_KEY, idempotencyKey);
+    }
+    if (keyAgeMillis > 0) {
+      headers.addLong(ApiHeaders.KEY_AGE, keyAgeMillis);
     }
     String predecessorKey = request.getPredecessorKey();
     if (predecessorKey != null) {
@@ -188,6 +212,8 @@ final class Http2Transport implements Transport {
               .group(eventLoop)
               .channel(NioSocketChannel.class)
               .option(ChannelOption.TCP_NODELAY, true)
+              // After a close, the kernel must not deliver a write that was held up by a partition.
+              .option(ChannelOption.SO_LINGER, 0)
               .option(ChannelOption.WRITE_BUFFER_WATER_MARK, WRITE_WATER_MARK)
               .handler(
                   new ChannelInitializer<>() {
@@ -264,6 +290,7 @@ final class Http2Transport implements Transport {
   private final class StreamHandler extends SimpleChannelInboundHandler<Http2StreamFrame> {
     private final Listener listener;
     private final List<byte[]> bodyParts = new ArrayList<>(1);
+    private @Nullable Channel stream;
     private @Nullable Http2Headers headers;
     private boolean finished;
 
@@ -288,6 +315,7 @@ final class Http2Transport implements Transport {
                 headers,
                 ByteBufUtil.getBytes(Unpooled.wrappedBuffer(bodyParts.toArray(byte[][]::new))));
         finished = true;
+        handlersByListener.remove(listener, this);
         listener.onReply(reply);
       }
     }
@@ -308,6 +336,7 @@ final class Http2Transport implements Transport {
     void failRequest(Throwable cause, boolean sent) {
       if (!finished) {
         finished = true;
+        handlersByListener.remove(listener, this);
         eventLoop.execute(() -> listener.onFailure(cause, sent));
       }
     }

@@ -7,12 +7,20 @@ interface Transport {
   /** Sends one attempt. Calls {@code listener} exactly once, and never from within this method. */
   void sendRequest(ApiRequest<?> request, @Nullable String idempotencyKey, Listener listener);
 
+  /** Tells the server that nobody waits for the attempt of {@code listener}, which then fails. */
+  default void cancelRequest(Listener listener) {}
+
   /** Closes the connection, which fails its attempts. The next attempt connects again. */
   void closeConnection();
 
   /** Receives the end of an attempt. */
   interface Listener {
     void onReply(HttpReply reply);
+
+    /** Returns the time since the first earlier attempt that may have taken effect, or 0. */
+    default long getKeyAgeMillis() {
+      return 0;
+    }
 
     /** {@code sent} is false only if the server cannot have received the request. */
     void onFailure(Throwable cause, boolean sent);

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the retry and hedging policy against simulated servers, on a manual clock. */
@@ -78,6 +79,11 @@ class DispatcherTest {
 
     @Override
     public void closeConnection() {}
+
+    @Override
+    public void cancelRequest(Listener listener) {
+      pending.removeIf(request -> request.listener().equals(listener));
+    }
 
     void sendReply() {
       while (!paused && !pendingProbes.isEmpty()) {
@@ -450,6 +456,61 @@ class DispatcherTest {
         .allSatisfy(server -> assertThat(server.receivedKeys).hasSizeBetween(2030, 2050));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {400, 401, 404, 408})
+  void refusalByOneServerWaitsForTheOtherAttempt(int status) {
+    FakeServer first = startWriteOnPausedServer(status);
+    runLoad(1000, 0);
+    assertThat(results).isEmpty();
+
+    first.paused = false;
+    runLoad(10, 0);
+
+    assertThat(results).singleElement().extracting(Result::failure).isNull();
+    assertThat(servers.stream().flatMap(server -> server.receivedKeys.stream())).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"400, false", "503, false", "504, true"})
+  void refusalByOneServerIsFinalOnlyIfTheOtherAttemptIsRefused(
+      int status, boolean expectedUnknown) {
+    FakeServer first = startWriteOnPausedServer(400);
+    runLoad(1000, 0);
+    first.status = status;
+    first.paused = false;
+    runLoad(10, 0);
+
+    assertThat(results.getFirst().failure().getStatus()).isEqualTo(400);
+    assertThat(results.getFirst().failure().isOutcomeUnknown()).isEqualTo(expectedUnknown);
+  }
+
+  @Test
+  void refusalThatTheClusterRecordedWaitsForNoOtherAttempt() {
+    startWriteOnPausedServer(409);
+    runLoad(200, 0);
+
+    assertThat(results.getFirst().failure().isOutcomeUnknown()).isFalse();
+  }
+
+  @Test
+  void writeThatTimesOutCancelsItsAttempts() {
+    servers.forEach(server -> server.latencyMillis = 2 * TIMEOUT_MILLIS);
+    servers.forEach(server -> server.answersProbesAtOnce = true);
+
+    assertThat(runFailingWrite().isOutcomeUnknown()).isTrue();
+    assertThat(servers).allSatisfy(server -> assertThat(server.pending).isEmpty());
+  }
+
+  /** Returns the server of the first attempt. The others answer with {@code otherStatus}. */
+  private FakeServer startWriteOnPausedServer(int otherStatus) {
+    startWrite();
+    for (FakeServer server : servers) {
+      server.paused = !server.receivedKeys.isEmpty();
+      server.status = server.paused ? 200 : otherStatus;
+    }
+    return servers.stream().filter(server -> server.paused).findFirst().orElseThrow();
+  }
+
   private void scheduleReply(
       long delayMillis, Transport.Listener listener, int status, String field) {
     scheduledReplies.add(
@@ -460,7 +521,7 @@ class DispatcherTest {
     Problem.Outcome outcome = status == 504 ? Problem.Outcome.UNKNOWN : Problem.Outcome.REFUSED;
     return new HttpReply(
         status,
-        new DefaultHttp2Headers(),
+        new DefaultHttp2Headers().set("tiller-final", Boolean.toString(status == 409)),
         ApiJson.MAPPER.writeValueAsBytes(
             new Problem("about:blank", "title", status, "detail", outcome, field)));
   }

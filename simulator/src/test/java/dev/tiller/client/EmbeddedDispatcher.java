@@ -30,12 +30,12 @@ public final class EmbeddedDispatcher {
       this.listener = listener;
     }
 
-    /** {@code problem} is null for a success. */
+    /** {@code problem} is null for a success. Every simulated refusal is the leader's. */
     public void deliverReply(Problem problem) {
       listener.onReply(
           new HttpReply(
               problem == null ? 200 : problem.status(),
-              new DefaultHttp2Headers(),
+              new DefaultHttp2Headers().set(ApiHeaders.FINAL_REFUSAL, "true"),
               problem == null ? new byte[0] : ApiJson.MAPPER.writeValueAsBytes(problem)));
     }
 

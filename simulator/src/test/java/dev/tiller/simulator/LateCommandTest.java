@@ -253,7 +253,7 @@ class LateCommandTest extends DirectedTest {
         leader.getNode().submitCommand(createAddition(ADDED_ID + 1, true));
     cluster.runFor(10 * MILLISECOND);
     var isWaiting = new AtomicBoolean(true);
-    var _ = origin.getNode().submitCommand(createAddition(ADDED_ID, false), isWaiting::get);
+    var _ = origin.getNode().submitCommand(createAddition(ADDED_ID, false), 0, isWaiting::get);
     cluster.runFor(2 * SECOND);
 
     isWaiting.set(!client.equals("disconnects"));

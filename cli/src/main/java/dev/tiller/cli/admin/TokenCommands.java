@@ -1,8 +1,10 @@
 package dev.tiller.cli.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Splitter;
+import com.google.common.hash.Hashing;
 import dev.tiller.cli.support.ClientOptions;
 import dev.tiller.cli.support.CommandException;
 import dev.tiller.cli.support.Output;
@@ -12,6 +14,7 @@ import dev.tiller.client.model.Acknowledgement;
 import dev.tiller.client.model.ChangeOutcome;
 import dev.tiller.client.model.CreatedToken;
 import dev.tiller.client.model.TokenInfo;
+import dev.tiller.client.model.TokenRequest;
 import dev.tiller.client.model.TokenRole;
 import dev.tiller.protocol.tls.JoinToken;
 import dev.tiller.protocol.tls.Pem;
@@ -19,6 +22,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -63,14 +69,12 @@ public final class TokenCommands {
     CreatedToken token =
         role == TokenRole.JOIN
             ? createJoinToken(client, name, requireNonNullElse(ttl, DEFAULT_JOIN_TOKEN_TTL))
-            : client.execute(
-                Api.createToken(
-                    name,
-                    role,
-                    ttl == null ? null : Instant.now().plus(ttl),
-                    namespaces == null
-                        ? null
-                        : Splitter.on(',').trimResults().splitToList(namespaces)));
+            : submitToken(
+                client,
+                name,
+                role,
+                ttl,
+                namespaces == null ? null : Splitter.on(',').trimResults().splitToList(namespaces));
     output.printMessage(token, token.secret());
   }
 
@@ -99,6 +103,40 @@ public final class TokenCommands {
         name + (result.outcome() == ChangeOutcome.UNCHANGED ? ": does not exist" : ": revoked"));
   }
 
+  /** A repeat with the same key must send the same secret and the same expiry. */
+  private static CreatedToken submitToken(
+      ClientOptions client,
+      String name,
+      TokenRole role,
+      @Nullable Duration ttl,
+      @Nullable List<String> namespaces) {
+    Instant expiresAt =
+        ttl == null
+            ? null
+            : findEarlierExpiry(client, name)
+                .orElseGet(() -> Instant.now().plus(ttl).truncatedTo(ChronoUnit.MILLIS));
+    String secret =
+        Hashing.hmacSha256(client.createConfig().token().getBytes(UTF_8))
+            .hashString(
+                "%s %s %s %s %s"
+                    .formatted(name, role, expiresAt, namespaces, client.idempotency.getKey()),
+                UTF_8)
+            .toString();
+    return client.execute(
+        Api.createToken(new TokenRequest(name, role, expiresAt, secret, namespaces)));
+  }
+
+  private static Optional<Instant> findEarlierExpiry(ClientOptions client, String name) {
+    if (!client.idempotency.isExplicit()) {
+      return Optional.empty();
+    }
+    return client.listAll(Api.listTokens()).stream()
+        .filter(token -> token.name().equals(name))
+        .findAny()
+        .map(TokenInfo::expiresAt)
+        .filter(Instant.now()::isBefore);
+  }
+
   private static CreatedToken createJoinToken(ClientOptions client, String name, Duration ttl)
       throws IOException {
     Path caFile = client.getCaFile();
@@ -107,8 +145,7 @@ public final class TokenCommands {
           "a join token identifies the cluster's CA: set TILLER_CA_FILE or pass --ca-file");
     }
     var caCertificate = Pem.readCertificate(caFile);
-    CreatedToken token =
-        client.execute(Api.createToken(name, TokenRole.JOIN, Instant.now().plus(ttl)));
+    CreatedToken token = submitToken(client, name, TokenRole.JOIN, ttl, null);
     String joinToken = JoinToken.create(caCertificate, token.secret()).formatToken();
     return new CreatedToken(name, token.role(), token.expiresAt(), joinToken);
   }

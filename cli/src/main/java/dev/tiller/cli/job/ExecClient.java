@@ -29,7 +29,11 @@ final class ExecClient {
 
   /** Returns the command's exit code. */
   int runCommand(List<String> command, boolean forwardInput) {
-    ExecResponse response = sendRequest(ExecRequest.startCommand(command, forwardInput));
+    // The key does not depend on the task, so a repeat is refused if the job's task has changed.
+    ExecResponse response =
+        client.execute(
+            Api.execInTask(taskId, ExecRequest.startCommand(command, forwardInput))
+                .withIdempotencyKey(client.idempotency.getKey()));
     String session = response.session();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> killUnlessExited(session)));
     if (forwardInput) {

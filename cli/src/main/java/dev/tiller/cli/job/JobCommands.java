@@ -253,22 +253,13 @@ public final class JobCommands {
               paramLabel = "NAME=VALUE",
               description = "A parameter of the job.")
           @Nullable Map<String, String> parameters,
-      @Option(
-              names = "--idempotency-key",
-              paramLabel = "KEY",
-              description = "Repeating the command with the same key launches no second child.")
-          @Nullable String idempotencyKey,
       @Mixin WaitOptions wait,
       @Mixin ClientOptions client,
       @Mixin Output output)
       throws InterruptedException {
     ApiRequest<JobChange> request =
         Api.dispatchJob(name, parameters == null ? Map.of() : parameters);
-    return changeJob(
-        idempotencyKey == null ? request : request.withIdempotencyKey(idempotencyKey),
-        wait,
-        client,
-        output);
+    return changeJob(request.withIdempotencyKey(client.idempotency.getKey()), wait, client, output);
   }
 
   @Command(name = "addresses", description = "List the addresses of a job's healthy tasks.")

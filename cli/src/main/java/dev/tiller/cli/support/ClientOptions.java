@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of every command that calls the HTTP API, and the client that they describe. */
@@ -58,10 +59,21 @@ public final class ClientOptions {
       description = "The limit for one request, retries included. Default: 15s.")
   Duration requestTimeout = ClientConfig.DEFAULT_TIMEOUT;
 
+  @Mixin public final IdempotencyOption idempotency = new IdempotencyOption();
+
   private @Nullable TillerClient client;
 
   public <T> T execute(ApiRequest<T> request) {
-    return getClient().execute(request);
+    try {
+      return getClient().execute(addKey(request));
+    } catch (TillerException failure) {
+      idempotency.printKeyIfOutcomeUnknown(failure);
+      throw failure;
+    }
+  }
+
+  private <T> ApiRequest<T> addKey(ApiRequest<T> request) {
+    return idempotency.addKey(request.withDefaultNamespace(findNamespace()));
   }
 
   public <T> List<T> listAll(ApiRequest<Page<T>> request) {
@@ -72,8 +84,10 @@ public final class ClientOptions {
   public <T> List<CompletableFuture<T>> executeAll(List<ApiRequest<T>> requests) {
     List<CompletableFuture<T>> results = new ArrayList<>();
     for (List<ApiRequest<T>> window : Lists.partition(requests, MAX_CONCURRENT_REQUESTS)) {
-      List<CompletableFuture<T>> futures = window.stream().map(getClient()::executeAsync).toList();
+      List<CompletableFuture<T>> futures =
+          window.stream().map(this::addKey).map(getClient()::executeAsync).toList();
       futures.forEach(future -> future.handle((_, _) -> true).join());
+      futures.forEach(future -> idempotency.printKeyIfOutcomeUnknown(getFailure(future)));
       results.addAll(futures);
     }
     return results;

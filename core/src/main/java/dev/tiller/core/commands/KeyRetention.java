@@ -7,6 +7,7 @@ import dev.tiller.core.model.IdempotencyRecord;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.FeatureLevels;
+import dev.tiller.core.state.IdempotencyGeneration;
 import dev.tiller.core.state.StateBudget;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,20 @@ public final class KeyRetention {
     this.generationStartNanos = tip.getNowNanos();
   }
 
+  /**
+   * Returns for how long the previous generation of {@code state} lasted at least, unless it
+   * overflowed.
+   */
+  public static long getMinRetentionMillis(ClusterState state) {
+    IdempotencyGeneration previous = state.getPreviousGeneration();
+    if (previous.firstSequence() == 0) {
+      return Long.MAX_VALUE;
+    }
+    return previous.byteCount() < getLargeGenerationBytes(state)
+        ? RETENTION_MILLIS
+        : LARGE_GENERATION_MILLIS;
+  }
+
   /** Protects {@code record} if its namespace has an allowance left in this period. */
   public IdempotencyRecord protectRecord(String namespace, IdempotencyRecord.Builder record) {
     ClusterState state = tip.getState();
@@ -57,7 +72,7 @@ public final class KeyRetention {
     }
     // The default namespace and the cluster's own changes may have no record.
     long allowanceBytes =
-        getLargeGenerationBytes()
+        getLargeGenerationBytes(state)
             / PROTECTED_DIVISOR
             / (state.getNamespaces().getRecordCount() + 2);
     if (FeatureLevels.hasLevel3(state)
@@ -80,7 +95,7 @@ public final class KeyRetention {
     long byteCount = state.getCurrentGeneration().byteCount();
     // A generation that lasted its full time has outlived every record of the one before it.
     if (!hasElapsed(generationStartNanos, RETENTION_MILLIS)) {
-      if (byteCount < getLargeGenerationBytes() / 2) {
+      if (byteCount < getLargeGenerationBytes(state) / 2) {
         return false;
       } else if (copyProtectedRecords(state)) {
         return true;
@@ -126,9 +141,9 @@ public final class KeyRetention {
   }
 
   /** Returns the size from which a generation may end early. */
-  private long getLargeGenerationBytes() {
+  private static long getLargeGenerationBytes(ClusterState state) {
     return Math.min(
-        StateBudget.getMaxGenerationBytes(tip.getState()),
+        StateBudget.getMaxGenerationBytes(state),
         (long) LARGE_GENERATION_SIZE * StateBudget.IDEMPOTENCY_RECORD_BYTES);
   }
 

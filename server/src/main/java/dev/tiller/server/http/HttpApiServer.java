@@ -1,5 +1,7 @@
 package dev.tiller.server.http;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import dev.tiller.protocol.tls.Credentials;
 import dev.tiller.protocol.tls.Pem;
 import dev.tiller.server.http.endpoints.ActivitySampler;
@@ -35,6 +37,7 @@ import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.Http2Settings;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.internal.VertxInternal;
 import io.vertx.core.net.JdkSSLEngineOptions;
 import io.vertx.core.net.KeyCertOptions;
 import io.vertx.core.net.PemKeyCertOptions;
@@ -130,7 +133,12 @@ public final class HttpApiServer implements AutoCloseable {
       SecretsKeyFile keyFile) {
     resources =
         new RequestResources(node.getShares(), limits, THREAD_COUNT, node::getReplicaDelayNanos);
-    vertx.setPeriodic(RequestResources.EXPIRY_INTERVAL_MILLIS, _ -> resources.expireWaiters());
+    vertx.setPeriodic(
+        RequestResources.EXPIRY_INTERVAL_MILLIS,
+        _ -> {
+          resources.expireWaiters();
+          resources.keyHorizon.recordState(node.getLocalState());
+        });
     events = new EventEndpoints(node);
     var sampler = new ActivitySampler(node);
     samplerTimerId =
@@ -200,6 +208,8 @@ public final class HttpApiServer implements AutoCloseable {
             .setPort(address.getPort())
             .setIdleTimeout(IDLE_TIMEOUT_SECONDS)
             .setHandle100ContinueAutomatically(true)
+            // A client resets the stream of each write that times out.
+            .setHttp2RstFloodMaxRstFramePerWindow(RequestLimits.DEFAULT.requestsInFlight())
             .setInitialSettings(
                 new Http2Settings()
                     .setMaxConcurrentStreams(MAX_STREAMS_PER_CONNECTION)
@@ -222,6 +232,10 @@ public final class HttpApiServer implements AutoCloseable {
                         failure -> logger.debug("HTTP connection failed: {}", failure.toString()))
                     .listen()
                     .onSuccess(servers::add);
+    var internal = (VertxInternal) vertx;
+    resources.pauses.watchEventLoops(
+        ImmutableList.copyOf(
+            Iterables.concat(internal.acceptorEventLoopGroup(), internal.eventLoopGroup())));
     awaitResult(vertx.deployVerticle(listener, new DeploymentOptions().setInstances(THREAD_COUNT)));
   }
 

@@ -106,7 +106,10 @@ public final class ServerNetwork implements LogRunner.MessageReceiver, AutoClose
 
   @Override
   public void onMessage(int serverId, PeerMessage message) {
-    if (message.hasLogRequest()) {
+    if (message.getLogRequest().getExec().getCommandCount() > 0 && !node.isAcceptingRequests()) {
+      // The start may have waited through a pause of this server, beyond its client's timeout.
+      logRelay.declinePeerRequest(serverId, message.getLogRequest());
+    } else if (message.hasLogRequest()) {
       logRelay.onPeerRequest(serverId, message.getLogRequest());
     } else if (message.hasLogChunk()) {
       logRelay.onChunk(new Identity.Server(serverId), message.getLogChunk());

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -55,10 +56,12 @@ final class TaskLogRelay implements TaskLogSource {
    * A request that only the identities in {@code respondents} may answer.
    *
    * @param connection the worker's connection, or null for a request to peers
+   * @param execError for an exec request, the worker's latest refusal of a copy; otherwise null
    */
   private record PendingRequest(
       Set<Identity> respondents,
       @Nullable Connection connection,
+      @Nullable AtomicReference<LogChunk> execError,
       CompletableFuture<LogChunk> result) {}
 
   interface PeerSender {
@@ -139,20 +142,35 @@ final class TaskLogRelay implements TaskLogSource {
   void onPeerRequest(int serverId, LogRequest request) {
     var _ =
         askWorker(request, System.nanoTime() + TIMEOUT_NANOS)
-            .thenAccept(chunk ->
-                peers.sendToPeer(
-                    serverId,
-                    PeerMessage.newBuilder()
-                        .setLogChunk(chunk.toBuilder().setRequestId(request.getRequestId()))
-                        .build()));
+            .thenAccept(chunk -> answerPeer(serverId, request, chunk));
+  }
+
+  /** Leaves a peer's request to the other servers. */
+  void declinePeerRequest(int serverId, LogRequest request) {
+    answerPeer(serverId, request, NOT_CONNECTED);
+  }
+
+  private void answerPeer(int serverId, LogRequest request, LogChunk chunk) {
+    peers.sendToPeer(
+        serverId,
+        PeerMessage.newBuilder()
+            .setLogChunk(chunk.toBuilder().setRequestId(request.getRequestId()))
+            .build());
   }
 
   void onChunk(Identity sender, LogChunk chunk) {
     PendingRequest pending = pendingRequests.get(chunk.getRequestId());
-    if (pending != null
-        && pending.respondents().remove(sender)
-        && (!isNotConnected(chunk) || pending.respondents().isEmpty())) {
-      pending.result().complete(chunk);
+    if (pending == null || !pending.respondents().contains(sender)) {
+      return;
+    }
+    // The worker gets a copy on each of its connections, and may run one after it refused another.
+    AtomicReference<LogChunk> execError = chunk.getError().isEmpty() ? null : pending.execError();
+    if (execError != null && !isNotConnected(chunk)) {
+      execError.updateAndGet(earlier -> TaskLogSource.isTimeout(earlier) ? earlier : chunk);
+    }
+    pending.respondents().remove(sender);
+    if (pending.respondents().isEmpty() || (execError == null && !isNotConnected(chunk))) {
+      pending.result().complete(execError == null ? chunk : execError.get());
     }
   }
 
@@ -162,6 +180,7 @@ final class TaskLogRelay implements TaskLogSource {
       return completedFuture(NOT_CONNECTED);
     }
     return sendRequest(
+        request,
         Set.of(connection.getPeer()),
         connection,
         deadlineNanos,
@@ -188,6 +207,7 @@ final class TaskLogRelay implements TaskLogSource {
       return completedFuture(NOT_CONNECTED);
     }
     return sendRequest(
+        request,
         serverIds.stream().map(Identity.Server::new).toList(),
         null,
         deadlineNanos,
@@ -201,6 +221,7 @@ final class TaskLogRelay implements TaskLogSource {
   }
 
   private CompletableFuture<LogChunk> sendRequest(
+      LogRequest request,
       Collection<? extends Identity> respondents,
       @Nullable Connection connection,
       long deadlineNanos,
@@ -210,7 +231,11 @@ final class TaskLogRelay implements TaskLogSource {
     }
     long requestId = lastRequestId.incrementAndGet();
     var pending =
-        new PendingRequest(ConcurrentHashMap.newKeySet(), connection, new CompletableFuture<>());
+        new PendingRequest(
+            ConcurrentHashMap.newKeySet(),
+            connection,
+            request.hasExec() ? new AtomicReference<>(NOT_CONNECTED) : null,
+            new CompletableFuture<>());
     pending.respondents().addAll(respondents);
     pendingRequests.put(requestId, pending);
     send.accept(requestId);

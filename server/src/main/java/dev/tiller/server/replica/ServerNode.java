@@ -164,12 +164,15 @@ public final class ServerNode implements ReplicatedLog.Listener {
 
   /** Never completes exceptionally. A command without an idempotency key gets a random one. */
   public CompletableFuture<CommandResult> submitCommand(Command command) {
-    return submitCommand(command, () -> true);
+    return submitCommand(command, 0, () -> true);
   }
 
-  /** A membership command leaves the leader's queue once {@code isClientWaiting} is false. */
+  /**
+   * {@code waitedNanos} counts toward the command's age. A membership command leaves the leader's
+   * queue once {@code isClientWaiting} is false.
+   */
   public CompletableFuture<CommandResult> submitCommand(
-      Command command, BooleanSupplier isClientWaiting) {
+      Command command, long waitedNanos, BooleanSupplier isClientWaiting) {
     Hop.ACCEPTED.recordCommand(command);
     long startNanos = context.readNanos();
     CommandResult refusal = findRefusal(startNanos);
@@ -177,7 +180,7 @@ public final class ServerNode implements ReplicatedLog.Listener {
       return CompletableFuture.completedFuture(refusal);
     }
     ClusterState state = getLocalState();
-    var acceptance = new Acceptance(state.getSequence(), startNanos, isClientWaiting);
+    var acceptance = new Acceptance(state.getSequence(), startNanos - waitedNanos, isClientWaiting);
     Command packed = PackedSpec.packCommand(command);
     pendingRequestCount.incrementAndGet();
     CompletableFuture<CommandResult> result =
@@ -248,6 +251,11 @@ public final class ServerNode implements ReplicatedLog.Listener {
           }
         }));
     return future;
+  }
+
+  /** Is false also just after a pause, before the status reports it. */
+  public boolean isAcceptingRequests() {
+    return findRefusal(context.readNanos()) == null;
   }
 
   private @Nullable CommandResult findRefusal(long nowNanos) {

@@ -195,7 +195,8 @@ public final class ClusterEndpoints {
                 .setAction(ApiJson.formatEnum(command.getKindCase()))
                 .setSubject(serverId == 0 ? "" : Integer.toString(serverId))
                 .setDetail("requested"))
-        .thenCompose(_ -> Results.submitAndAcknowledge(exchange, command));
+        .thenCompose(_ -> exchange.submitMembershipCommand(command))
+        .thenApply(Results::renderAcknowledgement);
   }
 
   private static int checkServerId(String field, int serverId) {

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +72,7 @@ public final class DiscoveryEndpoints {
   }
 
   /** An absent job gives an empty list, because on an error Prometheus keeps its old targets. */
-  private static CompletableFuture<Stream<PrometheusTargetGroup>> listPrometheusTargets(
+  private static CompletableFuture<Supplier<Stream<PrometheusTargetGroup>>> listPrometheusTargets(
       Exchange exchange) {
     String jobName = exchange.findJobName(JOB);
     Predicate<String> inScope = exchange.getScope().createListFilter();
@@ -81,15 +82,20 @@ public final class DiscoveryEndpoints {
         state -> jobName == null ? Long.MAX_VALUE : countSlots(state, jobName),
         state -> {
           var discovery = new Discovery(state);
-          return (jobName == null
-                  ? Streams.stream(state.getJobs())
-                  : Stream.ofNullable(state.findJob(jobName)))
-              .filter(job ->
-                  inScope.test(job.name()) && job.isVisible() && hasPorts(job) && hasTag(job, tag))
-              .<TaskEntry.Live>mapMulti((job, action) -> discovery.listTasks(job).forEach(action))
-              .mapMulti((task, action) ->
-                  forEachTargetGroup(
-                      task.jobName(), discovery.renderAddress(task), portName, action));
+          return () ->
+              (jobName == null
+                      ? Streams.stream(state.getJobs())
+                      : Stream.ofNullable(state.findJob(jobName)))
+                  .filter(job ->
+                      inScope.test(job.name())
+                          && job.isVisible()
+                          && hasPorts(job)
+                          && hasTag(job, tag))
+                  .<TaskEntry.Live>mapMulti(
+                      (job, action) -> discovery.listTasks(job).forEach(action))
+                  .mapMulti((task, action) ->
+                      forEachTargetGroup(
+                          task.jobName(), discovery.renderAddress(task), portName, action));
         });
   }
 

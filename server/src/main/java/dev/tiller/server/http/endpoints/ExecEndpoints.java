@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.client.model.ExecRequest;
 import dev.tiller.client.model.ExecResponse;
+import dev.tiller.client.model.Problem;
 import dev.tiller.client.model.TaskInfo;
 import dev.tiller.core.model.AuditRecord;
 import dev.tiller.protocol.wire.ExecInput;
@@ -51,10 +52,25 @@ public final class ExecEndpoints {
     ExecInput input = parseInput(exchange);
     return tasks
         .locateTask(exchange)
+        .exceptionallyCompose(
+            failure -> CompletableFuture.failedFuture(describeMissingTask(exchange, failure)))
         .thenCompose(task -> recordStart(exchange, task, input).thenApply(_ -> task))
-        .thenCompose(
-            task -> tasks.askWorker(exchange, task, LogRequest.newBuilder().setExec(input)))
+        .thenCompose(task -> {
+          if (input.getCommandCount() > 0) {
+            exchange.checkClientIsWaiting();
+          }
+          return tasks.askWorker(exchange, task, LogRequest.newBuilder().setExec(input));
+        })
         .thenApply(reply -> renderOutput(input, reply));
+  }
+
+  /** An earlier start with the same key may have run its command before the task ended. */
+  private static Throwable describeMissingTask(Exchange exchange, Throwable failure) {
+    if (!exchange.hasEarlierAuditRecord()) {
+      return failure;
+    }
+    Problem problem = ProblemException.describeFailure(failure);
+    return new ProblemException(problem.status(), problem.detail(), /* outcomeUnknown= */ true);
   }
 
   private static ExecInput parseInput(Exchange exchange) {

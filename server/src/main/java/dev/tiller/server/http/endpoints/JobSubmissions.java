@@ -17,7 +17,6 @@ import dev.tiller.server.http.views.Visibility;
 import dev.tiller.server.jobspec.JobSpecParser;
 import dev.tiller.server.jobspec.Units;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -45,15 +44,10 @@ final class JobSubmissions {
                 Command.newBuilder().setPutJob(command.setSpec(resolution.spec())),
                 null,
                 resolution.warnings()))
-        // The local state may have lacked the first result, which one after a read barrier has.
         .exceptionallyCompose(failure ->
             exchange
-                .readState(_ -> Optional.ofNullable(exchange.findEarlierResult(itemNumber)))
-                .thenCompose(earlier ->
-                    earlier.isPresent()
-                        ? CompletableFuture.completedFuture(
-                            new PreparedChange(unresolved, earlier.get(), List.of()))
-                        : CompletableFuture.failedFuture(failure)));
+                .recoverEarlierResult(itemNumber, failure)
+                .thenApply(earlier -> new PreparedChange(unresolved, earlier, List.of())));
   }
 
   /** Parses a request whose path and body describe one job. */

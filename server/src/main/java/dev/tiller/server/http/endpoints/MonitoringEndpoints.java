@@ -48,7 +48,8 @@ public final class MonitoringEndpoints {
                 null,
                 "checkReadiness",
                 "Succeeds while this server can serve requests")
-            .buildContent(Content.TEXT, _ -> completedFuture(checkReadiness(node))),
+            .buildContent(
+                Content.TEXT, exchange -> completedFuture(checkReadiness(exchange, node))),
         Route.defineRoute(
                 "GET", "/metrics", READ, "getMetrics", "Get this server's Prometheus metrics")
             .forMonitoring()
@@ -75,11 +76,13 @@ public final class MonitoringEndpoints {
     });
   }
 
-  private static Content checkReadiness(ServerNode node) {
+  private static Content checkReadiness(Exchange exchange, ServerNode node) {
     String reason = node.getStatus().unavailableReason();
     if (!reason.isEmpty()) {
       throw new ProblemException(503, reason);
     }
+    // Just after a pause, a write would be refused.
+    exchange.checkClientIsWaiting();
     return OK;
   }
 }

@@ -8,6 +8,7 @@ import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.server.http.routing.Exchange;
+import dev.tiller.server.http.routing.ProblemException;
 import java.util.concurrent.CompletableFuture;
 
 /** Renders the results of commands that succeeded. */
@@ -16,9 +17,20 @@ final class Results {
 
   static CompletableFuture<Acknowledgement> submitAndAcknowledge(
       Exchange exchange, Command.Builder command) {
+    return exchange.submitCommand(command).thenApply(Results::renderAcknowledgement);
+  }
+
+  /** Gives a repeat of a decided write its first result, and any other write {@code failure}. */
+  static CompletableFuture<Acknowledgement> acknowledgeRepeat(
+      Exchange exchange, Throwable failure) {
     return exchange
-        .submitCommand(command)
-        .thenApply(result -> new Acknowledgement(getOutcome(result)));
+        .recoverEarlierResult(0, failure)
+        .thenApply(ProblemException::requireSuccess)
+        .thenApply(Results::renderAcknowledgement);
+  }
+
+  static Acknowledgement renderAcknowledgement(CommandResult result) {
+    return new Acknowledgement(getOutcome(result));
   }
 
   static JobChange renderJobChange(Command command, CommandResult result) {

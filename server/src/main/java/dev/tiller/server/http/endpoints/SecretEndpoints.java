@@ -81,7 +81,8 @@ public final class SecretEndpoints {
     try {
       secret = keyFile.readKey().encryptSecret(name, value);
     } catch (IOException failure) {
-      throw new ProblemException(409, String.valueOf(failure.getMessage()));
+      return Results.acknowledgeRepeat(
+          exchange, new ProblemException(409, String.valueOf(failure.getMessage())));
     }
     return Results.submitAndAcknowledge(exchange, Command.newBuilder().setPutSecret(secret));
   }

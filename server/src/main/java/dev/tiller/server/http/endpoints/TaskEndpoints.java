@@ -218,7 +218,8 @@ public final class TaskEndpoints {
   }
 
   private CompletableFuture<Acknowledgement> stopTask(Exchange exchange) {
-    return locateTask(exchange)
+    CompletableFuture<TaskInfo> located = locateTask(exchange);
+    return located
         .thenCompose(task ->
             Results.submitAndAcknowledge(
                 exchange,
@@ -228,7 +229,11 @@ public final class TaskEndpoints {
                             .setJobName(getJobName(task))
                             .setSlotIndex(task.slot())
                             .setTaskId(task.id())
-                            .setForce(exchange.getParameter(JobWriteEndpoints.FORCE, false)))));
+                            .setForce(exchange.getParameter(JobWriteEndpoints.FORCE, false)))))
+        .exceptionallyCompose(failure ->
+            located.isCompletedExceptionally()
+                ? Results.acknowledgeRepeat(exchange, failure)
+                : CompletableFuture.failedFuture(failure));
   }
 
   /** Returns the task of the request's path. Only its job, slot and worker are current. */

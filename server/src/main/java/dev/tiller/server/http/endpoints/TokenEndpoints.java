@@ -88,13 +88,21 @@ public final class TokenEndpoints {
         Token.newBuilder()
             .setName(Fields.parseName("name", request.name()))
             .setRole(Token.Role.valueOf(Fields.requirePresent("role", request.role()).name()))
-            .setExpiresAtMs(parseExpiry(request))
             .addAllNamespaces(parseNamespaces(request))
             .setHash(Secrets.hashSecret(secret));
-    return exchange
-        .submitCommand(Command.newBuilder().setPutToken(token))
+    return submitToken(exchange, token, request)
         .thenApply(
             _ -> new CreatedToken(request.name(), request.role(), request.expiresAt(), secret));
+  }
+
+  private static CompletableFuture<?> submitToken(
+      Exchange exchange, Token.Builder token, TokenRequest request) {
+    try {
+      token.setExpiresAtMs(parseExpiry(request));
+    } catch (InvalidFieldException invalid) {
+      return Results.acknowledgeRepeat(exchange, invalid);
+    }
+    return exchange.submitCommand(Command.newBuilder().setPutToken(token));
   }
 
   private static List<String> listNamespaces(Token token) {

@@ -3,7 +3,9 @@ package dev.tiller.server.http.routing;
 import static dev.tiller.client.json.InvalidFieldException.findNearestName;
 import static dev.tiller.client.json.InvalidFieldException.quoteValue;
 
+import com.google.common.collect.Iterables;
 import dev.tiller.client.Api;
+import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.core.fairness.Flow;
 import dev.tiller.core.model.AuditRecord;
@@ -14,6 +16,7 @@ import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.RecordAudit;
 import dev.tiller.core.model.Token;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.http.views.Visibility;
 import dev.tiller.server.replica.ServerNode;
 import io.vertx.core.MultiMap;
@@ -22,14 +25,19 @@ import io.vertx.core.http.HttpServerResponse;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** One authenticated request, and a handler's only way to read and change the cluster. */
 public final class Exchange {
@@ -39,6 +47,10 @@ public final class Exchange {
 
   /** A read of more records is a scan. */
   public static final int MAX_LOOKUP_RECORD_COUNT = 5000;
+
+  private static final int AUDIT_ITEM_NUMBER = 1;
+  private static final Map<CommandResult.Code, Integer> ITEM_NUMBERS_BY_CODE =
+      Map.of(CommandResult.Code.APPLIED, 2, CommandResult.Code.UNCHANGED, 3);
 
   private final Route route;
   private final String pathVariable;
@@ -52,6 +64,7 @@ public final class Exchange {
   private final ServerNode node;
   private final Executor eventLoop;
   private final RequestResources resources;
+  private final LongSupplier pausedNanos;
   private final long startNanos = System.nanoTime();
   private @Nullable String entityTag;
   private final AtomicReference<ReadLane.@Nullable Permit> permit = new AtomicReference<>();
@@ -65,7 +78,9 @@ public final class Exchange {
       RequestBody body,
       ServerNode node,
       Executor eventLoop,
-      RequestResources resources) {
+      RequestResources resources,
+      LongSupplier pausedNanos) {
+    this.pausedNanos = pausedNanos;
     this.route = route;
     this.pathVariable = pathVariable;
     this.query = parseQuery(request);
@@ -230,14 +245,26 @@ public final class Exchange {
   /** Runs the route's handler, off the event loop if it has a large body to parse. */
   CompletableFuture<?> runHandler() {
     if (!body.isLarge()) {
-      return route.handler.apply(this);
+      return callHandler();
     } else if (route.isWrite()) {
-      return resources.runParser(flow, () -> route.handler.apply(this));
+      return resources.runParser(flow, this::callHandler);
     }
     return acquirePermit(resources.lookups)
         .thenCompose(granted ->
-            CompletableFuture.completedFuture(this)
-                .thenComposeAsync(route.handler::apply, granted));
+            CompletableFuture.completedFuture(this).thenComposeAsync(_ -> callHandler(), granted));
+  }
+
+  private CompletableFuture<?> callHandler() {
+    if (route.bodyReader == null && !body.isEmpty()) {
+      // A misplaced parameter, such as that of a compare-and-set, must not be ignored.
+      JsonNode fields = (JsonNode) body.parseValue(ApiJson.createStrictReader(JsonNode.class));
+      if (!fields.isNull() && !(fields.isObject() && fields.isEmpty())) {
+        throw new InvalidFieldException(
+            StringUtils.abbreviate(Iterables.getFirst(fields.propertyNames(), ""), 64),
+            "this request takes no body; its parameters belong in the query");
+      }
+    }
+    return route.handler.apply(this);
   }
 
   private <T> CompletableFuture<T> readFrom(
@@ -301,14 +328,63 @@ public final class Exchange {
     return Objects.requireNonNull(write).findResult(node.getLocalState(), itemNumber);
   }
 
+  /**
+   * For a write that this server could not submit: returns the result of an earlier write with the
+   * same key, or fails with {@code failure}.
+   */
+  public CompletableFuture<CommandResult> recoverEarlierResult(int itemNumber, Throwable failure) {
+    // The local state may have lacked that result, which one after a read barrier has.
+    return readState(_ -> Optional.ofNullable(findEarlierResult(itemNumber)))
+        .thenCompose(earlier ->
+            earlier
+                .map(CompletableFuture::completedFuture)
+                .orElseGet(() -> CompletableFuture.failedFuture(failure)));
+  }
+
+  boolean isKeyRefused() {
+    return write != null && write.isKeyRefused(node.getLocalState());
+  }
+
   /** Submits an item of a batch. {@code itemNumber} counts from 1, and gives it its own key. */
   public CompletableFuture<CommandResult> submitItem(Command.Builder command, int itemNumber) {
-    // The request may have waited long for a registry, and must not overwrite its client's next
-    // one.
-    if (response.closed()) {
-      return CompletableFuture.failedFuture(
-          new ProblemException(503, "the client no longer waits for the response"));
+    WriteRequest request = Objects.requireNonNull(write);
+    ClusterState state = node.getLocalState();
+    CommandResult earlier =
+        request.getKeyAgeMillis() > 0 && node.isAcceptingRequests()
+            ? request.findResult(state, itemNumber)
+            : null;
+    if (earlier != null) {
+      // The leader could drop the record before the command reaches it.
+      return CompletableFuture.completedFuture(earlier).thenApply(ProblemException::requireSuccess);
     }
+    long keyAgeMillis =
+        request.getKeyAgeMillis()
+            + TimeUnit.NANOSECONDS.toMillis(
+                System.nanoTime() - startNanos + pausedNanos.getAsLong());
+    if (resources.keyHorizon.mayHaveExpired(state, keyAgeMillis)
+        && request.isKeyMissing(state, itemNumber)) {
+      return CompletableFuture.failedFuture(
+          new ProblemException(
+              409,
+              "Idempotency-Key was first sent %d ms ago, so the result of an earlier attempt may have expired"
+                  .formatted(keyAgeMillis),
+              /* outcomeUnknown= */ true));
+    }
+    return CompletableFuture.completedFuture(command)
+        .thenCompose(_ -> forwardItem(command, itemNumber));
+  }
+
+  /** Throws if the client may have given up, so that the request could undo its later changes. */
+  public void checkClientIsWaiting() {
+    if (pausedNanos.getAsLong() >= Timeouts.MAX_COMMAND_DELAY_NANOS) {
+      throw ProblemException.createPaused();
+    } else if (response.closed()) {
+      throw new ProblemException(503, "the client no longer waits for the response");
+    }
+  }
+
+  private CompletableFuture<CommandResult> forwardItem(Command.Builder command, int itemNumber) {
+    checkClientIsWaiting();
     String namespace =
         Api.isNamespaced(route.path)
             ? Objects.requireNonNullElse(scope.findRequested(), Namespaces.DEFAULT)
@@ -318,6 +394,7 @@ public final class Exchange {
             .setTokenName(caller.token().getName()));
     return node.submitCommand(
             Objects.requireNonNull(write).completeCommand(command, itemNumber).build(),
+            pausedNanos.getAsLong(),
             () -> !response.closed())
         .thenApplyAsync(ProblemException::requireSuccess, eventLoop);
   }
@@ -330,8 +407,41 @@ public final class Exchange {
     if (Objects.requireNonNull(write).hasPredecessor()) {
       throw new InvalidFieldException("Tiller-After", "does not apply to this request");
     }
-    return submitItem(
-        Command.newBuilder().setRecordAudit(RecordAudit.getDefaultInstance()).setAudit(audit), 1);
+    return beginBatch()
+        .thenCompose(_ -> submitItem(createEmptyCommand().setAudit(audit), AUDIT_ITEM_NUMBER));
+  }
+
+  /** Returns whether an earlier request with the same key has passed {@link #recordAudit}. */
+  public boolean hasEarlierAuditRecord() {
+    return findEarlierResult(AUDIT_ITEM_NUMBER) != null;
+  }
+
+  /**
+   * Submits a command that the controller does not decide, after {@link #recordAudit}. Its success
+   * is recorded as a further item, so that a repeat does not undo the commands that followed it.
+   */
+  public CompletableFuture<CommandResult> submitMembershipCommand(Command.Builder command) {
+    for (Map.Entry<CommandResult.Code, Integer> item : ITEM_NUMBERS_BY_CODE.entrySet()) {
+      if (findEarlierResult(item.getValue()) != null) {
+        return CompletableFuture.completedFuture(
+            CommandResult.newBuilder().setCode(item.getKey()).build());
+      }
+    }
+    return forwardItem(command, 0)
+        .thenCompose(result -> recordSuccess(result).thenApply(_ -> result));
+  }
+
+  /** A server that has removed itself can record nothing, and must answer nevertheless. */
+  private CompletableFuture<?> recordSuccess(CommandResult result) {
+    int itemNumber = Objects.requireNonNull(ITEM_NUMBERS_BY_CODE.get(result.getCode()));
+    return node.submitCommand(
+            Objects.requireNonNull(write).completeCommand(createEmptyCommand(), itemNumber).build())
+        .copy()
+        .completeOnTimeout(result, Timeouts.STALL_NANOS, TimeUnit.NANOSECONDS);
+  }
+
+  private static Command.Builder createEmptyCommand() {
+    return Command.newBuilder().setRecordAudit(RecordAudit.getDefaultInstance());
   }
 
   static MultiMap parseQuery(HttpServerRequest request) {

@@ -46,18 +46,27 @@ public final class ProblemException extends RuntimeException {
     return new ProblemException(status, field + ": " + reason, false, field);
   }
 
+  static ProblemException createPaused() {
+    return new ProblemException(
+        503, "this server was paused, and the request may have outlasted its client's timeout");
+  }
+
   public static ProblemException createUnauthorized() {
     return new ProblemException(401, "the token is unknown, revoked or expired");
   }
 
   /** Returns {@code result} if its command succeeded, and otherwise throws. */
   public static CommandResult requireSuccess(CommandResult result) {
-    if (result.getCode() != CommandResult.Code.APPLIED
-        && result.getCode() != CommandResult.Code.UNCHANGED
-        && result.getCode() != CommandResult.Code.BATCH_BEGUN) {
+    if (!isSuccess(result)) {
       throw createRefusal(result);
     }
     return result;
+  }
+
+  static boolean isSuccess(CommandResult result) {
+    return result.getCode() == CommandResult.Code.APPLIED
+        || result.getCode() == CommandResult.Code.UNCHANGED
+        || result.getCode() == CommandResult.Code.BATCH_BEGUN;
   }
 
   private static ProblemException createRefusal(CommandResult result) {

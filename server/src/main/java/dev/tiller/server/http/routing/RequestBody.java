@@ -33,6 +33,10 @@ final class RequestBody {
     this.flow = flow;
   }
 
+  boolean isEmpty() {
+    return length == 0;
+  }
+
   boolean isLarge() {
     return length > MAX_INLINE_BYTES;
   }

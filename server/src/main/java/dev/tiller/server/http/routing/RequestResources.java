@@ -43,6 +43,9 @@ public final class RequestResources implements AutoCloseable {
   final PermitPool largeBodies;
   final UnsentResponses unsentResponses;
 
+  public final KeyHorizon keyHorizon = new KeyHorizon(System::nanoTime);
+  public final PauseClock pauses = new PauseClock(System::nanoTime);
+
   /** For reads that may visit the whole cluster. */
   final ReadLane scans;
 

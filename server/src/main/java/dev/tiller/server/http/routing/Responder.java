@@ -4,6 +4,7 @@ import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.model.Problem;
 import dev.tiller.core.fairness.Flow;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http2.Http2Error;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpHeaders;
@@ -15,6 +16,7 @@ import io.vertx.core.http.impl.HttpServerConnection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,8 +50,10 @@ final class Responder {
   }
 
   /** Sends a part of a successful response. {@link #sendContent} sends the last part. */
-  CompletableFuture<?> sendChunk(String mediaType, Buffer chunk) {
-    if (!response.headWritten()) {
+  CompletableFuture<?> sendChunk(String mediaType, @Nullable Long contentLength, Buffer chunk) {
+    if (!response.headWritten() && contentLength != null) {
+      setHeaders(200, mediaType).putHeader(HttpHeaders.CONTENT_LENGTH, contentLength.toString());
+    } else if (!response.headWritten()) {
       setHeaders(200, mediaType).setChunked(true);
     }
     return response.write(chunk).toCompletionStage().toCompletableFuture();
@@ -78,7 +82,18 @@ final class Responder {
       content.headers().forEach(setHeaders(status, content.mediaType())::putHeader);
     }
     (isHead() ? response.end() : response.end(Buffer.buffer(body)))
-        .onComplete(_ -> reservation.release());
+        .onComplete(_ -> {
+          reservation.release();
+          resetUnfinishedStream();
+        });
+  }
+
+  /** No limit or timer covers a request after its response. RFC 9113, 8.1 allows this reset. */
+  private void resetUnfinishedStream() {
+    if (request.version() == HttpVersion.HTTP_2 && !request.isEnded()) {
+      // The frame that is being handled may end the request. Vert.x then sends no reset.
+      getEventLoop(request).execute(() -> response.reset(Http2Error.NO_ERROR.code()));
+    }
   }
 
   void sendProblem(Flow flow, Throwable failure) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JavaType;
@@ -133,7 +134,7 @@ public final class Route {
 
     /** Each item is created only while it is encoded. */
     public <T> Route buildArray(
-        Class<T> itemType, Function<Exchange, CompletableFuture<Stream<T>>> handler) {
+        Class<T> itemType, Function<Exchange, CompletableFuture<Supplier<Stream<T>>>> handler) {
       responseType = ApiJson.MAPPER.getTypeFactory().constructArrayType(itemType);
       return new Route(
           this, exchange -> handler.apply(exchange).thenApply(StreamedContent::encodeArray));

@@ -4,22 +4,29 @@ import static dev.tiller.client.json.InvalidFieldException.quoteValue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.MapMaker;
 import com.sun.management.UnixOperatingSystemMXBean;
+import dev.tiller.client.ApiHeaders;
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.core.fairness.Flow;
 import dev.tiller.server.admission.PermitPool;
 import dev.tiller.server.admission.RefusedException;
+import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.replica.ServerNode;
 import io.vertx.core.Handler;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpVersion;
 import java.lang.management.ManagementFactory;
 import java.net.URLDecoder;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -27,6 +34,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes each request through routing, admission, authentication and its handler to a response. */
@@ -34,6 +42,7 @@ public final class Router implements Handler<HttpServerRequest> {
   public static final int MAX_BODY_BYTES = 8 << 20;
 
   private static final int MAX_CONNECTION_COUNT = 10_000;
+  private static final Duration STALE_CONNECTION_TIMEOUT = Duration.ofMinutes(2);
   private static final Splitter PATH_SPLITTER = Splitter.on('/');
 
   /** Pays for the requests that match no route, or have no valid token. */
@@ -47,6 +56,10 @@ public final class Router implements Handler<HttpServerRequest> {
   private final RequestResources resources;
   private final ConnectionShares<HttpConnection> connections;
   private final Map<Executor, EventLoopShares> sharesByEventLoop = new ConcurrentHashMap<>();
+
+  /** Their unread requests may have waited through a long pause of this server. */
+  private final Set<HttpConnection> staleConnections =
+      Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
 
   /** {@code findStaticFile} serves the paths that no route has. */
   public Router(
@@ -81,6 +94,9 @@ public final class Router implements Handler<HttpServerRequest> {
   public void handle(HttpServerRequest request) {
     var call = new Call(request);
     call.runStep(call::selectRoute);
+    if (request.version() == HttpVersion.HTTP_2) {
+      call.shutDownStaleConnection();
+    }
   }
 
   private static List<String> decodePath(String path) {
@@ -104,6 +120,7 @@ public final class Router implements Handler<HttpServerRequest> {
     private final EventLoopShares loopShares;
     private final Thread eventLoopThread = Thread.currentThread();
     private final Executor eventLoop = this::runOnEventLoop;
+    private final LongSupplier pausedNanos = resources.pauses.trackRequest();
     private @Nullable RequestBody body;
     private @Nullable Exchange exchange;
     private @Nullable Future<?> bodyTimer;
@@ -140,7 +157,23 @@ public final class Router implements Handler<HttpServerRequest> {
       loopShares.executeTask(flow, () -> runStep(step));
     }
 
+    /** The requests behind this one, also in the client's buffers, cannot be dated. */
+    void shutDownStaleConnection() {
+      if (pausedNanos.getAsLong() < Timeouts.MAX_COMMAND_DELAY_NANOS) {
+        return;
+      }
+      if (request.version() != HttpVersion.HTTP_2 && !request.response().headWritten()) {
+        request.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
+      }
+      if (staleConnections.add(request.connection())) {
+        request.connection().shutdown(STALE_CONNECTION_TIMEOUT);
+      }
+    }
+
     void selectRoute() {
+      if (staleConnections.contains(request.connection())) {
+        throw ProblemException.createPaused();
+      }
       String path = request.path() == null ? "" : request.path();
       String method = responder.isHead() ? "GET" : request.method().name();
       List<String> segments = decodePath(path);
@@ -245,7 +278,16 @@ public final class Router implements Handler<HttpServerRequest> {
         Route route, String pathVariable, Caller caller, RequestBody content) {
       var started =
           new Exchange(
-              route, pathVariable, request, caller, flow, content, node, eventLoop, resources);
+              route,
+              pathVariable,
+              request,
+              caller,
+              flow,
+              content,
+              node,
+              eventLoop,
+              resources,
+              pausedNanos);
       exchange = started;
       var _ =
           started
@@ -254,6 +296,9 @@ public final class Router implements Handler<HttpServerRequest> {
               .whenCompleteAsync(
                   (encoded, failure) -> {
                     if (failure != null) {
+                      if (started.isKeyRefused()) {
+                        request.response().putHeader(ApiHeaders.FINAL_REFUSAL, "true");
+                      }
                       sendProblem(failure);
                     } else {
                       sendContent(encoded, !route.isWrite() && !route.monitoring);
@@ -282,16 +327,21 @@ public final class Router implements Handler<HttpServerRequest> {
       } else if (readPermit == null) {
         return CompletableFuture.completedFuture(streamed.encodeWhole());
       }
+      return CompletableFuture.supplyAsync(() -> streamContent(streamed, readPermit), readPermit);
+    }
+
+    /** Runs on a thread of {@code readPermit}. */
+    private Content streamContent(StreamedContent streamed, ReadLane.Permit readPermit) {
+      // HTTP/1.0 has no chunks, so only a length tells the client that a body was cut off.
+      Long contentLength = request.version() == HttpVersion.HTTP_1_0 ? streamed.countBytes() : null;
       Function<Buffer, CompletableFuture<?>> chunkWriter =
           chunk ->
               CompletableFuture.completedFuture(chunk)
                   .thenComposeAsync(
-                      _ -> responder.sendChunk(streamed.mediaType(), chunk), eventLoop);
-      return CompletableFuture.supplyAsync(
-          () ->
-              ResponseStream.writeFullChunks(
-                  streamed, chunkWriter, readPermit, limits.bodyTimeout()),
-          readPermit);
+                      _ -> responder.sendChunk(streamed.mediaType(), contentLength, chunk),
+                      eventLoop);
+      return ResponseStream.writeFullChunks(
+          streamed, chunkWriter, readPermit, limits.bodyTimeout());
     }
 
     private void sendProblem(Throwable failure) {
@@ -331,6 +381,10 @@ public final class Router implements Handler<HttpServerRequest> {
     private void finishCall() {
       finished = true;
       cancelBodyTimer();
+      // A pipelined request is read only after this response.
+      if (request.version() != HttpVersion.HTTP_2) {
+        shutDownStaleConnection();
+      }
       if (body != null) {
         body.release();
       }

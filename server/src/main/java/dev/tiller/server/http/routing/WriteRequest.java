@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Ints;
 import dev.tiller.client.ApiHeaders;
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.json.InvalidFieldException;
@@ -14,12 +15,14 @@ import dev.tiller.core.model.IdempotencyKey;
 import dev.tiller.core.model.IdempotencyRecord;
 import dev.tiller.core.model.Precondition;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.server.jobspec.Fields;
 import io.vertx.core.MultiMap;
 import io.vertx.core.http.HttpHeaders;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.ObjectWriter;
@@ -37,6 +40,7 @@ final class WriteRequest {
   private final @Nullable String idempotencyKey;
   private final @Nullable String predecessorKey;
   private final @Nullable Precondition precondition;
+  private final long keyAgeMillis;
   private final List<Object> hashedParts = new ArrayList<>();
   private @Nullable Long requestHash;
 
@@ -47,6 +51,13 @@ final class WriteRequest {
     if (predecessorKey != null && predecessorKey.equals(idempotencyKey)) {
       throw new InvalidFieldException("Tiller-After", "must differ from Idempotency-Key");
     }
+    String keyAge = Objects.requireNonNullElse(headers.get(ApiHeaders.KEY_AGE), "0");
+    this.keyAgeMillis =
+        Fields.requireRange(
+            "Tiller-Key-Age-Ms",
+            Ints.saturatedCast(Parameter.parseLong("Tiller-Key-Age-Ms", keyAge)),
+            0,
+            Integer.MAX_VALUE);
     this.precondition = parsePrecondition(headers, changesOneJob);
     hashedParts.add(precondition == null ? "" : precondition.toByteArray());
   }
@@ -62,6 +73,29 @@ final class WriteRequest {
     return HexFormat.of().toHexDigits(key.getHigh()) + HexFormat.of().toHexDigits(key.getLow());
   }
 
+  /** Returns how long before this request its client first sent the key. */
+  long getKeyAgeMillis() {
+    return keyAgeMillis;
+  }
+
+  boolean isKeyMissing(ClusterState state, int itemNumber) {
+    return idempotencyKey != null && findRecord(state, itemNumber) == null;
+  }
+
+  /**
+   * Returns whether the cluster has refused the key, so that no attempt with it can take effect.
+   */
+  boolean isKeyRefused(ClusterState state) {
+    IdempotencyRecord record = findRecord(state, 0);
+    return record != null && !ProblemException.isSuccess(record.getResult());
+  }
+
+  private @Nullable IdempotencyRecord findRecord(ClusterState state, int itemNumber) {
+    return idempotencyKey == null
+        ? null
+        : state.findIdempotencyRecord(hashKey(idempotencyKey, itemNumber));
+  }
+
   boolean hasPredecessor() {
     return predecessorKey != null;
   }
@@ -74,10 +108,7 @@ final class WriteRequest {
   /** Returns null also if the key was used for another request, which the leader refuses. */
   @Nullable CommandResult findResult(ClusterState state, int itemNumber) {
     long hash = getRequestHash();
-    IdempotencyRecord earlier =
-        idempotencyKey == null
-            ? null
-            : state.findIdempotencyRecord(hashKey(idempotencyKey, itemNumber));
+    IdempotencyRecord earlier = findRecord(state, itemNumber);
     return earlier != null && earlier.getCommandHash() == hash ? earlier.getResult() : null;
   }
 

@@ -1,0 +1,41 @@
+package dev.tiller.server.http.routing;
+
+import dev.tiller.core.commands.KeyRetention;
+import dev.tiller.core.state.ClusterState;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/** Tells how far back the cluster still has the record of every idempotency key. Thread-safe. */
+public final class KeyHorizon {
+  private final LongSupplier clock;
+
+  /** When this server first saw each retained generation, by the generation's first sequence. */
+  private final NavigableMap<Long, Long> seenNanosBySequence = new TreeMap<>();
+
+  KeyHorizon(LongSupplier clock) {
+    this.clock = clock;
+  }
+
+  public synchronized void recordState(ClusterState state) {
+    seenNanosBySequence.putIfAbsent(
+        state.getCurrentGeneration().firstSequence(), clock.getAsLong());
+    seenNanosBySequence.headMap(state.getPreviousGeneration().firstSequence()).clear();
+  }
+
+  /**
+   * Returns whether {@code state} may have dropped a key that was first sent {@code ageMillis} ago.
+   */
+  boolean mayHaveExpired(ClusterState state, long ageMillis) {
+    return ageMillis >= KeyRetention.getMinRetentionMillis(state)
+        && ageMillis >= getObservedMillis(state);
+  }
+
+  private synchronized long getObservedMillis(ClusterState state) {
+    var oldest = seenNanosBySequence.ceilingEntry(state.getPreviousGeneration().firstSequence());
+    return oldest == null
+        ? 0
+        : TimeUnit.NANOSECONDS.toMillis(clock.getAsLong() - oldest.getValue());
+  }
+}
