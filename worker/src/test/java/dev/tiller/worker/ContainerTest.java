@@ -34,6 +34,7 @@ import java.net.SocketException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -236,6 +237,47 @@ record ContainerTest(User user) {
   }
 
   @Test
+  void backgroundProcessWithholdsTheResultOfNoCheckOrExecCommand() throws Exception {
+    launchCheckedTask("sleep 1000 & exit 0", 30_000);
+
+    assertThat(gateway.runExec(lastTaskId, "sleep 1000 & exit 3")).isEqualTo(3);
+
+    gateway.stopTask(lastTaskId);
+    gateway.waitForEnd(lastTaskId);
+  }
+
+  @Test
+  void checkThatTimesOutLeavesNoZombie() throws Exception {
+    launchCheckedTask("[ -e /hung ] || while touch /hung || :; do sleep 1000 | cat; done", 1500);
+
+    String script = "ps -o ppid,stat,comm";
+    assertThat(gateway.runExec(lastTaskId, script)).isZero();
+
+    String processes = gateway.pollExec(lastTaskId, script).getStdout().toStringUtf8();
+    gateway.stopTask(lastTaskId);
+    gateway.waitForEnd(lastTaskId);
+    assertThat(processes).contains("sleep").doesNotContain(" 1 Z");
+  }
+
+  /** A full disk would fail a check that did. */
+  @Test
+  void checkCreatesNoFileOnTheWorkersDisk() throws Exception {
+    launchCheckedTask("touch /task/checked", 30_000);
+    Path bundle = getTaskDirectory().resolve("sandboxes/main-command/bundle");
+    FileTime modificationTime = Files.getLastModifiedTime(bundle);
+
+    Path checkedFile = getTaskDirectory().resolve("work/checked");
+    for (int count = 0; count < 3; count++) {
+      waitUntil("a check", () -> Files.deleteIfExists(checkedFile));
+    }
+
+    FileTime laterTime = Files.getLastModifiedTime(bundle);
+    gateway.stopTask(lastTaskId);
+    gateway.waitForEnd(lastTaskId);
+    assertThat(laterTime).isEqualTo(modificationTime);
+  }
+
+  @Test
   void twoTasksListenOnTheSamePortAndShareItsNetworkWithTheirSidecars() throws Exception {
     assumeTrue(worker.listCapabilities().contains("port_mapping"), "pasta is unusable");
     for (int index = 0; index < 2; index++) {
@@ -344,6 +386,20 @@ record ContainerTest(User user) {
     assertThat(Files.readString(Path.of("/proc/self/mountinfo"))).doesNotContain("/sandboxes/");
     assertThat(getTaskDirectory().resolve("sandboxes/main-command/bundle/state"))
         .isEmptyDirectory();
+  }
+
+  /** Returns once the task is healthy. */
+  private static void launchCheckedTask(String checkScript, int timeoutMs) throws IOException {
+    TaskLaunch.Builder launch = createTask("tools", "sleep", "1000");
+    launch
+        .getTemplateBuilder()
+        .setStopTimeoutMs(0)
+        .setHealthCheck(
+            createCheck(HealthCheck.Kind.COMMAND)
+                .setTimeoutMs(timeoutMs)
+                .addAllCommand(List.of("sh", "-c", checkScript)));
+    gateway.launchTask(launch);
+    gateway.waitForReport(lastTaskId, TaskReport::getHealthy);
   }
 
   private static HealthCheck.Builder createCheck(HealthCheck.Kind kind) {

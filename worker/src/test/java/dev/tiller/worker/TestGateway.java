@@ -14,6 +14,8 @@ import dev.tiller.protocol.transport.Connection;
 import dev.tiller.protocol.transport.Limits;
 import dev.tiller.protocol.transport.Transport;
 import dev.tiller.protocol.wire.Assignment;
+import dev.tiller.protocol.wire.ExecInput;
+import dev.tiller.protocol.wire.ExecOutput;
 import dev.tiller.protocol.wire.GatewayMessage;
 import dev.tiller.protocol.wire.GatewayStatus;
 import dev.tiller.protocol.wire.Grant;
@@ -148,6 +150,23 @@ public final class TestGateway implements AutoCloseable {
       connection.sendMessage(pendingLogRequest);
     }
     return logChunks.poll(TIMEOUT.toSeconds(), SECONDS);
+  }
+
+  /** Starts {@code script} in the task, unless an earlier call has, and returns its state. */
+  public ExecOutput pollExec(long taskId, String script) throws InterruptedException {
+    ExecInput.Builder input =
+        ExecInput.newBuilder()
+            .setSessionId(script)
+            .addAllCommand(List.of("sh", "-c", script))
+            .setCloseStdin(true)
+            .setReadOutput(true);
+    return sendLogRequest(LogRequest.newBuilder().setTaskId(taskId).setExec(input)).getExec();
+  }
+
+  /** Returns the exit code. */
+  public int runExec(long taskId, String script) throws InterruptedException {
+    waitUntil("the exit of " + script, () -> pollExec(taskId, script).hasExitCode());
+    return pollExec(taskId, script).getExitCode();
   }
 
   public String readStdout(long taskId) throws InterruptedException {

@@ -35,6 +35,8 @@ final class TestWorker implements AutoCloseable {
   final Path dataDirectory;
   final Path tokenFile;
   final Map<String, String> agentEnvironment = new HashMap<>();
+  final List<String> agentWrapper = new ArrayList<>();
+  private final Path agentLog;
   private final List<String> commandPrefix;
   private final String classPath;
   private final List<ProcessHandle> supervisorRoots = new ArrayList<>();
@@ -48,6 +50,21 @@ final class TestWorker implements AutoCloseable {
 
   TestWorker(User user, Path directory, boolean stopTasksOnExit, Map<String, String> environment)
       throws Exception {
+    this(user, directory, stopTasksOnExit, environment, directory.resolve("agent.log"));
+  }
+
+  TestWorker(User user, Path directory, Path agentLog) throws Exception {
+    this(user, directory, false, Map.of(), agentLog);
+  }
+
+  private TestWorker(
+      User user,
+      Path directory,
+      boolean stopTasksOnExit,
+      Map<String, String> environment,
+      Path agentLog)
+      throws Exception {
+    this.agentLog = agentLog;
     agentEnvironment.putAll(environment);
     assumeTrue(user == User.ORDINARY || Linux.isRoot(), "the tests do not run as root");
     boolean dropsRoot = user == User.ORDINARY && Linux.isRoot();
@@ -92,6 +109,7 @@ final class TestWorker implements AutoCloseable {
 
   Process launchAgent(boolean stopTasksOnExit) throws IOException {
     List<String> command = new ArrayList<>(commandPrefix);
+    command.addAll(agentWrapper);
     command.add("env");
     agentEnvironment.forEach((name, value) -> command.add(name + "=" + value));
     Collections.addAll(command, getJava(), "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC");
@@ -103,7 +121,7 @@ final class TestWorker implements AutoCloseable {
         new ProcessBuilder(command)
             .directory(tokenFile.getParent().toFile())
             .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.appendTo(getAgentLog().toFile()));
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(agentLog.toFile()));
     builder.environment().put("TILLER_JOIN_TOKEN", "secret");
     builder.environment().put("PATH", "/usr/bin:/bin");
 
@@ -111,7 +129,7 @@ final class TestWorker implements AutoCloseable {
   }
 
   String readAgentLog() throws IOException {
-    return Files.readString(getAgentLog());
+    return Files.readString(agentLog);
   }
 
   Process getAgent() {
@@ -180,10 +198,6 @@ final class TestWorker implements AutoCloseable {
   /** A zombie is alive for ProcessHandle, but has no command. */
   static boolean isRunning(ProcessHandle process) {
     return process.isAlive() && process.info().commandLine().filter(s -> !s.isEmpty()).isPresent();
-  }
-
-  private Path getAgentLog() {
-    return tokenFile.resolveSibling("agent.log");
   }
 
   private static boolean isRunningProgram(ProcessHandle process, String programName) {

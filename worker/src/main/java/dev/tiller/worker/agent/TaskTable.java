@@ -41,6 +41,7 @@ final class TaskTable {
 
   private enum Phase {
     WAITING,
+    /** The driver has the task, and has not reported its end. */
     STARTED,
     ENDED
   }
@@ -338,19 +339,21 @@ final class TaskTable {
 
   private void recordListing(long taskId, Listing listing, long version) {
     TrackedTask task = tasksById.get(taskId);
+    boolean isUnknown =
+        task == null
+            || (listing != Listing.LAUNCH
+                && listing != Listing.STOPPING
+                && isLaunchWithheld(taskId));
     if (task == null) {
       task = addTask(taskId, TaskLaunch.getDefaultInstance());
-      endUnstartedTask(task, StopReason.WORKER_STOPPED, "");
-    } else if (listing != Listing.LAUNCH
-        && listing != Listing.STOPPING
-        && isLaunchWithheld(taskId)) {
-      endUnstartedTask(task, StopReason.WORKER_STOPPED, "");
     }
     boolean newlyStopping = listing == Listing.STOPPING && task.listing != Listing.STOPPING;
     absentTasks.remove(task);
     task.listing = listing;
     task.listedVersion = version;
-    if (newlyStopping) {
+    if (isUnknown) {
+      endUnstartedTask(task, StopReason.WORKER_STOPPED, "");
+    } else if (newlyStopping) {
       // The controller records its own reason.
       stopTask(task, StopReason.JOB_STOPPED);
     }
@@ -365,13 +368,19 @@ final class TaskTable {
   }
 
   private void endUnstartedTask(TrackedTask task, StopReason reason, String detail) {
-    recordReport(
-        TaskReport.newBuilder()
-            .setTaskId(task.id)
-            .setStopReason(reason)
-            .setDetail(detail)
-            .setReportNumber(Integer.MAX_VALUE)
-            .build());
+    endUnstartedTask(task, TaskReport.newBuilder().setStopReason(reason).setDetail(detail));
+  }
+
+  /** The report may arrive after this agent's end, so the next one must not start the task. */
+  private void endUnstartedTask(TrackedTask task, TaskReport.Builder builder) {
+    TaskReport report = builder.setTaskId(task.id).setReportNumber(Integer.MAX_VALUE).build();
+    if (task.listing == Listing.LAUNCH) {
+      task.phase = Phase.STARTED;
+      withheldIds.remove(task.id);
+      driver.rejectTask(task.launch.toBuilder().setTaskId(task.id).clearTemplate().build(), report);
+    } else {
+      recordReport(report);
+    }
   }
 
   /** An absent task that still runs stays until it has exited, to hold back its successor. */
@@ -415,7 +424,7 @@ final class TaskTable {
   private boolean isVolumeReady(TrackedTask task) {
     TaskReport check = volumes.pollCheck(task.launch);
     if (check != null && check.getStopReason() != StopReason.NONE) {
-      recordReport(check.toBuilder().setTaskId(task.id).setReportNumber(Integer.MAX_VALUE).build());
+      endUnstartedTask(task, check.toBuilder());
     }
     return check != null && task.phase == Phase.WAITING;
   }

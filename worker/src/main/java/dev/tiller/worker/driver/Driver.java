@@ -28,6 +28,12 @@ public interface Driver {
   /** Starts the task unless it is retained already. At least one report follows. */
   void startTask(TaskLaunch launch);
 
+  /**
+   * Retains a task that has not started as ended, so that no later agent starts it, and then passes
+   * {@code report} to the listener. {@code launch} has no template.
+   */
+  void rejectTask(TaskLaunch launch, TaskReport report);
+
   /** Sends the stop signal, and SIGKILL after the task's stop timeout. */
   void stopTask(long taskId, StopReason reason);
 

@@ -11,14 +11,23 @@ public interface TaskRuntime {
   interface TaskProcess {
     void start();
 
+    /** Returns whether the main command has exited or the task has failed. No stop changes that. */
+    default boolean hasResult() {
+      return false;
+    }
+
     void sendStopSignal(StopReason reason);
 
-    /** Sends SIGKILL, which reaches every process of the task without further help. */
+    /**
+     * Sends SIGKILL, which reaches every process of the task without further help. It cannot fail.
+     */
     void killProcess(StopReason reason);
 
     void updateFiles(List<InlineFile> files, List<String> signals);
 
-    /** Runs the task's health check once. The listener is called once, within its timeout. */
+    /**
+     * Runs the task's health check once. The listener gets its result, unless the task ends first.
+     */
     void checkHealth(HealthListener listener);
   }
 
@@ -36,10 +45,14 @@ public interface TaskRuntime {
 
     void onStarted();
 
+    /** May precede {@link #onExited}, with the same arguments, while other processes still stop. */
+    void onResult(StopReason reason, int exitCode, String detail);
+
     /**
      * Called once, when every process of the task is gone or the start has failed.
      *
-     * @param reason the cause of the exit if the supervisor did not stop the task
+     * @param reason the cause of the exit if the supervisor did not stop the task; it may be NONE
+     *     otherwise
      */
     void onExited(StopReason reason, int exitCode, String detail);
   }

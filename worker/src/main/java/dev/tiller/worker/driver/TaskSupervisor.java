@@ -35,6 +35,9 @@ public final class TaskSupervisor implements Driver {
   /** The stop signal precedes SIGKILL by at most this fraction of the lease. */
   private static final int STOP_SIGNAL_LEASE_DIVISOR = 10;
 
+  /** A task that takes longer to end is first reported as unhealthy, and so leaves discovery. */
+  private static final long ENDING_REPORT_DELAY_NANOS = MILLISECONDS.toNanos(200);
+
   private final EventLoop loop;
   private final TaskRuntime runtime;
   private final Executor reportExecutor;
@@ -91,6 +94,16 @@ public final class TaskSupervisor implements Driver {
       var task = new SupervisedTask(launch);
       tasks.put(launch.getTaskId(), task);
       task.start();
+    }
+  }
+
+  @Override
+  public void rejectTask(TaskLaunch launch, TaskReport report) {
+    if (!tasks.containsKey(launch.getTaskId())) {
+      var task = new SupervisedTask(launch);
+      task.report = report;
+      tasks.put(launch.getTaskId(), task);
+      listener.accept(report);
     }
   }
 
@@ -196,6 +209,10 @@ public final class TaskSupervisor implements Driver {
 
     private StopReason stopReason = StopReason.NONE;
     private String stopDetail = "";
+
+    /** The task had its result before it was stopped. */
+    private boolean keepsResult;
+
     private boolean live;
     private boolean started;
 
@@ -276,10 +293,15 @@ public final class TaskSupervisor implements Driver {
       }
       stopReason = reason;
       stopDetail = detail;
+      keepsResult = process.hasResult();
       cancelTimers();
       process.sendStopSignal(reason);
       if (live) {
         timeoutTimer = loop.scheduleAction(getStopTimeoutNanos(), () -> killProcess(reason));
+        // The servers know of a stop that they have ordered.
+        if (reason != StopReason.JOB_STOPPED) {
+          scheduleEndingReport();
+        }
       }
     }
 
@@ -289,6 +311,7 @@ public final class TaskSupervisor implements Driver {
       }
       if (stopReason == StopReason.NONE) {
         stopReason = reason;
+        keepsResult = process.hasResult();
       }
       cancelTimers();
       process.killProcess(stopReason);
@@ -296,17 +319,36 @@ public final class TaskSupervisor implements Driver {
     }
 
     @Override
+    public void onResult(StopReason reason, int exitCode, String detail) {
+      if (stopReason == StopReason.NONE) {
+        cancelTimers();
+        scheduleEndingReport();
+      }
+    }
+
+    private void scheduleEndingReport() {
+      if (report.getHealthy()) {
+        loop.scheduleAction(
+            ENDING_REPORT_DELAY_NANOS, () -> onHealthChanged(false, "the task is ending"));
+      }
+    }
+
+    @Override
     public void onExited(StopReason reason, int exitCode, String detail) {
       process = null;
       cancelTimers();
       setLive(false);
-      boolean stopped = stopReason != StopReason.NONE;
+      boolean stopped = !isOwnResult(reason);
       publishReport(
           TaskReport.newBuilder()
               .setStopReason(stopped ? stopReason : reason)
               .setStarted(started)
               .setExitCode(exitCode)
               .setDetail(stopped ? stopDetail : detail));
+    }
+
+    private boolean isOwnResult(StopReason reason) {
+      return stopReason == StopReason.NONE || (keepsResult && reason != StopReason.NONE);
     }
 
     @Override

@@ -7,6 +7,7 @@ import dev.tiller.worker.wire.CgroupSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -60,7 +61,38 @@ public record CgroupDetector(Path mountPoint, Path membershipFile, Set<Long> wor
     }
   }
 
-  private CgroupSettings locateCgroups(String namePrefix) throws IOException {
+  /**
+   * Returns the least limit of processes that the kernel and the supervisor's cgroups set, or 0.
+   */
+  long detectProcessLimit() {
+    List<Path> files =
+        new ArrayList<>(
+            List.of(Path.of("/proc/sys/kernel/pid_max"), Path.of("/proc/sys/kernel/threads-max")));
+    try {
+      Map<String, String> pathsByController = readMembership();
+      String controller = pathsByController.containsKey("pids") ? "pids" : "";
+      for (Path cgroup =
+              mountPoint.resolve(controller, pathsByController.getOrDefault(controller, ""));
+          cgroup != null && cgroup.startsWith(mountPoint);
+          cgroup = cgroup.getParent()) {
+        files.add(cgroup.resolve("pids.max"));
+      }
+      List<String> values = new ArrayList<>();
+      for (Path file : files) {
+        values.addAll(Files.isReadable(file) ? Files.readAllLines(file) : List.of());
+      }
+      return values.stream()
+          .filter(value -> !value.equals("max"))
+          .mapToLong(Long::parseLong)
+          .min()
+          .orElse(0);
+    } catch (IOException e) {
+      logger.warn("cannot read the machine's limit of processes: {}", e.toString());
+      return 0;
+    }
+  }
+
+  private Map<String, String> readMembership() throws IOException {
     // A line is "ID:CONTROLLERS:PATH", and that of version 2 names no controller.
     Map<String, String> pathsByController = new HashMap<>();
     for (String line : Files.readAllLines(membershipFile)) {
@@ -69,6 +101,11 @@ public record CgroupDetector(Path mountPoint, Path membershipFile, Set<Long> wor
         pathsByController.put(controller, fields.get(2).substring(1));
       }
     }
+    return pathsByController;
+  }
+
+  private CgroupSettings locateCgroups(String namePrefix) throws IOException {
+    Map<String, String> pathsByController = readMembership();
     if (pathsByController.containsKey("memory")) {
       Path pids = mountPoint.resolve("pids", pathsByController.getOrDefault("pids", ""));
       return CgroupSettings.newBuilder()

@@ -28,6 +28,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -50,6 +51,7 @@ public final class ExecDriver implements Driver, AutoCloseable {
   private final ExecSettings settings;
   private final AtomicInteger unansweredExtensionCount = new AtomicInteger();
   private final Map<Long, Consumer<LogChunk>> execCallbacks = new ConcurrentHashMap<>();
+  private final Map<Long, TaskReport> rejectionsByTask = new ConcurrentHashMap<>();
   private volatile long lastEventNanos = System.nanoTime();
   private Consumer<TaskReport> listener = _ -> {};
   private List<RetainedTask> retainedTasks;
@@ -93,6 +95,8 @@ public final class ExecDriver implements Driver, AutoCloseable {
       settings =
           baseSettings.toBuilder()
               .setCgroups(detectCgroups(directory))
+              .setMachineProcessLimit(
+                  CgroupDetector.forSupervisor(directory.findSupervisor()).detectProcessLimit())
               .setAcceptsContentTables(true)
               .build();
     } catch (IOException e) {
@@ -147,7 +151,9 @@ public final class ExecDriver implements Driver, AutoCloseable {
     while ((event = channel.receiveMessage()) != null) {
       lastEventNanos = System.nanoTime();
       if (event.hasReport()) {
-        TaskReport report = event.getReport();
+        TaskReport report =
+            Objects.requireNonNullElse(
+                rejectionsByTask.remove(event.getReport().getTaskId()), event.getReport());
         loop.execute(() -> listener.accept(mask == null ? report : mask.maskReport(report)));
       } else if (event.hasExec()) {
         LogChunk reply = event.getExec();
@@ -221,6 +227,13 @@ public final class ExecDriver implements Driver, AutoCloseable {
       mask.addTask(launch);
     }
     sendRequest(SupervisorRequest.newBuilder().setStartTask(launch));
+  }
+
+  /** An older supervisor takes this for a task without a lease, and so retains it as ended too. */
+  @Override
+  public void rejectTask(TaskLaunch launch, TaskReport report) {
+    rejectionsByTask.put(launch.getTaskId(), report);
+    sendRequest(SupervisorRequest.newBuilder().setStartTask(launch).setRejection(report));
   }
 
   @Override

@@ -22,7 +22,7 @@ public final class AttachedTasks {
     for (RetainedTask task : tasks) {
       AttachedTask.Builder encoded =
           attached.addTasksBuilder().setLaunch(task.launch()).setReport(task.report());
-      if (useTables) {
+      if (useTables && task.launch().hasTemplate()) {
         encoded.setTemplateIndex(assignIndex(templateIndexes, task.launch().getTemplate()));
         encoded.getLaunchBuilder().clearTemplate();
       }

@@ -2,12 +2,14 @@ package dev.tiller.worker.supervisor;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,6 +17,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -31,35 +36,61 @@ final class CommandProcess {
   private static final Logger logger = LoggerFactory.getLogger(CommandProcess.class);
   private static final String INIT_SCRIPT = Programs.readScript("task-init.sh");
   private static final Pattern PID_LINE = Pattern.compile("(\\d+) (\\d+)");
+
+  /** Stands for a container's program that exited before its PID was known. */
+  private static final long EXITED_PID = 0;
+
   private static final int THREAD_STACK_BYTES = 256 << 10;
   private static final int MAX_ERROR_BYTES = 300;
   private static final Duration START_POLL_INTERVAL = Duration.ofMillis(10);
 
+  private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(200);
+
+  /** Bounds the wait for a disk that does not take the last output. */
+  private static final int MAX_DRAIN_POLL_COUNT = 50;
+
   /**
-   * Forks PID 1 and waits for it. "unshare --fork" of util-linux 2.38 prints an error and exits
-   * with 1 when its child gets SIGKILL.
+   * Forks a command and waits for it. "unshare --fork" of util-linux 2.38 prints an error and exits
+   * with 1 when its child gets SIGKILL, and nsenter stops for ever when its child stops.
    */
-  private static final String FORK_SCRIPT = "exec 5>&2 2>/dev/null; (exec \"$@\" 2>&5); exit $?";
+  static final String FORK_SCRIPT = "exec 5>&2 2>/dev/null; (exec \"$@\" 2>&5 5>&-); exit $?";
+
+  /**
+   * A command dies with the thread that forked it. So this thread never ends, and never touches a
+   * disk, where it could sleep through the supervisor's SIGKILL.
+   */
+  private static final ExecutorService FORK_THREAD =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("task-fork").factory());
 
   private final Process process;
-  private final ProcessHandle init;
+  private final long initPid;
   private final long mainPid;
+  private final OutputPipe stdoutPipe;
+  private final OutputPipe stderrPipe;
   private final @Nullable Path startFile;
   private final CompletableFuture<Boolean> started = new CompletableFuture<>();
   private final CompletableFuture<Integer> exited = new CompletableFuture<>();
+  private volatile long programPid;
+  private volatile boolean startAllowed;
   private volatile String startError = "";
 
-  private CommandProcess(
-      Process process, ProcessHandle init, long mainPid, @Nullable Path startFile) {
+  private CommandProcess(Process process, long initPid, long mainPid, @Nullable Path startFile)
+      throws IOException {
     this.startFile = startFile;
     this.process = process;
-    this.init = init;
+    this.initPid = initPid;
     this.mainPid = mainPid;
+    this.programPid = mainPid;
+    // Nothing more is written until allowStart.
+    process.getInputStream().close();
+    process.getErrorStream().close();
+    this.stdoutPipe = new OutputPipe(mainPid, 1);
+    this.stderrPipe = new OutputPipe(mainPid, 2);
   }
 
   /**
    * Creates the namespaces, in which the command waits for {@link #allowStart}. They die with the
-   * calling thread, even if PID 1 of the supervisor's namespace is stopped.
+   * supervisor, even if PID 1 of its namespace is stopped or its disk is stalled.
    *
    * @param network the process whose network namespace to join, or null for the worker's
    * @param startErrorMask is called if the command ends before its program starts
@@ -81,22 +112,39 @@ final class CommandProcess {
     Collections.addAll(command, "/bin/sh", "-c", INIT_SCRIPT, "tiller-task-init");
     command.add(launch.directory().toString());
     command.addAll(launch.command());
-    Process process = new ProcessBuilder(command).start();
-    Matcher pids = PID_LINE.matcher(readLine(process.getInputStream()));
-    ProcessHandle init =
-        pids.matches() ? ProcessHandle.of(Long.parseLong(pids.group(1))).orElse(null) : null;
-    if (init == null) {
-      process.getOutputStream().close();
-      try (InputStream errors = process.getErrorStream()) {
-        throw new IOException(
-            "cannot create the task's namespaces: "
-                + new String(errors.readNBytes(MAX_ERROR_BYTES), UTF_8).strip());
+    Process process = forkProcess(new ProcessBuilder(command));
+    try {
+      Matcher pids = PID_LINE.matcher(readLine(process.getInputStream()));
+      if (!pids.matches()) {
+        try (InputStream errors = process.getErrorStream()) {
+          throw new IOException(
+              "cannot create the task's namespaces: "
+                  + new String(errors.readNBytes(MAX_ERROR_BYTES), UTF_8).strip());
+        }
       }
+      var created =
+          new CommandProcess(
+              process,
+              Long.parseLong(pids.group(1)),
+              Long.parseLong(pids.group(2)),
+              launch.startFile());
+      Thread copier = startThread(() -> created.copyOutputUntilExit(logs, startErrorMask));
+      Thread.startVirtualThread(() -> created.waitForExit(copier));
+      return created;
+    } catch (IOException e) {
+      // task-init.sh exits at the end of its input.
+      process.getOutputStream().close();
+      throw e;
     }
-    var created =
-        new CommandProcess(process, init, Long.parseLong(pids.group(2)), launch.startFile());
-    startThread(() -> created.copyOutputUntilExit(logs, startErrorMask));
-    return created;
+  }
+
+  private static Process forkProcess(ProcessBuilder builder) throws IOException {
+    try {
+      return requireNonNull(
+          Uninterruptibles.getUninterruptibly(FORK_THREAD.submit(builder::start)));
+    } catch (ExecutionException e) {
+      throw new IOException(TaskExecution.describeError(requireNonNull(e.getCause())), e);
+    }
   }
 
   /** Lets an unprivileged process reopen the output pipes of {@code pid}, as /dev/stdout does. */
@@ -107,11 +155,31 @@ final class CommandProcess {
   }
 
   long getInitPid() {
-    return init.pid();
+    return initPid;
   }
 
   long getMainPid() {
     return mainPid;
+  }
+
+  /** Differs from the main PID, which is that of runc, once a container has started. */
+  long getProgramPid() {
+    return programPid;
+  }
+
+  boolean isStartAllowed() {
+    return startAllowed;
+  }
+
+  /** Is true before {@link #whenExited} completes. Never blocks. */
+  boolean hasProgramExited() {
+    long pid = programPid;
+    return pid == EXITED_PID || !process.isAlive() || !Linux.isProcessPresent(pid);
+  }
+
+  /** Is true before the kernel closes the program's files. */
+  boolean hasProgramBegunExit() {
+    return hasProgramExited() || ProcessTable.hasBegunExit(programPid);
   }
 
   /** Completes with false if the command ends before its program starts. */
@@ -131,6 +199,7 @@ final class CommandProcess {
   }
 
   void allowStart() {
+    startAllowed = true;
     try (OutputStream control = process.getOutputStream()) {
       control.write('\n');
     } catch (IOException e) {
@@ -143,18 +212,44 @@ final class CommandProcess {
 
   /** Signals the main process only. PID 1 exits as soon as it has reaped that process. */
   void sendSignal(String signalName) {
-    if (init.isAlive()) {
-      Linux.sendSignal(mainPid, signalName);
-    }
+    signalIfRunning(mainPid, signalName);
   }
 
   void killProcesses() {
-    init.destroyForcibly();
+    signalIfRunning(initPid, "SIGKILL");
+  }
+
+  /** Cannot fail: it opens no file, unlike a ProcessHandle, and starts no thread. */
+  private void signalIfRunning(long pid, String signalName) {
+    if (process.isAlive()) {
+      Linux.sendSignal(pid, signalName);
+    }
+  }
+
+  private void findContainerProgram() {
+    try {
+      programPid = ProcessTable.listChildren(mainPid).stream().findFirst().orElse(EXITED_PID);
+    } catch (IOException e) {
+      logger.debug("runc stands for its program", e);
+    }
+  }
+
+  /** A process outside the task may hold its pipes, so their end is not required. */
+  private void waitForExit(Thread copier) {
+    int exitCode = process.onExit().join().exitValue();
+    for (int count = 1; count <= MAX_DRAIN_POLL_COUNT && copier.isAlive(); count++) {
+      Uninterruptibles.joinUninterruptibly(copier, DRAIN_POLL_INTERVAL);
+      stdoutPipe.closePipe(/* onlyIfEmpty= */ count < MAX_DRAIN_POLL_COUNT);
+      stderrPipe.closePipe(/* onlyIfEmpty= */ count < MAX_DRAIN_POLL_COUNT);
+    }
+    started.complete(false);
+    exited.complete(exitCode);
   }
 
   private void waitForStartFile(Path file) {
     while (!started.isDone()) {
       if (Files.exists(file)) {
+        findContainerProgram();
         started.complete(true);
       } else {
         Uninterruptibles.sleepUninterruptibly(START_POLL_INTERVAL);
@@ -170,10 +265,10 @@ final class CommandProcess {
             stderr.open();
           }
         });
-    Thread stderrCopier = startThread(() -> copyOutput(process.getErrorStream(), stderr::copyFrom));
+    Thread stderrCopier = startThread(() -> copyOutput(stderrPipe.getInput(), stderr::copyFrom));
     try {
       if (startFile == null) {
-        boolean isStarting = process.getInputStream().read() >= 0;
+        boolean isStarting = stdoutPipe.getInput().read() >= 0;
         if (isStarting) {
           LaunchShell.waitForExec(mainPid);
         }
@@ -183,20 +278,21 @@ final class CommandProcess {
       logger.warn("cannot read the output of pid={}: {}", mainPid, e.toString());
       started.complete(false);
     }
-    copyOutput(process.getInputStream(), logs.stdout::copyFrom);
+    copyOutput(stdoutPipe.getInput(), logs.stdout::copyFrom);
     Uninterruptibles.joinUninterruptibly(stderrCopier);
-    int exitCode = process.onExit().join().exitValue();
+    process.onExit().join();
     started.complete(startFile != null && Files.exists(startFile));
     opening.join();
     if (!started.join()) {
       startError = stderr.logStartError(startErrorMask.get());
     }
-    exited.complete(exitCode);
   }
 
   private void copyOutput(InputStream input, OutputCopier copier) {
     try (input) {
       copier.copyFrom(input);
+    } catch (ClosedChannelException e) {
+      logger.debug("the output of pid={} stayed open after its exit", mainPid, e);
     } catch (IOException e) {
       logger.warn("cannot read the output of pid={}: {}", mainPid, e.toString());
     }

@@ -4,6 +4,7 @@ import dev.tiller.worker.supervisor.ContainerUsers.IdMapping;
 import dev.tiller.worker.supervisor.TaskVolumes.Volume;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -47,21 +48,16 @@ final class ContainerSandbox implements Sandbox {
           "CAP_SETUID",
           "CAP_SYS_CHROOT");
 
-  /** runc starts the check in a session of its own, which the signal of timeout does not reach. */
-  private static final String CHECK_SCRIPT =
-      """
-      trap : PIPE; pid_file=/tmp/check-$$ seconds=$1 runtime=$2 state=$3; shift 3
-      timeout --signal=KILL "$seconds" "$runtime" --rootless=true "$state" exec --pid-file="$pid_file" "$@"
-      status=$?
-      [ $status != 137 ] || kill -s KILL -- "-$(cat "$pid_file")" 2>/dev/null
-      rm -f "$pid_file"
-      exit $status
-      """;
+  /** Passes standard output and standard error also as descriptors 3 and 4. */
+  private static final String SAVE_OUTPUT_SCRIPT = "exec \"$@\" 3>&1 4>&2";
+
+  private static final String RESTORE_OUTPUT_SCRIPT = "exec \"$@\" >&3 2>&4 3>&- 4>&-";
 
   private final TaskContext task;
   private final TaskCommand command;
   private final Path imageDirectory;
   private final String runtime;
+  private final boolean hasShell;
   private final JsonNode imageProcess;
   private final ContainerUsers users;
   private final UserIds containerIds;
@@ -81,6 +77,8 @@ final class ContainerSandbox implements Sandbox {
     this.runtime = Programs.requireProgram(task.settings(), "runc");
     this.imageProcess =
         JsonMapper.shared().readTree(imageDirectory.resolve("config.json")).path("process");
+    this.hasShell =
+        Files.exists(imageDirectory.resolve("rootfs/bin/sh"), LinkOption.NOFOLLOW_LINKS);
     this.users = ContainerUsers.forWorker(task.settings());
     this.containerIds = findContainerIds();
     this.hostIds =
@@ -119,19 +117,34 @@ final class ContainerSandbox implements Sandbox {
   }
 
   @Override
-  public List<String> createCheckCommand(String timeoutSeconds) {
-    List<String> check = new ArrayList<>(List.of("/bin/sh", "-c", CHECK_SCRIPT, "tiller-check"));
-    Collections.addAll(check, timeoutSeconds, runtime, STATE_OPTION, CONTAINER_ID);
-    check.addAll(environment.expandCommand(task.getTemplate().getHealthCheck().getCommandList()));
-    return check;
+  public List<String> createCheckCommand() {
+    return createExecCommand(
+        environment.expandCommand(task.getTemplate().getHealthCheck().getCommandList()));
   }
 
   @Override
   public List<String> prepareExec(List<String> arguments, Path input) {
     List<String> exec =
         new ArrayList<>(List.of("/bin/sh", "-c", "exec \"$@\" <&3 3<&-", "tiller-exec"));
-    Collections.addAll(exec, "env", "--default-signal", runtime, "--rootless=true", STATE_OPTION);
-    Collections.addAll(exec, "exec", CONTAINER_ID);
+    exec.addAll(createExecCommand(arguments));
+    return exec;
+  }
+
+  /**
+   * runc copies the output through pipes, and exits only once every background process has closed
+   * them. So the image's shell, if it has one, replaces them with the supervisor's.
+   */
+  private List<String> createExecCommand(List<String> arguments) {
+    List<String> exec =
+        new ArrayList<>(List.of("/bin/sh", "-c", SAVE_OUTPUT_SCRIPT, "tiller-exec"));
+    Collections.addAll(
+        exec, "env", "--default-signal", runtime, "--rootless=true", STATE_OPTION, "exec");
+    if (hasShell) {
+      Collections.addAll(
+          exec, "--preserve-fds=2", CONTAINER_ID, "/bin/sh", "-c", RESTORE_OUTPUT_SCRIPT, "sh");
+    } else {
+      exec.add(CONTAINER_ID);
+    }
     exec.addAll(arguments);
     return exec;
   }

@@ -101,11 +101,10 @@ final class ExecSession {
 
   /** Also releases the threads that copy its streams. */
   synchronized void killProcesses() {
-    killed = true;
-    if (isRunning()) {
-      process.descendants().forEach(ProcessHandle::destroyForcibly);
-      process.toHandle().destroyForcibly();
+    if (!killed && isRunning()) {
+      new EnteredProcess(process).killCommand();
     }
+    killed = true;
     notifyAll();
   }
 

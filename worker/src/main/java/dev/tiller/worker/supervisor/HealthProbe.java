@@ -1,38 +1,69 @@
 package dev.tiller.worker.supervisor;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Bytes;
 import dev.tiller.core.model.HealthCheck;
 import java.io.IOException;
 import java.io.InputStream;
-import java.math.BigDecimal;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.Socket;
+import java.net.SocketException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the health check of one task, in the sandbox of its main command. */
-record HealthProbe(TaskContext task, TaskEntrance entrance, TaskSecrets secrets) {
+final class HealthProbe {
+  /** The worker could not start the check, which says nothing about the task. */
+  @SuppressWarnings("serial")
+  static final class NotStartedException extends IOException {
+    NotStartedException(Throwable cause) {
+      super(TaskExecution.describeError(cause), cause);
+    }
+  }
+
   private static final int MAX_OUTPUT_BYTES = 200;
   private static final Duration OUTPUT_POLL_INTERVAL = Duration.ofMillis(20);
 
+  private final TaskContext task;
+  private final TaskEntrance entrance;
+  private final TaskSecrets secrets;
+
+  /**
+   * Held until the check's process has exited, which a throttled one does long after its timeout.
+   */
+  private final Semaphore commandPermit = new Semaphore(1);
+
+  HealthProbe(TaskContext task, TaskEntrance entrance, TaskSecrets secrets) {
+    this.task = task;
+    this.entrance = entrance;
+    this.secrets = secrets;
+  }
+
   /** Runs the check once, and returns why it failed or null. Blocks for at most its timeout. */
-  @Nullable String findFailure() {
+  @Nullable String findFailure() throws NotStartedException {
     var check = new FutureTask<@Nullable String>(this::runCheck);
     Thread.startVirtualThread(check);
     int timeoutMs = task.getTemplate().getHealthCheck().getTimeoutMs();
     try {
       return check.get(timeoutMs, TimeUnit.MILLISECONDS);
     } catch (ExecutionException e) {
-      return secrets
-          .createMask(task.launch())
-          .maskText(TaskExecution.describeError(e.getCause() == null ? e : e.getCause()));
+      Throwable cause = requireNonNull(e.getCause());
+      Throwables.throwIfInstanceOf(cause, NotStartedException.class);
+      if (cause instanceof SocketException
+          && String.valueOf(cause.getMessage()).startsWith("Too many open files")) {
+        throw new NotStartedException(cause);
+      }
+      return secrets.createMask(task.launch()).maskText(TaskExecution.describeError(cause));
     } catch (TimeoutException | InterruptedException e) {
       // An interrupt closes the socket of a virtual thread.
       check.cancel(true);
@@ -47,7 +78,7 @@ record HealthProbe(TaskContext task, TaskEntrance entrance, TaskSecrets secrets)
       case HTTP -> checkHttp(check);
       case TCP -> checkTcp(check);
       case COMMAND -> {
-        return checkCommand(check);
+        return checkCommand();
       }
       case UNRECOGNIZED -> throw new IOException("unknown check kind " + check.getKindValue());
     }
@@ -88,14 +119,32 @@ record HealthProbe(TaskContext task, TaskEntrance entrance, TaskSecrets secrets)
     }
   }
 
-  private @Nullable String checkCommand(HealthCheck check)
-      throws IOException, InterruptedException {
-    Process process =
-        entrance.startCheck(BigDecimal.valueOf(check.getTimeoutMs(), 3).toPlainString());
-    process.getOutputStream().close();
+  private Process startCommand() throws IOException, InterruptedException {
+    commandPermit.acquire();
+    try {
+      Process process = entrance.startCheck();
+      var _ = process.onExit().thenRun(commandPermit::release);
+      return process;
+    } catch (IOException e) {
+      commandPermit.release();
+      // Only this error can be the job's fault.
+      throw String.valueOf(e.getMessage()).contains("Argument list too long")
+          ? e
+          : new NotStartedException(e);
+    } catch (RuntimeException e) {
+      commandPermit.release();
+      throw e;
+    }
+  }
+
+  private @Nullable String checkCommand() throws IOException, InterruptedException {
+    Process process = startCommand();
     // A read of a pipe would block this virtual thread's carrier, so the output is polled.
     byte[] head = new byte[0];
-    try (InputStream output = process.getInputStream()) {
+    // The JDK closes it at the exit. Before that, SIGPIPE would keep a shell from reaping.
+    InputStream output = process.getInputStream();
+    try {
+      process.getOutputStream().close();
       boolean exited;
       do {
         exited = process.waitFor(OUTPUT_POLL_INTERVAL);
@@ -104,6 +153,13 @@ record HealthProbe(TaskContext task, TaskEntrance entrance, TaskSecrets secrets)
           head = Bytes.concat(head, more);
         }
       } while (!exited);
+    } catch (IOException | InterruptedException e) {
+      if (task.getTemplate().getImage().isEmpty()) {
+        new EnteredProcess(process).killCommand();
+      } else {
+        new EnteredProcess(process).killContainerCommand();
+      }
+      throw e;
     }
     if (process.exitValue() == 0) {
       return null;

@@ -77,11 +77,8 @@ final class HostSandbox implements Sandbox {
   }
 
   @Override
-  public List<String> createCheckCommand(String timeoutSeconds) {
-    // timeout makes its own process group, and kills all of it.
-    List<String> check = new ArrayList<>(List.of("timeout", "--signal=KILL", timeoutSeconds));
-    check.addAll(createUnprivilegedShell());
-    return check;
+  public List<String> createCheckCommand() {
+    return createUnprivilegedShell();
   }
 
   @Override

@@ -60,6 +60,8 @@ public final class Linux {
   private static final MethodHandle KILL = linkFunction("kill", JAVA_INT, JAVA_INT);
   private static final MethodHandle GETRLIMIT = linkFunction("getrlimit", JAVA_INT, ADDRESS);
 
+  private static final MethodHandle PRLIMIT =
+      linkFunction("prlimit", JAVA_INT, JAVA_INT, ADDRESS, ADDRESS);
   private static final MethodHandle STATVFS = linkFunction("statvfs", ADDRESS, ADDRESS);
 
   private Linux() {}
@@ -114,7 +116,7 @@ public final class Linux {
 
     @Override
     public void close() {
-      requireSuccess("close", callFunction(CLOSE, descriptor));
+      closeDescriptor(descriptor);
     }
   }
 
@@ -132,17 +134,33 @@ public final class Linux {
     return callFunction(GETEUID) == 0;
   }
 
-  /** Does nothing if the process has exited. */
+  /**
+   * Does nothing if the process has exited. Unlike a ProcessHandle, this needs no free file
+   * descriptor. A negative {@code pid} names a process group.
+   */
   static void sendSignal(long pid, String signalName) {
     var _ = callFunction(KILL, (int) pid, SIGNAL_NUMBERS.getOrDefault(signalName, SIGKILL));
   }
 
-  /** Returns the hard RLIMIT_NPROC of this process. */
+  /** Returns true until the process is reaped. Needs no file descriptor, and never blocks. */
+  static boolean isProcessPresent(long pid) {
+    return callFunction(KILL, (int) pid, 0) == 0;
+  }
+
+  /** Makes every later fork of an unprivileged process fail. */
+  static void forbidForks(long pid) {
+    try (var arena = Arena.ofConfined()) {
+      MemorySegment rlimit = arena.allocate(JAVA_LONG, 2);
+      var _ = callFunction(PRLIMIT, (int) pid, RLIMIT_NPROC, rlimit, MemorySegment.NULL);
+    }
+  }
+
+  /** Returns the soft RLIMIT_NPROC of this process. */
   static long readProcessRlimit() {
     try (var arena = Arena.ofConfined()) {
       MemorySegment rlimit = arena.allocate(JAVA_LONG, 2);
       requireSuccess("getrlimit", callFunction(GETRLIMIT, RLIMIT_NPROC, rlimit));
-      long limit = rlimit.getAtIndex(JAVA_LONG, 1);
+      long limit = rlimit.getAtIndex(JAVA_LONG, 0);
       return limit < 0 ? Long.MAX_VALUE : limit;
     }
   }
@@ -172,8 +190,12 @@ public final class Linux {
       requireSuccess("fcntl", callFunction(FCNTL, descriptor, F_GETLK, flock));
       return flock.get(JAVA_INT, FLOCK_PID_OFFSET);
     } finally {
-      requireSuccess("close", callFunction(CLOSE, descriptor));
+      closeDescriptor(descriptor);
     }
+  }
+
+  static void closeDescriptor(int descriptor) {
+    requireSuccess("close", callFunction(CLOSE, descriptor));
   }
 
   private static int openPath(Path path) throws IOException {
@@ -186,12 +208,12 @@ public final class Linux {
     }
   }
 
-  private static MethodHandle linkFunction(String name, MemoryLayout... parameters) {
+  static MethodHandle linkFunction(String name, MemoryLayout... parameters) {
     return Linker.nativeLinker()
         .downcallHandle(LIBRT.findOrThrow(name), FunctionDescriptor.of(JAVA_INT, parameters));
   }
 
-  private static int callFunction(MethodHandle function, Object... arguments) {
+  static int callFunction(MethodHandle function, Object... arguments) {
     try {
       return (int) function.invokeWithArguments(arguments);
     } catch (Throwable e) {

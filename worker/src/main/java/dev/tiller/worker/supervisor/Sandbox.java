@@ -22,10 +22,10 @@ interface Sandbox {
   Launch prepareLaunch() throws IOException;
 
   /**
-   * Returns the command that runs the health check in the namespaces of task-init.sh, and kills it
-   * after {@code timeoutSeconds}. Its standard input is the sandbox's file "check".
+   * Returns the command that runs the health check in the namespaces of task-init.sh. Its standard
+   * input is the sandbox's file "check".
    */
-  List<String> createCheckCommand(String timeoutSeconds);
+  List<String> createCheckCommand();
 
   /**
    * Returns the command that runs {@code arguments}, unexpanded, in the namespaces of task-init.sh.

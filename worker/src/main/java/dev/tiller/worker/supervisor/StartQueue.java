@@ -1,7 +1,10 @@
 package dev.tiller.worker.supervisor;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -15,10 +18,13 @@ final class StartQueue {
   private static final int THREAD_COUNT =
       Math.clamp(Runtime.getRuntime().availableProcessors(), 4, 16);
 
-  /** The threads never end, because a task dies with the thread that started it. */
+  /** A start that takes longer waits for a disk or a volume, and gives way to the next. */
+  private static final Duration MAX_EXCLUSIVE_TIME = Duration.ofSeconds(5);
+
+  private final Executor dispatcher =
+      Executors.newFixedThreadPool(THREAD_COUNT, Thread.ofVirtual().factory());
   private final Executor executor =
-      Executors.newFixedThreadPool(
-          THREAD_COUNT, Thread.ofPlatform().daemon().name("task-start-", 1).factory());
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("task-start-", 1).factory());
 
   /** Cancels the result if {@code cancellation} completes while {@code start} is still queued. */
   <T> CompletableFuture<T> submitStart(Callable<T> start, CompletableFuture<?> cancellation) {
@@ -30,13 +36,18 @@ final class StartQueue {
             result.cancel(false);
           }
         });
-    executor.execute(() -> {
+    dispatcher.execute(() -> {
       if (dequeued.compareAndSet(false, true)) {
-        try {
-          result.complete(start.call());
-        } catch (Exception e) {
-          result.completeExceptionally(e);
-        }
+        var finished = new CountDownLatch(1);
+        executor.execute(() -> {
+          try {
+            result.complete(start.call());
+          } catch (Exception e) {
+            result.completeExceptionally(e);
+          }
+          finished.countDown();
+        });
+        var _ = Uninterruptibles.awaitUninterruptibly(finished, MAX_EXCLUSIVE_TIME);
       }
     });
     return result;

@@ -171,7 +171,13 @@ public final class SupervisorProcess implements TaskRuntime {
         tasks.extendLeases(request.getExtendLeasesNanos());
         sendEvent(SupervisorEvent.newBuilder().setLeasesExtended(true));
       }
-      case START_TASK -> tasks.startTask(request.getStartTask());
+      case START_TASK -> {
+        if (request.hasRejection()) {
+          tasks.rejectTask(request.getStartTask(), request.getRejection());
+        } else {
+          tasks.startTask(request.getStartTask());
+        }
+      }
       case STOP_TASK ->
           tasks.stopTask(request.getStopTask().getTaskId(), request.getStopTask().getReason());
       case KILL_TASK ->

@@ -94,17 +94,29 @@ public final class TaskCgroup {
     }
   }
 
-  boolean hasOutOfMemoryKill() throws IOException {
-    return version != 0
-        && Files.readAllLines(
-                memoryDirectory.resolve(version == 1 ? "memory.oom_control" : "memory.events"))
-            .stream()
-            .anyMatch(line -> line.startsWith("oom_kill ") && !line.equals("oom_kill 0"));
+  long countOutOfMemoryKills() {
+    return version == 0
+        ? 0
+        : readCounter(
+            memoryDirectory.resolve(version == 1 ? "memory.oom_control" : "memory.events"),
+            "oom_kill ");
   }
 
-  boolean hasRefusedProcess() throws IOException {
-    return pidsDirectory != null
-        && !Files.readAllLines(pidsDirectory.resolve("pids.events")).contains("max 0");
+  boolean hasRefusedProcess() {
+    return pidsDirectory != null && readCounter(pidsDirectory.resolve("pids.events"), "max ") > 0;
+  }
+
+  /** Returns 0 if {@code file} is unreadable, which must not replace a task's result. */
+  private static long readCounter(Path file, String linePrefix) {
+    try {
+      return Files.readAllLines(file).stream()
+          .filter(line -> line.startsWith(linePrefix))
+          .mapToLong(line -> Long.parseLong(line.substring(linePrefix.length())))
+          .sum();
+    } catch (IOException e) {
+      logger.debug("cannot read {}", file, e);
+      return 0;
+    }
   }
 
   public void deleteDirectories() {

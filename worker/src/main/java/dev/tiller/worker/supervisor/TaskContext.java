@@ -77,9 +77,11 @@ record TaskContext(TaskLaunch launch, ExecSettings settings, WorkerDirectory dir
     return settings.getCgroups().getPidsPrefix().isEmpty();
   }
 
-  /** Only root may raise the limit that the supervisor has inherited. */
-  long getProcessRlimit() {
-    return Math.min(
-        TaskCgroup.getProcessLimit(getTemplate().getResources()), Linux.readProcessRlimit());
+  /** Returns resources.processes, or less on a worker that has few processes itself. */
+  int getProcessRlimit() {
+    return (int)
+        Math.min(
+            TaskCgroup.getProcessLimit(getTemplate().getResources()),
+            ProcessLimits.getMaxTaskLimit(settings));
   }
 }

@@ -6,14 +6,29 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Starts further processes in the namespaces and the cgroup of a task's {@code main} command. */
-record TaskEntrance(TaskContext task, TaskProcesses.Step main, Sandbox sandbox, TaskCgroup cgroup) {
+record TaskEntrance(
+    TaskContext task,
+    TaskProcesses.Step main,
+    Sandbox sandbox,
+    TaskCgroup cgroup,
+    Set<Process> runningProcesses) {
+  TaskEntrance(TaskContext task, TaskProcesses.Step main, Sandbox sandbox, TaskCgroup cgroup) {
+    this(task, main, sandbox, cgroup, ConcurrentHashMap.newKeySet());
+  }
 
   /** Starts the health check, with both of its streams as the process's standard output. */
-  Process startCheck(String timeoutSeconds) throws IOException {
+  Process startCheck() throws IOException {
     Path input = task.getSandboxDirectory(main.command()).resolve("check");
-    return startProcess(input, sandbox.createCheckCommand(timeoutSeconds), /* mergeOutput= */ true);
+    return startProcess(input, sandbox.createCheckCommand(), /* mergeOutput= */ true);
+  }
+
+  /** They exit after the main command, and the cgroup cannot be deleted until then. */
+  void waitForExits() {
+    runningProcesses.forEach(process -> process.onExit().join());
   }
 
   Process startCommand(List<String> arguments) throws IOException {
@@ -27,15 +42,22 @@ record TaskEntrance(TaskContext task, TaskProcesses.Step main, Sandbox sandbox, 
   /** The process waits for one line, so that it forks nothing before it is in the cgroup. */
   private Process startProcess(Path input, List<String> command, boolean mergeOutput)
       throws IOException {
+    // The PID that names the namespaces may then be reused.
+    if (main.process().hasProgramExited()) {
+      throw new IOException("task %d is not running".formatted(task.getId()));
+    }
     List<String> arguments = new ArrayList<>();
     Collections.addAll(arguments, "/bin/sh", "-c", "read -r _ && exec \"$@\" 3<&0 <\"$0\"");
     arguments.add(input.toString());
     Collections.addAll(arguments, "nsenter", "--target=" + main.process().getInitPid());
-    Collections.addAll(arguments, "--pid", "--mount", "--ipc");
+    Collections.addAll(arguments, "--no-fork", "--pid", "--mount", "--ipc");
     if (task.hasOwnNetwork()) {
       arguments.add("--net");
     }
-    arguments.addAll(command);
+    // A process group spans PID namespaces, so "kill 0" would reach the supervisor's.
+    Collections.addAll(
+        arguments, "/bin/sh", "-c", CommandProcess.FORK_SCRIPT, "tiller-enter", "setsid");
+    arguments.addAll(ProcessLimits.limitCommand(task.settings(), command));
     Process process = new ProcessBuilder(arguments).redirectErrorStream(mergeOutput).start();
     try {
       CommandProcess.shareOutputPipes(process.pid());
@@ -43,9 +65,11 @@ record TaskEntrance(TaskContext task, TaskProcesses.Step main, Sandbox sandbox, 
       process.getOutputStream().write('\n');
       process.getOutputStream().flush();
     } catch (IOException failure) {
-      process.destroyForcibly();
+      process.getOutputStream().close();
       throw failure;
     }
+    runningProcesses.add(process);
+    var _ = process.onExit().thenRun(() -> runningProcesses.remove(process));
     return process;
   }
 }

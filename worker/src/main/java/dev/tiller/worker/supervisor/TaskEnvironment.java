@@ -146,12 +146,11 @@ final class TaskEnvironment {
   }
 
   private String getReplacement(MatchResult reference) {
-    String value = variables.get(reference.group(2));
-    if (value == null) {
-      return Matcher.quoteReplacement(reference.group());
-    }
     boolean escaped = !reference.group(1).isEmpty();
-    return Matcher.quoteReplacement(escaped ? reference.group().substring(1) : value);
+    return Matcher.quoteReplacement(
+        escaped
+            ? reference.group().substring(1)
+            : variables.getOrDefault(reference.group(2), reference.group()));
   }
 
   private static String quoteWord(String text) throws IOException {

@@ -1,5 +1,8 @@
 package dev.tiller.worker.supervisor;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.StopReason;
@@ -10,12 +13,15 @@ import dev.tiller.worker.supervisor.TaskCommand.Role;
 import dev.tiller.worker.supervisor.TaskProcesses.Prepared;
 import dev.tiller.worker.supervisor.TaskProcesses.Step;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,10 +32,11 @@ import org.slf4j.LoggerFactory;
  * extension.
  */
 final class TaskExecution implements TaskProcess {
-  private record Exit(StopReason reason, int exitCode, String detail) {}
-
   private static final Logger logger = LoggerFactory.getLogger(TaskExecution.class);
-  private static final int SIGNAL_EXIT_CODE_BASE = 128;
+  private static final int SETUP_TIMEOUT_SECONDS = 60;
+
+  /** After this time the end is reported, and the cleanup continues. */
+  private static final int CLEANUP_TIMEOUT_SECONDS = 10;
 
   private final TaskContext task;
   private final TaskServices services;
@@ -40,17 +47,23 @@ final class TaskExecution implements TaskProcess {
   private final TaskProcesses processes;
   private final DiskLimit diskLimit;
   private final FileUpdates fileUpdates;
+  private final OutOfMemoryMonitor memoryMonitor;
+  private final TaskExit.Classifier classifier;
   private final CompletableFuture<Boolean> cancellation = new CompletableFuture<>();
 
   /** Completes with the first failure that is not the exit of an init command or the main one. */
-  private final CompletableFuture<Exit> failure = new CompletableFuture<>();
+  private final CompletableFuture<TaskExit> failure = new CompletableFuture<>();
 
   /** The running init command or main command. Guarded by this. */
-  private @Nullable CommandProcess signalTarget;
+  private @Nullable Step signalTarget;
 
   private volatile @Nullable HealthProbe healthProbe;
+  private volatile boolean killedBySupervisor;
 
-  /** What the task holds of the {@link ProcessBudget}. Confined to the task's thread. */
+  /** Creates the sandboxes. It may still block after the task's end has been reported. */
+  private volatile @Nullable CompletableFuture<Prepared> setup;
+
+  /** What the task holds of the {@link ProcessBudget}. Used by one thread at a time. */
   private int reservedProcessCount;
 
   TaskExecution(TaskContext task, TaskServices services, ProcessListener listener) {
@@ -62,6 +75,8 @@ final class TaskExecution implements TaskProcess {
     this.downloads = new TaskDownloads(task, services.downloadCache());
     this.processes = new TaskProcesses(task, cgroup, logs, services.secrets());
     this.diskLimit = new DiskLimit(task, services.blockingExecutor());
+    this.memoryMonitor = new OutOfMemoryMonitor(task, cgroup, logs);
+    this.classifier = new TaskExit.Classifier(task, cgroup, logs, services.secrets());
     this.fileUpdates = new FileUpdates(services.fileWriteExecutor(), logs::appendError);
   }
 
@@ -71,17 +86,26 @@ final class TaskExecution implements TaskProcess {
   }
 
   @Override
+  public synchronized boolean hasResult() {
+    return failure.isDone()
+        || (signalTarget != null
+            && signalTarget.command().role() == Role.MAIN
+            && signalTarget.process().hasProgramExited());
+  }
+
+  @Override
   public synchronized void sendStopSignal(StopReason reason) {
     cancellation.complete(true);
-    if (signalTarget != null) {
-      signalTarget.sendSignal(task.getTemplate().getStopSignal());
+    if (signalTarget != null && !signalTarget.process().hasProgramExited()) {
+      signalTarget.process().sendSignal(task.getTemplate().getStopSignal());
     }
   }
 
   @Override
   public synchronized void killProcess(StopReason reason) {
-    cancellation.complete(true);
+    killedBySupervisor = true;
     processes.killProcesses();
+    cancellation.complete(true);
   }
 
   @Override
@@ -91,32 +115,69 @@ final class TaskExecution implements TaskProcess {
 
   @Override
   public void checkHealth(HealthListener healthListener) {
-    HealthProbe probe = healthProbe;
-    Thread.startVirtualThread(() -> {
-      String error = probe == null ? "the task has not started" : probe.findFailure();
-      runOnLoop(() -> healthListener.onHealthChecked(error == null, error == null ? "" : error));
-    });
+    HealthProbe probe = requireNonNull(healthProbe, "the task has not started");
+    Thread.startVirtualThread(() -> runCheck(probe, healthListener));
+  }
+
+  /** Repeats a check that the worker cannot start. */
+  private void runCheck(HealthProbe probe, HealthListener healthListener) {
+    for (int attempt = 0; !cancellation.isDone() && !hasResult(); attempt++) {
+      try {
+        String error = probe.findFailure();
+        runOnLoop(() -> healthListener.onHealthChecked(error == null, error == null ? "" : error));
+        return;
+      } catch (HealthProbe.NotStartedException e) {
+        if (attempt == 0 && !hasResult()) {
+          services
+              .blockingExecutor()
+              .execute(() ->
+                  logger.warn(
+                      "cannot start the health check of task {}: {}",
+                      task.getId(),
+                      e.getMessage()));
+        }
+        Uninterruptibles.sleepUninterruptibly(
+            Duration.ofMillis(task.getTemplate().getHealthCheck().getIntervalMs()));
+      }
+    }
   }
 
   private void runTask() {
     services.collector().retainDirectory(task.getId());
-    Exit exit;
-    try {
-      exit = runSteps(prepareSteps());
-    } catch (CancellationException e) {
-      exit = new Exit(StopReason.START_FAILED, 0, "stopped before its start");
-    } catch (IOException | RuntimeException e) {
-      exit = new Exit(StopReason.START_FAILED, 0, describeMaskedError(e));
-    }
+    TaskExit exit = runCommands();
     services.execSessions().removeTask(task.getId());
-    killProcess(exit.reason());
-    processes.waitForExits();
-    CompletableFuture.runAsync(this::releaseResources, services.blockingExecutor()).join();
-    releaseProcesses(reservedProcessCount);
-    Exit result = exit;
-    runOnLoop(() -> listener.onExited(result.reason(), result.exitCode(), result.detail()));
-    // A container may have written many files, and its successor need not wait for their deletion.
-    services.blockingExecutor().execute(() -> services.collector().releaseDirectory(task.getId()));
+    processes.killProcesses();
+    cancellation.complete(true);
+    processes.waitForStartedCommands();
+    var released = new CompletableFuture<Boolean>();
+    services
+        .blockingExecutor()
+        .execute(() -> {
+          releaseResources(exit);
+          released.complete(true);
+          // A container may have written many files, and its successor need not wait for their
+          // deletion.
+          services.collector().releaseDirectory(task.getId());
+        });
+    released.completeOnTimeout(false, CLEANUP_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+    runOnLoop(() -> listener.onExited(exit.reason(), exit.exitCode(), exit.detail()));
+  }
+
+  private TaskExit runCommands() {
+    try {
+      Prepared prepared = prepareSteps();
+      try (var sidecars =
+          new TaskSidecars(
+              prepared.steps().getLast(),
+              task.getTemplate().getSidecarsCount() > 0,
+              this::recordSidecarFailure)) {
+        return runSteps(prepared, sidecars);
+      }
+    } catch (CancellationException e) {
+      return new TaskExit(StopReason.NONE, 0, "");
+    } catch (IOException | RuntimeException e) {
+      return new TaskExit(StopReason.START_FAILED, 0, describeMaskedError(e));
+    }
   }
 
   private Prepared prepareSteps() throws IOException {
@@ -126,15 +187,13 @@ final class TaskExecution implements TaskProcess {
     int downloadCount = task.getTemplate().getArtifactsCount();
     services.processBudget().reserveProcesses(getNamespace(), commandCount + downloadCount);
     reservedProcessCount = commandCount + downloadCount;
-    downloads.waitForDownloads(
-        commands, activity -> runOnLoop(() -> listener.onPreparing(activity)), cancellation);
+    Consumer<String> progress = activity -> runOnLoop(() -> listener.onPreparing(activity));
+    downloads.waitForDownloads(commands, progress, cancellation);
     // Artifacts are unpacked by one further command.
     releaseProcesses(Math.max(0, downloadCount - 1));
-    Prepared prepared =
-        services
-            .startQueue()
-            .submitStart(() -> processes.createProcesses(commands, downloads), cancellation)
-            .join();
+    services.hostVolumeProbes().waitForVolumes(task, progress, cancellation);
+    Prepared prepared = waitForSetup(commands);
+    memoryMonitor.startPolling(services.blockingExecutor());
     healthProbe = new HealthProbe(task, prepared.entrance(), services.secrets());
     diskLimit.startMeasuring();
     var _ =
@@ -146,9 +205,38 @@ final class TaskExecution implements TaskProcess {
             });
 
     if (prepared.network() != null) {
-      var _ = prepared.network().whenExited().thenRun(() -> recordFailure(0, "pasta exited"));
+      var _ =
+          prepared
+              .network()
+              .whenExited()
+              .thenRun(() -> {
+                if (!hasResult()) {
+                  recordFailure(0, "pasta exited");
+                }
+              });
     }
     return prepared;
+  }
+
+  /** Gives up on a setup that blocks, which cannot start a command by itself. */
+  private Prepared waitForSetup(List<TaskCommand> commands) throws IOException {
+    var finished = new CompletableFuture<Boolean>();
+    Callable<Prepared> start =
+        () -> {
+          var _ = finished.completeOnTimeout(false, SETUP_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+          return processes.createProcesses(commands, downloads);
+        };
+    CompletableFuture<Prepared> result = services.startQueue().submitStart(start, cancellation);
+    setup = result;
+    var _ = CompletableFuture.anyOf(result, cancellation).handle((_, _) -> finished.complete(true));
+    if (!finished.join()) {
+      throw new IOException(
+          "the worker's disk or a volume did not respond: the task's setup took more than %d s"
+              .formatted(SETUP_TIMEOUT_SECONDS));
+    } else if (cancellation.isDone()) {
+      throw new CancellationException();
+    }
+    return result.join();
   }
 
   private void releaseProcesses(int count) {
@@ -160,34 +248,46 @@ final class TaskExecution implements TaskProcess {
     return Namespaces.getNamespace(task.launch().getJobName());
   }
 
-  private Exit runSteps(Prepared prepared) throws IOException {
-    List<CommandProcess> sidecars = new ArrayList<>();
+  private TaskExit runSteps(Prepared prepared, TaskSidecars sidecars) throws IOException {
     for (Step step : prepared.steps().subList(0, prepared.steps().size() - 1)) {
       if (step.command().role() == Role.INIT) {
         runOnLoop(() -> listener.onInitCommandStarted(step.command().name()));
       }
-      allowStart(step);
-      if (step.command().role() == Role.SIDECAR && waitForStart(step)) {
-        sidecars.add(step.process());
-        Thread.startVirtualThread(() -> watchSidecar(step));
-      } else {
-        Exit exit = waitForExit(step);
-        if (exit.reason() != StopReason.COMPLETED) {
-          return exit;
-        }
+      if (step.command().role() != Role.SIDECAR) {
+        allowStart(step);
+      } else if (startProgram(step, sidecars)) {
+        sidecars.addSidecar(step);
+        continue;
+      }
+      TaskExit exit = waitForExit(step, sidecars);
+      if (exit.reason() != StopReason.COMPLETED) {
+        stopProcesses(List.of(step.process()), task.getTemplate().getStopSignal());
+        return exit;
       }
     }
     Step main = prepared.steps().getLast();
     fileUpdates.applyEarlyUpdates(prepared.files());
-    allowStart(main);
-    if (waitForStart(main)) {
+    if (startProgram(main, sidecars)) {
       fileUpdates.recordStart(main.process());
       services.execSessions().addTask(task.getId(), prepared.entrance());
       runOnLoop(listener::onStarted);
     }
-    Exit exit = waitForExit(main);
-    stopProcesses(sidecars, "SIGTERM");
+    TaskExit exit = waitForExit(main, sidecars);
+    runOnLoop(() -> listener.onResult(exit.reason(), exit.exitCode(), exit.detail()));
+    stopProcesses(List.of(main.process()), task.getTemplate().getStopSignal());
+    stopProcesses(sidecars.listProcesses(), "SIGTERM");
     return exit;
+  }
+
+  /** Returns false if the command ends before its program starts. */
+  private boolean startProgram(Step step, TaskSidecars sidecars) {
+    sidecars.trackProgram(step);
+    allowStart(step);
+    boolean started = step.process().whenStarted().join();
+    if (!step.command().image().isEmpty()) {
+      sidecars.trackProgram(step);
+    }
+    return started;
   }
 
   /** A stop that comes first wins, so no command starts after its lease has run out. */
@@ -195,43 +295,38 @@ final class TaskExecution implements TaskProcess {
     if (cancellation.isDone()) {
       throw new CancellationException();
     }
-    signalTarget = step.command().role() == Role.SIDECAR ? null : step.process();
+    signalTarget = step.command().role() == Role.SIDECAR ? null : step;
     step.process().allowStart();
   }
 
-  private static boolean waitForStart(Step step) {
-    return step.process().whenStarted().join();
-  }
-
-  /** Stops the command if another part of the task fails first. */
-  private Exit waitForExit(Step step) throws IOException {
+  /** Returns early if another part of the task fails first. */
+  private TaskExit waitForExit(Step step, TaskSidecars sidecars) {
     CompletableFuture.anyOf(step.process().whenExited(), failure).join();
-    if (step.process().whenExited().isDone() && !diskLimit.whenExceeded().isDone()) {
-      Exit exit = classifyExit(step);
+    sidecars.checkEarlierExits();
+    if (!failure.isDone() && !diskLimit.whenExceeded().isDone()) {
+      TaskExit exit = classifier.classifyExit(step);
+      if (killedBySupervisor && exit.exitCode() == TaskExit.SIGKILL_EXIT_CODE) {
+        return new TaskExit(StopReason.NONE, exit.exitCode(), "");
+      }
       diskLimit.checkUsage();
       if (!diskLimit.whenExceeded().isDone()) {
         return exit;
       }
     }
-    stopProcesses(List.of(step.process()), task.getTemplate().getStopSignal());
     return failure.join();
   }
 
-  private void watchSidecar(Step sidecar) {
-    try {
-      Exit exit = classifyExit(sidecar);
-      if (exit.reason() == StopReason.COMPLETED) {
-        recordFailure(0, sidecar.command().getMessagePrefix() + "exited before the task");
-      } else {
-        failure.complete(exit);
-      }
-    } catch (IOException e) {
-      recordFailure(0, sidecar.command().getMessagePrefix() + describeMaskedError(e));
+  private void recordSidecarFailure(Step sidecar) {
+    TaskExit exit = classifier.classifyExit(sidecar);
+    if (exit.reason() == StopReason.COMPLETED) {
+      recordFailure(0, sidecar.command().getMessagePrefix() + "exited before the task");
+    } else {
+      failure.complete(exit);
     }
   }
 
   private void recordFailure(int exitCode, String detail) {
-    failure.complete(new Exit(StopReason.FAILED, exitCode, detail));
+    failure.complete(new TaskExit(StopReason.FAILED, exitCode, detail));
   }
 
   /** Waits for at most the stop timeout. */
@@ -243,38 +338,14 @@ final class TaskExecution implements TaskProcess {
         .join();
   }
 
-  /** Waits for the exit. */
-  private Exit classifyExit(Step step) throws IOException {
-    int exitCode = step.process().whenExited().join();
-    boolean started = waitForStart(step);
-    if (started && exitCode == 0) {
-      return new Exit(StopReason.COMPLETED, 0, "");
+  /** Blocks on the disk. */
+  private void releaseResources(TaskExit exit) {
+    if (setup != null) {
+      Optional<Prepared> prepared = setup.handle((result, _) -> Optional.ofNullable(result)).join();
+      processes.waitForExits();
+      prepared.ifPresent(result -> result.entrance().waitForExits());
     }
-    String prefix = step.command().getMessagePrefix();
-    if (cgroup.hasOutOfMemoryKill()) {
-      int limitMib = task.getTemplate().getResources().getMemoryMib();
-      String detail = "exceeded its memory limit of " + limitMib + " MiB";
-      return new Exit(StopReason.OUT_OF_MEMORY, exitCode, prefix + detail);
-    }
-    if (!started || step.command().role() == Role.ARTIFACT) {
-      String error =
-          started
-              ? logs.readLastError(services.secrets().createMask(task.launch()))
-              : step.process().waitForStartError();
-      return new Exit(StopReason.START_FAILED, exitCode, prefix + error);
-    }
-    int signal = exitCode - SIGNAL_EXIT_CODE_BASE;
-    String detail = prefix.isEmpty() ? "" : "exit code " + exitCode;
-    if (cgroup.hasRefusedProcess()) {
-      int limit = TaskCgroup.getProcessLimit(task.getTemplate().getResources());
-      detail = "reached its limit of " + limit + " processes";
-    } else if (signal > 0 && signal < 32) {
-      detail = "killed by signal " + signal;
-    }
-    return new Exit(StopReason.FAILED, exitCode, prefix + detail);
-  }
-
-  private void releaseResources() {
+    memoryMonitor.stopPolling(/* isReported= */ exit.reason() == StopReason.OUT_OF_MEMORY);
     try {
       logs.close();
     } catch (IOException e) {
@@ -285,6 +356,7 @@ final class TaskExecution implements TaskProcess {
     diskLimit.close();
     downloads.close();
     cgroup.deleteDirectories();
+    releaseProcesses(reservedProcessCount);
   }
 
   private void runOnLoop(Runnable action) {

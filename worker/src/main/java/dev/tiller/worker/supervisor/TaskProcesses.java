@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ final class TaskProcesses {
   private final TaskLogs logs;
   private final TaskSecrets secrets;
   private final List<CommandProcess> processes = new CopyOnWriteArrayList<>();
+  private volatile boolean killed;
 
   TaskProcesses(TaskContext task, TaskCgroup cgroup, TaskLogs logs, TaskSecrets secrets) {
     this.secrets = secrets;
@@ -36,7 +38,7 @@ final class TaskProcesses {
     this.logs = logs;
   }
 
-  /** Must run on a thread of the {@link StartQueue}. */
+  /** Blocks on the disk and on the task's volumes. */
   Prepared createProcesses(List<TaskCommand> commands, TaskDownloads downloads) throws IOException {
     Map<TaskCommand, Sandbox> sandboxes = new LinkedHashMap<>();
     for (TaskCommand command : commands) {
@@ -45,7 +47,11 @@ final class TaskProcesses {
     Sandbox mainSandbox = List.copyOf(sandboxes.values()).getLast();
     var files = new TaskFiles(task, mainSandbox.getHostIds());
     createDirectories(files);
-    cgroup.create(task.getTemplate().getResources(), task.countRuntimeThreads());
+    cgroup.create(
+        task.getTemplate().getResources().toBuilder()
+            .setProcessCount(task.getProcessRlimit())
+            .build(),
+        task.countRuntimeThreads());
     CommandProcess network = task.hasOwnNetwork() ? startNetwork() : null;
 
     List<Step> steps = new ArrayList<>();
@@ -64,12 +70,29 @@ final class TaskProcesses {
         steps, network, files, new TaskEntrance(task, steps.getLast(), mainSandbox, cgroup));
   }
 
+  /** Also kills those that are created later. */
   void killProcesses() {
+    killed = true;
     processes.forEach(CommandProcess::killProcesses);
   }
 
   void waitForExits() {
     processes.forEach(process -> process.whenExited().join());
+  }
+
+  /** The other commands have run nothing, and their exit may wait for a stalled mount. */
+  void waitForStartedCommands() {
+    processes.stream()
+        .filter(CommandProcess::isStartAllowed)
+        .forEach(process -> process.whenExited().join());
+  }
+
+  private void addProcess(CommandProcess process) {
+    processes.add(process);
+    if (killed) {
+      process.killProcesses();
+      throw new CancellationException();
+    }
   }
 
   private Sandbox createSandbox(TaskCommand command, TaskDownloads downloads) throws IOException {
@@ -92,7 +115,7 @@ final class TaskProcesses {
     CommandProcess network =
         CommandProcess.createProcess(
             TaskNetwork.prepareLaunch(task), logs, null, () -> secrets.createMask(task.launch()));
-    processes.add(network);
+    addProcess(network);
     network.allowStart();
     if (!network.whenStarted().join()) {
       throw new IOException("cannot create the task's network: " + network.waitForStartError());
@@ -102,17 +125,21 @@ final class TaskProcesses {
 
   private Step createStep(TaskCommand command, Sandbox sandbox, @Nullable CommandProcess network)
       throws IOException {
+    Sandbox.Launch launch = sandbox.prepareLaunch();
     // A read token sees the task's log, but not the values of its variables.
     CommandProcess process =
         CommandProcess.createProcess(
-            sandbox.prepareLaunch(),
+            new Sandbox.Launch(
+                launch.directory(),
+                ProcessLimits.limitCommand(task.settings(), launch.command()),
+                launch.startFile()),
             logs,
             network,
             () ->
                 secrets
                     .createMask(task.launch())
                     .withValues(TaskEnvironment.listProgramValues(task, command)));
-    processes.add(process);
+    addProcess(process);
     CommandProcess.shareOutputPipes(process.getMainPid());
     // PID 1 stays outside: the task ends when it acts on SIGKILL, which throttling would delay.
     // So does the unpacking of an artifact, which a small CPU limit would draw out for minutes.

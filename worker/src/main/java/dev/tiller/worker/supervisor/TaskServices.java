@@ -13,6 +13,7 @@ record TaskServices(
     Executor blockingExecutor,
     Executor fileWriteExecutor,
     StartQueue startQueue,
+    HostVolumeProbes hostVolumeProbes,
     ProcessBudget processBudget,
     TaskDirectoryCollector collector,
     DownloadCache downloadCache,
@@ -30,6 +31,7 @@ record TaskServices(
         Executors.newFixedThreadPool(
             FILE_WRITER_COUNT, Thread.ofPlatform().daemon().name("file-writer").factory()),
         new StartQueue(),
+        new HostVolumeProbes(blockingExecutor),
         new ProcessBudget(),
         new TaskDirectoryCollector(directory),
         new DownloadCache(directory.getCacheDirectory(), blockingExecutor),

@@ -10,6 +10,7 @@ import dev.tiller.protocol.wire.Assignment;
 import dev.tiller.protocol.wire.GatewayMessage;
 import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.Refusal;
+import dev.tiller.protocol.wire.TaskInputs;
 import dev.tiller.protocol.wire.WorkerMessage;
 import dev.tiller.worker.ManualEventLoop;
 import dev.tiller.worker.RecordingObserver;
@@ -91,6 +92,24 @@ final class AgentTest {
     loop.advanceMillis(5000);
 
     assertThat(observer.events).containsExactly("start 1", "stop 1 COMPLETED");
+  }
+
+  @Test
+  void nextAgentDoesNotStartATaskThatWasReportedAsEnded() {
+    var launch = createLaunch(1);
+    launch.getTemplateBuilder().addFilesBuilder().setPath("conf").setTemplate(true);
+    var inputs = TaskInputs.newBuilder().addTaskIds(1).setError("secret db does not exist");
+    sendAssignment(createAssignment(1).addLaunches(launch));
+    getPrimary().deliverMessage(GatewayMessage.newBuilder().setTaskInputs(inputs));
+    assertThat(listReports(getPrimary())).containsExactly(List.of("1 START_FAILED"));
+
+    gateways.grantVersion = 1;
+    restartAgent();
+    sendAssignment(createAssignment(1).addLaunches(launch));
+    getPrimary().deliverMessage(GatewayMessage.newBuilder().setTaskInputs(inputs.clearError()));
+
+    assertThat(observer.events).isEmpty();
+    assertThat(listReports(getPrimary())).containsOnly(List.of("1 START_FAILED"));
   }
 
   /** https://github.com/hashicorp/nomad/issues/18267 */

@@ -63,6 +63,18 @@ final class TaskSupervisorTest {
   }
 
   @Test
+  void taskThatGotTheStopSignalForItsLeaseIsUnhealthy() {
+    supervisor.startTask(ignoreStopSignal(createLaunch(1)).build());
+    loop.advanceMillis(18_000);
+    supervisor.extendLeases(loop.readNanos());
+
+    loop.advanceMillis(1000);
+
+    assertThat(reports).map(TaskReport::getHealthy).containsExactly(true, false);
+    assertThat(reports.getLast().getStopReason()).isEqualTo(StopReason.NONE);
+  }
+
+  @Test
   void taskDoesNotStartUnderAnExpiredLease() {
     loop.advanceMillis(19_000);
     supervisor.startTask(createLaunch(1).build());

@@ -21,7 +21,7 @@ final class TaskEnvironmentTest {
     assertThat(
             createEnvironment("A", "${TILLER_JOB}\\1")
                 .expandCommand(List.of("x${A}y", "$${A}", "${B}", "$${B}", "$A")))
-        .containsExactly("x${TILLER_JOB}\\1y", "${A}", "${B}", "$${B}", "$A");
+        .containsExactly("x${TILLER_JOB}\\1y", "${A}", "${B}", "${B}", "$A");
   }
 
   @Test

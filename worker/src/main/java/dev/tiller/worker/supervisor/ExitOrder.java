@@ -1,0 +1,88 @@
+package dev.tiller.worker.supervisor;
+
+import static dev.tiller.worker.supervisor.Linux.callFunction;
+import static dev.tiller.worker.supervisor.Linux.linkFunction;
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The order in which processes exited, however late the supervisor looks: the kernel queues their
+ * pidfds in an epoll instance as they become ready. A process has no recorded exit if its pidfd
+ * could not be opened, as before Linux 5.3. Thread-safe.
+ */
+final class ExitOrder<K> implements AutoCloseable {
+  private static final long SYS_PIDFD_OPEN = 434;
+  private static final int EPOLL_CLOEXEC = 0x80000;
+  private static final int EPOLL_CTL_ADD = 1;
+  private static final int EPOLLIN = 1;
+
+  /** struct epoll_event is packed on x86-64 only. */
+  private static final long EVENT_DATA_OFFSET =
+      System.getProperty("os.arch").equals("amd64") ? 4 : 8;
+
+  private static final long EVENT_BYTES = EVENT_DATA_OFFSET + Long.BYTES;
+
+  private static final MethodHandle SYSCALL =
+      linkFunction("syscall", JAVA_LONG, JAVA_LONG, JAVA_LONG);
+  private static final MethodHandle EPOLL_CREATE1 = linkFunction("epoll_create1", JAVA_INT);
+  private static final MethodHandle EPOLL_CTL =
+      linkFunction("epoll_ctl", JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS);
+  private static final MethodHandle EPOLL_WAIT =
+      linkFunction("epoll_wait", JAVA_INT, ADDRESS, JAVA_INT, JAVA_INT);
+
+  private final Map<Integer, K> keysByDescriptor = new HashMap<>();
+  private int epollDescriptor = -1;
+
+  /** Several processes may have one {@code key}, whose exit is then the first of theirs. */
+  synchronized void addProcess(K key, long pid) {
+    if (epollDescriptor < 0) {
+      epollDescriptor = callFunction(EPOLL_CREATE1, EPOLL_CLOEXEC);
+    }
+    int descriptor = callFunction(SYSCALL, SYS_PIDFD_OPEN, pid, 0L);
+    if (descriptor < 0) {
+      return;
+    }
+    keysByDescriptor.put(descriptor, key);
+    try (var arena = Arena.ofConfined()) {
+      MemorySegment event = arena.allocate(EVENT_BYTES, Long.BYTES);
+      event.set(JAVA_INT, 0, EPOLLIN);
+      event.set(JAVA_INT, EVENT_DATA_OFFSET, descriptor);
+      var _ = callFunction(EPOLL_CTL, epollDescriptor, EPOLL_CTL_ADD, descriptor, event);
+    }
+  }
+
+  /** Returns whether {@code first} has a recorded exit, and {@code second} no earlier one. */
+  synchronized boolean hasExitedBefore(K first, K second) {
+    int maxCount = keysByDescriptor.size();
+    try (var arena = Arena.ofConfined()) {
+      MemorySegment events = arena.allocate(maxCount * EVENT_BYTES, Long.BYTES);
+      // Level-triggered events return to the queue in the order in which they were read.
+      int count =
+          maxCount == 0 ? 0 : callFunction(EPOLL_WAIT, epollDescriptor, events, maxCount, 0);
+      for (int index = 0; index < count; index++) {
+        K key = keysByDescriptor.get(events.get(JAVA_INT, index * EVENT_BYTES + EVENT_DATA_OFFSET));
+        if (first.equals(key) || second.equals(key)) {
+          return first.equals(key);
+        }
+      }
+      return false;
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    keysByDescriptor.keySet().forEach(Linux::closeDescriptor);
+    keysByDescriptor.clear();
+    if (epollDescriptor >= 0) {
+      Linux.closeDescriptor(epollDescriptor);
+      epollDescriptor = -1;
+    }
+  }
+}

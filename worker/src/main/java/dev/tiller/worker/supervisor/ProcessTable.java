@@ -1,0 +1,66 @@
+package dev.tiller.worker.supervisor;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reads the state of the supervisor's descendants from /proc. */
+final class ProcessTable {
+  private static final boolean HAS_CHILDREN_FILES =
+      Files.exists(Path.of("/proc/thread-self/children"));
+  private static final Splitter FIELDS = Splitter.on(' ').omitEmptyStrings();
+
+  /** In /proc/PID/stat, counted from the end of the command's name. */
+  private static final int FLAGS_INDEX = 6;
+
+  private static final long PF_EXITING = 4;
+
+  private ProcessTable() {}
+
+  /** Returns no children for a process that has exited. */
+  static List<Long> listChildren(long pid) throws IOException {
+    List<Long> children = new ArrayList<>();
+    try (DirectoryStream<Path> threads =
+        Files.newDirectoryStream(Path.of("/proc/" + pid + "/task"))) {
+      if (!HAS_CHILDREN_FILES) {
+        // This reads the entry of every process.
+        return ProcessHandle.of(pid).stream()
+            .flatMap(ProcessHandle::children)
+            .map(ProcessHandle::pid)
+            .toList();
+      }
+      for (Path thread : threads) {
+        try {
+          FIELDS
+              .split(Files.readString(thread.resolve("children")))
+              .forEach(child -> children.add(Long.valueOf(child)));
+        } catch (NoSuchFileException _) {
+          // The thread has exited.
+        }
+      }
+    } catch (IOException | RuntimeException e) {
+      if (Linux.isProcessPresent(pid)) {
+        throw new IOException("cannot list the children of pid=" + pid, e);
+      }
+    }
+    return children;
+  }
+
+  /** Returns true from before the kernel closes the files of an exiting process. */
+  static boolean hasBegunExit(long pid) {
+    try {
+      String stat = Files.readString(Path.of("/proc/" + pid + "/stat"), ISO_8859_1);
+      List<String> fields = FIELDS.splitToList(stat.substring(stat.lastIndexOf(')') + 1));
+      return (Long.parseLong(fields.get(FLAGS_INDEX)) & PF_EXITING) != 0;
+    } catch (IOException _) {
+      return !Linux.isProcessPresent(pid);
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package dev.tiller.worker.supervisor;
+
+import dev.tiller.core.model.StopReason;
+import dev.tiller.worker.supervisor.TaskCommand.Role;
+import dev.tiller.worker.supervisor.TaskProcesses.Step;
+import java.io.IOException;
+
+/** Why a task or one of its commands ended. */
+record TaskExit(StopReason reason, int exitCode, String detail) {
+  static final int SIGKILL_EXIT_CODE = 137;
+  static final int SIGPIPE_EXIT_CODE = 141;
+
+  private static final int SIGNAL_EXIT_CODE_BASE = 128;
+
+  /** Explains the exits of one task's commands. */
+  record Classifier(TaskContext task, TaskCgroup cgroup, TaskLogs logs, TaskSecrets secrets) {
+    /** Waits for the exit. */
+    TaskExit classifyExit(Step step) {
+      int exitCode = step.process().whenExited().join();
+      boolean started = step.process().whenStarted().join();
+      if (started && exitCode == 0) {
+        return new TaskExit(StopReason.COMPLETED, 0, "");
+      }
+      String prefix = step.command().getMessagePrefix();
+      if (cgroup.countOutOfMemoryKills() > 0) {
+        int limitMib = task.getTemplate().getResources().getMemoryMib();
+        String detail = "exceeded its memory limit of " + limitMib + " MiB";
+        return new TaskExit(StopReason.OUT_OF_MEMORY, exitCode, prefix + detail);
+      }
+      if (!started || step.command().role() == Role.ARTIFACT) {
+        String error = started ? readLastError() : step.process().waitForStartError();
+        return new TaskExit(StopReason.START_FAILED, exitCode, prefix + error);
+      }
+      int signal = exitCode - SIGNAL_EXIT_CODE_BASE;
+      String detail = prefix.isEmpty() ? "" : "exit code " + exitCode;
+      if (cgroup.hasRefusedProcess()) {
+        detail = "reached its limit of " + task.getProcessRlimit() + " processes";
+      } else if (signal > 0 && signal < 32) {
+        detail = "killed by signal " + signal;
+      }
+      return new TaskExit(StopReason.FAILED, exitCode, prefix + detail);
+    }
+
+    private String readLastError() {
+      try {
+        return logs.readLastError(secrets.createMask(task.launch()));
+      } catch (IOException e) {
+        return TaskExecution.describeError(e);
+      }
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package dev.tiller.worker;
+
+import static dev.tiller.worker.Launches.createLaunch;
+import static dev.tiller.worker.TestGateway.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.core.model.HealthCheck;
+import dev.tiller.core.model.TaskReport;
+import dev.tiller.protocol.wire.TaskLaunch;
+import dev.tiller.worker.TestWorker.User;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** The supervisor at its own limits of open files and processes. */
+@Execution(ExecutionMode.CONCURRENT)
+final class SupervisorLimitsTest {
+  @TempDir Path directory;
+
+  @Test
+  void signalsReachTasksWithoutAFreeDescriptor() throws Exception {
+    try (var worker = new TestWorker(User.ROOT, directory, false)) {
+      TestGateway gateway = worker.gateway;
+      // The first round loads the classes, each of which is a file here.
+      for (int taskId : List.of(1, 3)) {
+        TaskLaunch.Builder ignoring =
+            createLaunch(taskId + 1, "sh", "-c", "trap '' TERM; exec sleep 1000");
+        ignoring.getTemplateBuilder().setStopTimeoutMs(100);
+        gateway.launchTask(createLaunch(taskId, "sleep", "1000"));
+        gateway.launchTask(ignoring);
+        waitUntil("both processes", () -> worker.listSleepProcesses().size() == 2);
+        if (taskId == 3) {
+          setLimit(worker.getSupervisor(), "--nofile=0:");
+        }
+
+        gateway.stopTask(taskId);
+        gateway.stopTask(taskId + 1);
+
+        assertThat(gateway.waitForEnd(taskId).getExitCode()).isEqualTo(143);
+        assertThat(gateway.waitForEnd(taskId + 1).getExitCode()).isEqualTo(137);
+      }
+    }
+  }
+
+  @Test
+  void checkThatTheSupervisorCannotStartIsNoFailure() throws Exception {
+    try (var worker = new TestWorker(User.ROOT, directory, false)) {
+      TaskLaunch.Builder launch = createLaunch(1, "sleep", "1000");
+      launch
+          .getTemplateBuilder()
+          .getHealthCheckBuilder()
+          .setKind(HealthCheck.Kind.COMMAND)
+          // The first run fails, which loads the classes that a failure needs.
+          .addAllCommand(List.of("sh", "-c", "[ -e checked ] || ! touch checked"))
+          .setIntervalMs(50)
+          .setTimeoutMs(30_000)
+          .setStartPeriodMs(60_000)
+          .setFailureThreshold(2);
+      worker.gateway.launchTask(launch);
+      TaskReport healthy = worker.gateway.waitForReport(1, TaskReport::getHealthy);
+
+      setLimit(worker.getSupervisor(), "--nofile=0:");
+      worker.gateway.waitForRenewal();
+      worker.gateway.waitForRenewal();
+
+      assertThat(worker.gateway.waitForReport(1, _ -> true)).isEqualTo(healthy);
+      assertThat(worker.listSleepProcesses()).hasSize(1);
+    }
+  }
+
+  @Test
+  void taskOfAnOrdinaryUserGetsOnlyHalfOfTheWorkersProcessLimit() throws Exception {
+    try (var worker = new TestWorker(User.ORDINARY, directory, false)) {
+      TaskLaunch.Builder launch =
+          createLaunch(1, "prlimit", "--nproc", "--raw", "--noheadings", "--output=HARD");
+      launch.getTemplateBuilder().getResourcesBuilder().setProcessCount(1_000_000);
+      worker.getAgent().destroyForcibly().waitFor();
+      worker.getSupervisor().destroyForcibly();
+      worker.agentWrapper.addAll(List.of("prlimit", "--nproc=8000"));
+      worker.startAgent(false);
+
+      worker.gateway.runTask(launch);
+
+      assertThat(worker.gateway.readStdout(1)).isEqualTo("4000\n");
+    }
+  }
+
+  private static void setLimit(ProcessHandle process, String option) throws Exception {
+    assertThat(TestWorker.runCommand(List.of("prlimit", "--pid=" + process.pid(), option)))
+        .isZero();
+  }
+}
