@@ -90,7 +90,7 @@ final class Admission {
   }
 
   void answerQuery(RaftMessage message) {
-    RecoveryAnswer.Builder answer = describeLog(message.hasEpoch());
+    RecoveryAnswer.Builder answer = describeLog(message);
     if (answer == null) {
       RaftMessage.Builder pending = EpochProbe.createPendingAnswer(node, message);
       if (pending != null && node.isAwaitingSurvivors()) {
@@ -124,9 +124,10 @@ final class Admission {
     }
   }
 
-  /** Returns null if this server cannot vouch for what it has acknowledged. */
-  private RecoveryAnswer.@Nullable Builder describeLog(boolean isSameEpoch) {
-    Position lastPosition = node.getLog().getLastPosition();
+  /** Returns null if the sender of {@code message} would misinterpret any answer. */
+  private RecoveryAnswer.@Nullable Builder describeLog(RaftMessage message) {
+    boolean isSameEpoch = message.hasEpoch();
+    Position lastPosition = elections.findCommitBound();
     RecoveryAnswer.Builder answer = RecoveryAnswer.newBuilder().setLastPosition(lastPosition);
     if (node.isAwaitingSurvivors()) {
       LogLineage lineage = Lineages.describeLog(node);
@@ -135,8 +136,7 @@ final class Admission {
       }
       return isSameEpoch ? answer : null;
     }
-    // A server that has merely rebooted answers, or no cluster could restart after a power loss.
-    if (recovery == null || recovery.getDiskStatus() == DiskStatus.UNVERIFIED) {
+    if (recovery == null) {
       return answer.addAllMemberships(node.listMemberships());
     }
     Position floor = recovery.getFloor();
@@ -145,9 +145,13 @@ final class Admission {
           .setLastPosition(Positions.selectNewer(lastPosition, floor))
           .addAllMemberships(recovery.listMemberships());
     }
-    return recovery.getDiskStatus() == DiskStatus.FOUNDING && !isSameEpoch
-        ? answer.setIsFounding(true)
-        : null;
+    if (recovery.getDiskStatus() == DiskStatus.UNVERIFIED) {
+      return answer.setIsUnverified(true).addAllMemberships(node.listMemberships());
+    }
+    if (recovery.getDiskStatus() == DiskStatus.FOUNDING && !isSameEpoch) {
+      return answer.setIsFounding(true);
+    }
+    return message.getRecoveryQuery().getAcceptsDamagedAnswer() ? answer.setIsDamaged(true) : null;
   }
 
   private void startRecovery(DiskStatus status) {

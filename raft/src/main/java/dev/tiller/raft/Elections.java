@@ -29,6 +29,10 @@ final class Elections {
   private long rejectedTerm;
   private long rejectedMillis;
 
+  // The end of the log and the floor when this server last stopped leading.
+  private @Nullable Position formerLastPosition;
+  private Position formerFloor = Positions.ZERO;
+
   Elections(Node node, ElectionTimer timer, RandomGenerator random) {
     this.node = node;
     this.timer = timer;
@@ -47,6 +51,15 @@ final class Elections {
 
   boolean hasLeader() {
     return leader != null || timer.isFollowingLeader();
+  }
+
+  /**
+   * Returns the end of the log, without the entries that this server has left uncommitted as a
+   * leader. Those can commit only together with an entry of a later term.
+   */
+  Position findCommitBound() {
+    Position lastPosition = node.getLog().getLastPosition();
+    return lastPosition.equals(formerLastPosition) ? formerFloor : lastPosition;
   }
 
   int getLeaderId() {
@@ -137,6 +150,8 @@ final class Elections {
 
   void resetRole() {
     if (leader != null) {
+      formerLastPosition = node.getLog().getLastPosition();
+      formerFloor = leader.getFloor();
       leader.close();
     }
     leader = null;

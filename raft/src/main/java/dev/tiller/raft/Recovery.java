@@ -118,7 +118,7 @@ final class Recovery {
                 .reduce(Positions.ZERO, Positions::selectNewer));
       }
     } else {
-      boundByQuorums(answers.listUndamaged());
+      boundByQuorums(answers.listAll());
     }
   }
 
@@ -127,12 +127,11 @@ final class Recovery {
       return;
     }
     nextQueryMillis = node.getMillis() + node.getTiming().heartbeatMillis();
-    // A leader's own answer gives a floor without an election, so a live one is not deposed.
-    boolean advancesTerm = node.getMillis() >= leaderKnownUntilMillis && termBound != NO_TERM_BOUND;
     RecoveryQuery.Builder query =
         RecoveryQuery.newBuilder()
             .setBootId(node.getBootId())
-            .setRequiredTerm(advancesTerm && !isForced() ? termBound + 1 : 0);
+            .setAcceptsDamagedAnswer(true)
+            .setRequiredTerm(mustAdvanceTerm() ? termBound + 1 : 0);
     for (Peer target : listTargets()) {
       RaftMessage.Builder message = node.createMessage(target).setRecoveryQuery(query);
       node.sendMessage(isBlank() ? message.clearEpoch() : message);
@@ -150,8 +149,7 @@ final class Recovery {
     if (isPristineFounder()) {
       return describeSilentVoters(RecoveryStage.FOUNDERS);
     }
-    RecoveryAnswers.Shortfall shortfall =
-        answers.findShortfall(answers.listUndamaged()).orElse(null);
+    RecoveryAnswers.Shortfall shortfall = answers.findShortfall(answers.listAll()).orElse(null);
     if (shortfall == null) {
       return new RecoveryStatus(diskStatus, RecoveryStage.LOG, 0, List.of());
     }
@@ -166,18 +164,33 @@ final class Recovery {
     return new RecoveryStatus(diskStatus, stage, shortfall.missingCount(), silentIds);
   }
 
-  private void boundByQuorums(List<Answer> undamaged) {
+  /**
+   * A leader's own answer gives a floor without an election. Like a pre-vote, this asks for a later
+   * term only once enough voters have lost the leader, because silence may be this server's fault.
+   */
+  private boolean mustAdvanceTerm() {
+    List<Answer> leaderless =
+        answers.listAll().stream()
+            .filter(answer -> !answer.body().getHasLeader() || answer.term() != termBound)
+            .toList();
+    return termBound != NO_TERM_BOUND
+        && node.getMillis() >= leaderKnownUntilMillis
+        && !isForced()
+        && answers.findShortfall(leaderless).isEmpty();
+  }
+
+  private void boundByQuorums(List<Answer> all) {
     if (termBound == NO_TERM_BOUND) {
       termBound =
           answers
-              .findLeastSubset(undamaged, Comparator.comparingLong(Answer::getHighestTerm))
+              .findLeastSubset(all, Comparator.comparingLong(Answer::getHighestTerm))
               .map(subset -> subset.isEmpty() ? 0 : subset.getLast().getHighestTerm())
               .orElse(NO_TERM_BOUND);
       if (termBound == NO_TERM_BOUND) {
         return;
       }
       boolean isLeaderKnown =
-          undamaged.stream()
+          all.stream()
               .anyMatch(answer -> answer.body().getHasLeader() && answer.term() >= termBound);
       if (!isLeaderKnown) {
         leaderKnownUntilMillis = 0;
@@ -185,13 +198,13 @@ final class Recovery {
       }
     }
     // A leader that answers has discarded this server's earlier acknowledgements.
-    for (Answer answer : undamaged) {
+    for (Answer answer : all) {
       if (answer.body().hasLeaderFloor() && answer.term() >= termBound) {
         lowerFloor(answer.body().getLeaderFloor(), List.of(answer));
       }
     }
     // Any other leader cannot complete a quorum once these servers have left its term.
-    List<Answer> advanced = undamaged.stream().filter(answer -> answer.term() > termBound).toList();
+    List<Answer> advanced = all.stream().filter(answer -> answer.term() > termBound).toList();
     answers
         .findLeastSubset(advanced, Comparator.comparing(Answer::getLastPosition, Positions.ORDER))
         .ifPresent(subset ->
@@ -222,7 +235,11 @@ final class Recovery {
   }
 
   private boolean isFoundingPossible() {
-    List<Peer> senders = answers.listAll().stream().map(Answer::sender).toList();
+    List<Peer> senders =
+        answers.listAll().stream()
+            .filter(answer -> !answer.body().getIsDamaged())
+            .map(Answer::sender)
+            .toList();
     return isPristineFounder()
         && node.getCommittedMembership().getVotersList().stream()
             .allMatch(voter -> node.isSelf(voter) || Memberships.containsServer(senders, voter));
@@ -320,7 +337,10 @@ final class Recovery {
     return voters.stream()
         .map(Peer::getId)
         .filter(id -> id != node.getSelf().getId())
-        .filter(id -> answers.listAll().stream().noneMatch(answer -> answer.sender().getId() == id))
+        .filter(id ->
+            answers.listAll().stream()
+                .noneMatch(
+                    answer -> answer.sender().getId() == id && !answer.body().getIsDamaged()))
         .toList();
   }
 

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The latest answer of each server to this server's recovery queries, and what they establish. */
@@ -18,6 +19,15 @@ final class RecoveryAnswers {
   record Answer(Peer sender, long term, RecoveryAnswer body) {
     Position getLastPosition() {
       return body.getLastPosition();
+    }
+
+    boolean isUndamaged() {
+      return !body.getIsFounding() && !body.getIsDamaged();
+    }
+
+    /** Returns whether the position covers every entry that the sender has helped to commit. */
+    boolean isVerified() {
+      return isUndamaged() && !body.getIsUnverified();
     }
 
     /** A damaged sender can report a position of a later term than its own. */
@@ -49,9 +59,9 @@ final class RecoveryAnswers {
     return answers;
   }
 
-  /** Returns the answers of the servers that hold what they have acknowledged. */
+  /** Returns the answers of the servers that are not known to lack what they have acknowledged. */
   List<Answer> listUndamaged() {
-    return answers.stream().filter(answer -> !answer.body().getIsFounding()).toList();
+    return answers.stream().filter(Answer::isUndamaged).toList();
   }
 
   /**
@@ -68,24 +78,53 @@ final class RecoveryAnswers {
     return Optional.empty();
   }
 
-  /** Returns nothing if {@code subset} has another member of every quorum that can matter. */
+  /**
+   * Returns nothing if, for each membership that can matter, {@code subset} has a verified member
+   * of every quorum, or all other voters with enough undamaged ones among them.
+   */
   Optional<Shortfall> findShortfall(List<Answer> subset) {
     List<Membership> memberships = listMemberships(subset);
     if (memberships.isEmpty()) {
       return Optional.of(new Shortfall(List.of(), 1));
     }
-    List<Peer> senders = subset.stream().map(Answer::sender).toList();
     for (Membership membership : memberships) {
       // The old voters of a joint membership are the voters of the committed one.
       List<Peer> voters = membership.getVotersList();
       int requiredCount = isTrustedSoleVoter(voters) ? 0 : voters.size() - voters.size() / 2;
-      long count =
-          voters.stream().filter(voter -> Memberships.containsServer(senders, voter)).count();
-      if (count < requiredCount) {
-        return Optional.of(new Shortfall(voters, requiredCount - (int) count));
+      int verifiedCount = countVoters(voters, subset, Answer::isVerified);
+      if (verifiedCount >= requiredCount) {
+        continue;
+      }
+      // Any unverified disk may be an old copy, so any silent voter may hold the last of an entry.
+      int silentCount = (int) voters.stream().filter(voter -> isSilent(voter, subset)).count();
+      int undamagedCount = countVoters(voters, subset, Answer::isUndamaged);
+      boolean countsSelf =
+          !isDamaged && voters.size() > 1 && Memberships.containsServer(voters, node.getSelf());
+      int missingCount =
+          Math.max(silentCount, (countsSelf ? voters.size() / 2 : requiredCount) - undamagedCount);
+      if (missingCount > 0) {
+        return Optional.of(
+            new Shortfall(voters, Math.min(missingCount, requiredCount - verifiedCount)));
       }
     }
     return Optional.empty();
+  }
+
+  private static int countVoters(List<Peer> voters, List<Answer> subset, Predicate<Answer> filter) {
+    List<Peer> senders = subset.stream().filter(filter).map(Answer::sender).toList();
+    return (int)
+        voters.stream().filter(voter -> Memberships.containsServer(senders, voter)).count();
+  }
+
+  /** A voter whose directory has been replaced holds nothing, like one with an empty disk. */
+  private boolean isSilent(Peer voter, List<Answer> subset) {
+    return !voter.getAddress().equals(node.getSelf().getAddress())
+        && subset.stream().noneMatch(answer -> Memberships.isSameServer(answer.sender(), voter))
+        && answers.stream()
+            .map(Answer::sender)
+            .noneMatch(sender ->
+                sender.getAddress().equals(voter.getAddress())
+                    && !Memberships.isSameServer(sender, voter));
   }
 
   /**

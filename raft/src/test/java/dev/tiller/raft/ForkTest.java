@@ -6,6 +6,7 @@ import dev.tiller.raft.model.Entry;
 import dev.tiller.raft.model.Peer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Forced recovery, epochs, and what servers do when they meet another history. */
 class ForkTest {
@@ -88,6 +89,18 @@ class ForkTest {
     assertThat(leader.getStatus().forkedPeers()).containsExactly(cluster.getServer(5).peer);
     cluster.proposeValue(leader, "after");
     cluster.runUntil("the commit", () -> cluster.listValues(wiped).contains("after"));
+  }
+
+  @Test
+  @ExpectedToFail("L4: survivors cannot tell a cut-off majority from a lost one")
+  void forcedRecoveryBesideACutOffMajorityLeavesOneLeader() {
+    TestCluster cluster = TestCluster.startCluster(5);
+    cluster.isolateServers(cluster.listServers(4, 5));
+
+    forceRecovery(cluster, 4, 5);
+    cluster.runFor(10_000);
+
+    assertThat(cluster.servers).filteredOn(server -> server.leadingTerm != 0).hasSize(1);
   }
 
   @Test

@@ -26,10 +26,12 @@ final class ModelState {
     FLOOR,
     /** The campaign that this server runs, or 0. */
     CAMPAIGN,
+    /** The campaign that it has won and ended, until it restarts or its log changes. */
+    FORMER_CAMPAIGN,
     /** The memberships that its recovery found, as in {@link Round}. */
     COMMITTED_MEMBERSHIP,
     LATER_MEMBERSHIPS,
-    /** Whether it has answered the current round. */
+    /** Whether and how it has answered the current round. */
     ANSWERED,
     /** What each campaign has counted of this server: its vote, or its acknowledged stage + 1. */
     COUNTED_1,

@@ -32,6 +32,8 @@ final class RecoveryModel {
     RECOVER_BEFORE_PARTICIPATING,
     REQUIRE_ANSWER_QUORUM,
     IGNORE_DAMAGED_ANSWERS,
+    REQUIRE_ALL_IF_UNVERIFIED,
+    REPORT_FLOOR_IF_UNVERIFIED,
     ADVANCE_TERM_WITHOUT_LEADER,
     IGNORE_DEPOSED_LEADER,
     DISCARD_ACKNOWLEDGEMENTS,
@@ -80,8 +82,10 @@ final class RecoveryModel {
   private static final int CONFIRMED = 3;
 
   // Values of ANSWERED.
-  private static final int ANSWERED = 1;
-  private static final int COLLECTOR = 2;
+  private static final int DAMAGED_ANSWER = 1;
+  private static final int UNVERIFIED_ANSWER = 2;
+  private static final int VERIFIED_ANSWER = 3;
+  private static final int COLLECTOR = 4;
 
   private final Bounds bounds;
   private final Set<Rule> rules;
@@ -138,6 +142,7 @@ final class RecoveryModel {
   private void restartServer(ModelState state, int server, Round fault) {
     state.set(fault, state.get(fault) + 1);
     endCampaign(state, server);
+    state.set(server, Server.FORMER_CAMPAIGN, 0);
     if (state.get(server, Server.ANSWERED) == COLLECTOR) {
       clearRound(state, Round.STEP);
     }
@@ -264,6 +269,7 @@ final class RecoveryModel {
     }
     if (!state.containsEntry(state.get(server, Server.LOG), log)) {
       state.set(server, Server.LOG, log);
+      state.set(server, Server.FORMER_CAMPAIGN, 0);
     }
     if (getStage(log) >= state.get(campaign, Campaign.COMMITTED)) {
       state.set(server, getCountedField(campaign), getStage(log) + 1);
@@ -298,7 +304,7 @@ final class RecoveryModel {
     } else if (state.get(server, Server.ANSWERED) == COLLECTOR) {
       for (int index = 0; index < serverClasses.length; index++) {
         int peer = index;
-        if (state.get(peer, Server.ANSWERED) == 0 && mayAnswer(state, peer)) {
+        if (state.get(peer, Server.ANSWERED) == 0) {
           addStep(state, "query", server, peer, next -> queryPeer(next, server, peer));
         }
         if (state.get(Round.STEP) == 2
@@ -316,10 +322,15 @@ final class RecoveryModel {
     }
   }
 
-  private boolean mayAnswer(ModelState state, int server) {
-    return state.get(server, Server.STATUS) != DAMAGED
-        || state.get(server, Server.FLOOR) != NONE
-        || !rules.contains(Rule.IGNORE_DAMAGED_ANSWERS);
+  private int classifyAnswer(ModelState state, int server) {
+    if (state.get(server, Server.FLOOR) != NONE) {
+      return VERIFIED_ANSWER;
+    }
+    if (state.get(server, Server.STATUS) == DAMAGED
+        && rules.contains(Rule.IGNORE_DAMAGED_ANSWERS)) {
+      return DAMAGED_ANSWER;
+    }
+    return rules.contains(Rule.REQUIRE_ALL_IF_UNVERIFIED) ? UNVERIFIED_ANSWER : VERIFIED_ANSWER;
   }
 
   private void startRound(ModelState state, int server, int step) {
@@ -332,10 +343,14 @@ final class RecoveryModel {
   }
 
   private void queryPeer(ModelState state, int server, int peer) {
-    state.set(peer, Server.ANSWERED, ANSWERED);
+    state.set(peer, Server.ANSWERED, classifyAnswer(state, peer));
     int log = state.get(peer, Server.LOG);
     addMemberships(state, log);
-    if (state.get(peer, Server.STATUS) == DAMAGED
+    if (state.get(peer, Server.FORMER_CAMPAIGN) != 0) {
+      log = getLeaderFloor(state, state.get(peer, Server.FORMER_CAMPAIGN));
+    }
+    if (state.get(peer, Server.STATUS)
+            >= (rules.contains(Rule.REPORT_FLOOR_IF_UNVERIFIED) ? UNVERIFIED : DAMAGED)
         && state.get(peer, Server.FLOOR) != NONE
         && rules.contains(Rule.REPORT_FLOOR)) {
       log = state.selectNewer(log, state.get(peer, Server.FLOOR));
@@ -362,11 +377,15 @@ final class RecoveryModel {
   /** Returns the floor that {@code leader} gives. */
   private int queryLeader(ModelState state, int server, int leader) {
     int campaign = state.get(leader, Server.CAMPAIGN);
-    int committed = state.get(campaign, Campaign.COMMITTED);
     if (rules.contains(Rule.DISCARD_ACKNOWLEDGEMENTS)) {
       state.set(server, getCountedField(campaign), 0);
     }
     addMemberships(state, state.get(leader, Server.LOG));
+    return getLeaderFloor(state, campaign);
+  }
+
+  private static int getLeaderFloor(ModelState state, int campaign) {
+    int committed = state.get(campaign, Campaign.COMMITTED);
     return committed == 0 ? state.get(campaign, Campaign.BASE) : createLog(campaign, committed - 1);
   }
 
@@ -401,15 +420,12 @@ final class RecoveryModel {
   }
 
   private void evaluateAnswers(ModelState state, int server) {
-    int senders = state.selectServers(Server.ANSWERED, ANSWERED) & ~(1 << server);
     int later =
         rules.contains(Rule.SUFFICE_FOR_LATER_MEMBERSHIPS) ? state.get(Round.LATER_MEMBERSHIPS) : 0;
     int memberships = later | (1 << state.get(Round.COMMITTED_MEMBERSHIP));
     for (; memberships != 0; memberships &= memberships - 1) {
       int voters = getVoters(getStage(Integer.numberOfTrailingZeros(memberships)) + 1);
-      int requiredCount =
-          (Integer.bitCount(voters) + 1) / 2 - (rules.contains(Rule.REQUIRE_ANSWER_QUORUM) ? 0 : 1);
-      if (Integer.bitCount(voters & senders) < requiredCount) {
+      if (!areAnswersSufficient(state, server, voters)) {
         return;
       }
     }
@@ -424,6 +440,21 @@ final class RecoveryModel {
       clearRound(state, Round.NEWEST_LOG);
       startRound(state, server, 2);
     }
+  }
+
+  private boolean areAnswersSufficient(ModelState state, int server, int voters) {
+    int others = voters & ~(1 << server);
+    int requiredCount =
+        (Integer.bitCount(voters) + 1) / 2 - (rules.contains(Rule.REQUIRE_ANSWER_QUORUM) ? 0 : 1);
+    if (Integer.bitCount(others & state.selectServers(Server.ANSWERED, VERIFIED_ANSWER))
+        >= requiredCount) {
+      return true;
+    }
+    int undamaged = others & state.selectServers(Server.ANSWERED, UNVERIFIED_ANSWER);
+    int self = state.get(server, Server.STATUS) == UNVERIFIED ? 1 << server : 0;
+    return others != 0
+        && (others & ~state.selectServers(Server.ANSWERED, DAMAGED_ANSWER)) == 0
+        && (Integer.bitCount(undamaged) >= requiredCount || isMajority(voters, undamaged | self));
   }
 
   private void adoptBounds(ModelState state, int server, int floor) {
@@ -462,6 +493,9 @@ final class RecoveryModel {
   private static void endCampaign(ModelState state, int server) {
     int campaign = state.get(server, Server.CAMPAIGN);
     if (campaign != 0) {
+      if (isLeader(state, server)) {
+        state.set(server, Server.FORMER_CAMPAIGN, campaign);
+      }
       state.set(server, Server.CAMPAIGN, 0);
       state.clearField(getCountedField(campaign));
     }

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A set of voters is written with one binary digit for each server. */
 class RecoveryModelTest {
@@ -21,7 +22,10 @@ class RecoveryModelTest {
   @CsvSource({
     "111, 2, 2, 0, 0",
     "111, 2, 0, 1, 2",
+    "111, 2, 1, 0, 2",
     "1111, 2, 2, 0, 0",
+    "1111, 2, 0, 2, 0",
+    "1111, 2, 1, 1, 0",
     "11111, 2, 1, 0, 0",
     "01 11, 2, 2, 0, 0",
     "111 011, 2, 1, 0, 0",
@@ -62,7 +66,16 @@ class RecoveryModelTest {
     assertThat(RecoveryModel.checkModel(bounds, rules).violation()).isNotEmpty();
   }
 
-  /** The documented limit. */
+  @ParameterizedTest
+  @EnumSource(names = {"REQUIRE_ALL_IF_UNVERIFIED", "REPORT_FLOOR_IF_UNVERIFIED"})
+  void ruleIsNecessaryForTwoUndetectedRollbacks(Rule omitted) {
+    Bounds bounds = parseBounds("11111", 2, 0, 2, 0);
+    Set<Rule> rules = EnumSet.complementOf(EnumSet.of(omitted));
+
+    assertThat(RecoveryModel.checkModel(bounds, rules).violation()).isNotEmpty();
+  }
+
+  /** With three voters, that can destroy every copy of an entry and leave no evidence. */
   @Test
   void undetectedRollbackTogetherWithAWipeIsUnsafe() {
     Bounds bounds = parseBounds("111", 2, 1, 1, 0);

@@ -10,6 +10,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Schedules in which a lost disk would lose a committed entry, or elect two leaders. */
 class RecoveryTest {
@@ -80,6 +84,79 @@ class RecoveryTest {
     cluster.healNetwork();
     cluster.isolateServers(cluster.listServers(3));
     cluster.listServers(1, 2).forEach(server -> server.wipe().start());
+    assertNoLeaderUntilHealed(cluster);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rolledBackServerVouchesForNoOtherWhileTheLastHolderIsCutOff(boolean isSecondWiped) {
+    TestCluster cluster = TestCluster.startCluster(5);
+    TestDisk firstImage = cluster.getServer(1).disk.copy();
+    TestDisk secondImage = isSecondWiped ? new TestDisk() : cluster.getServer(2).disk.copy();
+    cluster.isolateServers(cluster.listServers(4, 5));
+    cluster.commitValue("acknowledged");
+    cluster.healNetwork();
+    cluster.isolateServers(cluster.listServers(3));
+
+    cluster.getServer(1).restoreImage(firstImage).start();
+    cluster.getServer(2).restoreImage(secondImage).start();
+
+    assertNoLeaderUntilHealed(cluster);
+  }
+
+  @Test
+  void clusterRestartsAfterAPowerLossThatWipesTwoOfFiveServers() {
+    TestCluster cluster = TestCluster.startCluster(5);
+    cluster.commitValue("acknowledged");
+
+    cluster.listServers(1, 2).forEach(TestServer::wipe);
+    cluster.servers.forEach(server -> server.reboot().start());
+
+    assertCommitSurvives(cluster);
+  }
+
+  @ParameterizedTest(name = "{0} voters, {1} reboots")
+  @CsvSource({"3, 1", "3, 2", "4, 1", "4, 3", "5, 4"})
+  void rebootsBesideAReplacedDirectoryNeedNoOperator(int voterCount, int rebootCount) {
+    TestCluster cluster = TestCluster.startCluster(voterCount);
+    cluster.commitValue("acknowledged");
+
+    cluster.getServer(voterCount).crash();
+    TestServer replacement = cluster.createServer(voterCount, "s" + voterCount).start();
+    cluster.servers.subList(0, rebootCount).forEach(server -> server.reboot().start());
+
+    assertCommitSurvives(cluster);
+    assertThat(cluster.awaitLeader().getStatus().membership().getVotersList())
+        .contains(replacement.peer);
+  }
+
+  @Test
+  void recoveringServerThatLosesItsAnswersDeposesNoLeader() {
+    TestCluster cluster = TestCluster.startCluster(3);
+    long term = cluster.getServer(1).leadingTerm;
+    TestServer added = cluster.createServer(4, "s4").start();
+    cluster.runFor(1_000);
+
+    cluster.isolateServers(List.of(added));
+    cluster.runFor(1_000);
+    cluster.healNetwork();
+    cluster.runFor(3_000);
+
+    assertThat(cluster.getServer(1).leadingTerm).isEqualTo(term);
+  }
+
+  /** The mark is restored together with the disk, so the disk counts as intact. */
+  @Test
+  @ExpectedToFail(
+      "L2: a server that is restored with its memory votes without acknowledged entries")
+  void serverRestoredWithItsMemoryElectsNoOneWhileTheOtherHolderIsCutOff() {
+    TestCluster cluster = TestCluster.startCluster(3);
+    TestDisk image = cluster.getServer(1).disk.copy();
+    commitOnServers1And2(cluster);
+
+    cluster.getServer(1).crash().disk = image;
+    cluster.getServer(1).start();
+
     assertNoLeaderUntilHealed(cluster);
   }
 
@@ -290,15 +367,32 @@ class RecoveryTest {
     cluster.network = (_, _, message) -> isRecoveryMessage(message) ? 1 : -1;
     cluster.proposeValue(cluster.getServer(1), "uncommitted");
     cluster.runFor(3_000);
-    // The former leader is one of only three servers that answer each rebooted one.
+    // The former leader forgets its commit index, and is one of only three servers that answer.
+    cluster.getServer(1).crash().start();
     cluster.getServer(5).crash();
-    cluster.listServers(2, 3).forEach(server -> server.reboot().start());
+    cluster.getServer(2).reboot().start();
     cluster.runFor(1_000);
     assertThat(cluster.getServer(2).getStatus().recovery().stage()).isEqualTo(RecoveryStage.LOG);
 
     cluster.getServer(1).crash();
     cluster.getServer(5).start();
+    cluster.runUntil("the recovery without a leader", cluster.getServer(2)::isRecovered);
     cluster.network = (_, _, _) -> 1;
+    cluster.commitValue("after");
+  }
+
+  @Test
+  void rebootedServersDoNotWaitForTheTailOfALeaderThatHasSteppedDown() {
+    TestCluster cluster = TestCluster.startCluster(5);
+    cluster.network = (_, _, message) -> isRecoveryMessage(message) ? 1 : -1;
+    cluster.proposeValue(cluster.getServer(1), "uncommitted");
+    cluster.runFor(3_000);
+    cluster.listServers(2, 3).forEach(server -> server.reboot().start());
+    cluster.runFor(1_000);
+
+    cluster.getServer(1).crash();
+    cluster.network = (_, _, _) -> 1;
+
     cluster.commitValue("after");
   }
 
@@ -349,12 +443,27 @@ class RecoveryTest {
             !Positions.isOlder(answer.getLastPosition(), answer.getMemberships(0).getPosition()));
   }
 
-  @Test
-  void clusterRestartsAfterAPowerLossWithFourOfFiveServers() {
+  /** Servers 2 and 3 could be old copies, and servers 4 and 5 could have lagged. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fourOfFiveServersAfterAPowerLossNeedTheFifthOrThreeTrustedDisks(boolean trustsDisks) {
     TestCluster cluster = TestCluster.startCluster(5);
     cluster.commitValue("acknowledged");
     cluster.servers.forEach(TestServer::reboot);
     cluster.listServers(2, 3, 4, 5).forEach(TestServer::start);
+    cluster.runFor(10_000);
+    assertThat(cluster.getServer(2).getStatus().recovery())
+        .isEqualTo(new RecoveryStatus(DiskStatus.UNVERIFIED, RecoveryStage.ANSWERS, 1, List.of(1)));
+
+    if (trustsDisks) {
+      for (TestServer server : cluster.listServers(3, 4, 5)) {
+        server.crash().disk.status = DiskStatus.INTACT;
+        server.start();
+      }
+    } else {
+      cluster.getServer(1).start();
+    }
+    cluster.runUntil("the recovery", cluster.getServer(2)::isRecovered);
     assertCommitSurvives(cluster);
   }
 

@@ -106,15 +106,17 @@ class RecoveryTest {
       cluster.stopServers(cluster.getServers());
       wiped.wipeDisk();
 
-      // The former leader answers queries, but cannot complete its own recovery and send entries.
-      leader.loseVolatileStorage();
-      cluster.cutLink(leader, stale.get(0));
-      cluster.startServers(List.of(leader, stale.get(0), stale.get(1), wiped));
+      // The other holders answer queries, but cannot complete their own recovery and send entries.
+      for (Server holder : List.of(leader, followers.get(1))) {
+        holder.loseVolatileStorage();
+        cluster.cutLink(holder, stale.get(0));
+      }
+      cluster.startServers(cluster.getServers());
       cluster.waitUntil("recovery", () -> wiped.getRecoveryDetail().contains("send it the log"));
 
       cluster.assertNoLeader();
       cluster.healNetwork();
-      cluster.assertConverged(cluster.getServersExcept(followers.get(1)));
+      cluster.assertConverged();
     }
   }
 
@@ -201,11 +203,9 @@ class RecoveryTest {
       cutPower(cluster);
       rolledBack.rollBackDisk();
 
-      List<Server> returned =
-          cluster.getServersExcept(cluster.getServersExcept(rolledBack).getLast());
-      cluster.startServers(returned);
+      cluster.startServers(cluster.getServers());
 
-      cluster.assertConverged(returned);
+      cluster.assertConverged();
     }
   }
 
