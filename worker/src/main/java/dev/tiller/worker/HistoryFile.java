@@ -1,11 +1,13 @@
 package dev.tiller.worker;
 
+import com.google.common.base.Joiner;
 import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tiller.core.model.HistoryPosition;
 import dev.tiller.protocol.tls.Credentials;
 import dev.tiller.protocol.tls.FileSync;
 import dev.tiller.protocol.tls.PrivateFiles;
+import dev.tiller.worker.agent.GatewayConnector.GatewayAddress;
 import dev.tiller.worker.agent.HistoryStore;
 import dev.tiller.worker.supervisor.WorkerDirectory;
 import java.io.Closeable;
@@ -13,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -24,9 +27,11 @@ import org.slf4j.LoggerFactory;
  */
 final class HistoryFile implements HistoryStore, Closeable {
   private static final Logger logger = LoggerFactory.getLogger(HistoryFile.class);
-  private static final String FORMAT = "version=1 ca=%s generation=%s term_mark=%s sequence=%s\n";
+  private static final String FORMAT =
+      "version=1 ca=%s generation=%s term_mark=%s sequence=%s servers=%s\n";
+  private static final Pattern GATEWAY = Pattern.compile("([^,]+):(\\d+)");
   private static final Pattern CONTENT =
-      Pattern.compile(FORMAT.formatted("(\\p{XDigit}+)", "(\\d+)", "(-?\\d+)", "(\\d+)"));
+      Pattern.compile(FORMAT.formatted("(\\p{XDigit}+)", "(\\d+)", "(-?\\d+)", "(\\d+)", "(.*)"));
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
 
@@ -37,6 +42,7 @@ final class HistoryFile implements HistoryStore, Closeable {
 
   // Guarded by this.
   private HistoryPosition position;
+  private List<GatewayAddress> gateways = List.of();
   private boolean isDirty;
   private boolean isClosed;
 
@@ -44,7 +50,7 @@ final class HistoryFile implements HistoryStore, Closeable {
     file = getFile(directory);
     Path caFile = directory.getTlsDirectory().resolve(Credentials.CA_CERTIFICATE_FILE);
     caHash = Hashing.sha256().hashBytes(Files.readAllBytes(caFile)).toString();
-    position = readPosition();
+    position = loadFile();
   }
 
   /** The worker must have enrolled. */
@@ -71,6 +77,18 @@ final class HistoryFile implements HistoryStore, Closeable {
     notifyAll();
   }
 
+  @Override
+  public synchronized List<GatewayAddress> getGateways() {
+    return gateways;
+  }
+
+  @Override
+  public synchronized void storeGateways(List<GatewayAddress> newGateways) {
+    isDirty |= !newGateways.equals(gateways);
+    gateways = newGateways;
+    notifyAll();
+  }
+
   /** Waits for the last write, unless the disk has stalled. */
   @Override
   public void close() {
@@ -86,7 +104,8 @@ final class HistoryFile implements HistoryStore, Closeable {
     return directory.root().resolve("history");
   }
 
-  private HistoryPosition readPosition() {
+  /** Sets {@link #gateways}, and returns the position. */
+  private HistoryPosition loadFile() {
     HistoryPosition.Builder stored = HistoryPosition.newBuilder();
     try {
       if (Files.exists(file)) {
@@ -100,6 +119,13 @@ final class HistoryFile implements HistoryStore, Closeable {
               .setGeneration(Long.parseLong(fields.group(2)))
               .setTermMarkId(Long.parseLong(fields.group(3)))
               .setSequence(Long.parseLong(fields.group(4)));
+          gateways =
+              GATEWAY
+                  .matcher(fields.group(5))
+                  .results()
+                  .map(
+                      match -> new GatewayAddress(match.group(1), Integer.parseInt(match.group(2))))
+                  .toList();
         }
       }
     } catch (IOException | NumberFormatException e) {
@@ -119,7 +145,11 @@ final class HistoryFile implements HistoryStore, Closeable {
           PrivateFiles.writeString(
               file,
               FORMAT.formatted(
-                  caHash, latest.getGeneration(), latest.getTermMarkId(), latest.getSequence()));
+                  caHash,
+                  latest.getGeneration(),
+                  latest.getTermMarkId(),
+                  latest.getSequence(),
+                  Joiner.on(',').join(getGateways())));
           isFailing = false;
         } catch (IOException e) {
           if (!isFailing) {

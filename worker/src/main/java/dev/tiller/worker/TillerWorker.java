@@ -1,5 +1,7 @@
 package dev.tiller.worker;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tiller.core.model.WorkerInfo;
@@ -8,6 +10,7 @@ import dev.tiller.protocol.enrolment.WorkerCredentials;
 import dev.tiller.protocol.transport.Transport;
 import dev.tiller.worker.agent.Agent;
 import dev.tiller.worker.agent.AgentConfig;
+import dev.tiller.worker.agent.HistoryStore;
 import dev.tiller.worker.exec.ExecDriver;
 import dev.tiller.worker.exec.FileLogReader;
 import dev.tiller.worker.network.ExecutorEventLoop;
@@ -24,6 +27,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,10 +70,16 @@ public final class TillerWorker implements AutoCloseable {
     settings = MachineDetector.detectSettings(config);
     var transport = new Transport("worker", 1);
     resources.register(transport::close);
-    List<InetSocketAddress> servers =
-        config.servers().stream()
-            .map(server -> InetSocketAddress.createUnresolved(server.host(), server.port()))
-            .toList();
+    // The history file can be opened only after the enrolment.
+    var historyStore = new AtomicReference<HistoryStore>(new HistoryStore.InMemory());
+    Supplier<List<InetSocketAddress>> servers =
+        () ->
+            Stream.concat(
+                    config.servers().stream(),
+                    requireNonNull(historyStore.get()).getGateways().stream())
+                .distinct()
+                .map(server -> InetSocketAddress.createUnresolved(server.host(), server.port()))
+                .toList();
     WorkerCredentials credentials =
         WorkerCredentials.open(
             directory.getTlsDirectory(),

@@ -6,10 +6,12 @@ import static org.awaitility.Awaitility.await;
 import dev.tiller.core.model.HistoryPosition;
 import dev.tiller.protocol.tls.Credentials;
 import dev.tiller.protocol.tls.PrivateFiles;
+import dev.tiller.worker.agent.GatewayConnector.GatewayAddress;
 import dev.tiller.worker.supervisor.WorkerDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,6 +40,23 @@ class HistoryFileTest {
     HistoryFile.deleteFile(directory);
 
     assertThat(readPosition()).isEqualTo(HistoryPosition.getDefaultInstance());
+  }
+
+  @Test
+  void serversAreStoredForTheSameClusterOnly() throws IOException {
+    var gateways = List.of(new GatewayAddress("s1.example.com", 1), new GatewayAddress("::1", 2));
+    try (HistoryFile file = HistoryFile.open(directory)) {
+      file.storeGateways(gateways);
+      await().until(() -> Files.readString(root.resolve("history")).contains("example"));
+    }
+
+    try (HistoryFile file = HistoryFile.open(directory)) {
+      assertThat(file.getGateways()).isEqualTo(gateways);
+    }
+    writeCa("second");
+    try (HistoryFile file = HistoryFile.open(directory)) {
+      assertThat(file.getGateways()).isEmpty();
+    }
   }
 
   @Test

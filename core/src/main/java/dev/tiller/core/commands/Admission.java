@@ -14,9 +14,6 @@ import java.util.function.Function;
 
 /** Refuses the commands that would grow the state beyond its budget. */
 public final class Admission {
-  /** Members whose attributes change may exceed the budget by this share of it. */
-  private static final int WORKER_RESERVE_PERCENT = 10;
-
   private Admission() {}
 
   public static CommandResult decideWithinBudget(
@@ -46,13 +43,6 @@ public final class Admission {
       }
       default -> false;
     };
-  }
-
-  /** Returns whether a member's new attributes grow the state beyond the budget and the reserve. */
-  static boolean exceedsReserve(ClusterState before, ClusterState after) {
-    long budgetBytes = after.getClusterInfo().getStateBudgetBytes();
-    return StateBudget.findRefusal(before, after) != null
-        && StateBudget.getChargeBytes(after) > budgetBytes / 100 * (100 + WORKER_RESERVE_PERCENT);
   }
 
   public static void recordBudget(Tip tip, long budgetBytes) {

@@ -134,10 +134,8 @@ public final class WorkerCommands {
     }
     Tip.Savepoint savepoint = tip.createSavepoint();
     tip.commitTransaction(transaction.build());
-    boolean joinedBefore = old != null && old.incarnation() != 0;
-    if (joinedBefore
-        ? Admission.exceedsReserve(savepoint.state(), tip.getState())
-        : StateBudget.findRefusal(savepoint.state(), tip.getState()) != null) {
+    // A known worker's registration is also its renewal, which the budget never refuses.
+    if (old == null && StateBudget.findRefusal(savepoint.state(), tip.getState()) != null) {
       tip.rollBack(savepoint);
     } else if (old == null || old.incarnation() != incarnation) {
       requestIdsByWorker.put(worker.getId(), registration.getRequestId());

@@ -15,6 +15,19 @@ public final class Capabilities {
   /** The attribute of a worker that takes no tasks because its disk is nearly full. */
   public static final String DISK_PRESSURE_ATTRIBUTE = "disk_pressure";
 
+  public static final String SUPERVISOR_VERSION_ATTRIBUTE = "supervisor_version";
+
+  /** The version of a supervisor that reports none. */
+  public static final String UNREPORTED_SUPERVISOR_VERSION = "0.1.0";
+
+  /** That supervisor would give a task its job's qualified name, and no namespace. */
+  static final Constraint NAMESPACE_CONSTRAINT =
+      Constraint.newBuilder()
+          .setAttribute(SUPERVISOR_VERSION_ATTRIBUTE)
+          .setOperator(Constraint.Operator.NOT_EQUAL)
+          .addValues(UNREPORTED_SUPERVISOR_VERSION)
+          .build();
+
   public static final String ARTIFACTS = "artifacts";
   public static final String AUXILIARY_COMMANDS = "init_and_sidecars";
   public static final String CONTAINERS = "containers";

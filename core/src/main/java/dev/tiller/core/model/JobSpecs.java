@@ -38,14 +38,18 @@ public final class JobSpecs {
    * one, since that would change the revision of existing jobs.
    */
   public static Placement getEffectivePlacement(JobSpec spec) {
+    Placement placement = spec.getPlacement();
+    if (!Namespaces.getNamespace(spec.getName()).equals(Namespaces.DEFAULT)) {
+      placement = placement.toBuilder().addConstraints(Capabilities.NAMESPACE_CONSTRAINT).build();
+    }
     for (int index = 0; index < spec.getTask().getVolumesCount(); index++) {
       if (spec.getTask().getVolumes(index).hasHostVolume()) {
-        return spec.getPlacement().toBuilder()
+        return placement.toBuilder()
             .setHostVolumeNamespace(Namespaces.getNamespace(spec.getName()))
             .build();
       }
     }
-    return spec.getPlacement();
+    return placement;
   }
 
   /** Returns what {@code depends_on} adds to the revision of a batch job; 0 if it is empty. */

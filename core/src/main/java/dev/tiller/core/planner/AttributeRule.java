@@ -1,6 +1,7 @@
 package dev.tiller.core.planner;
 
 import com.google.common.base.Ascii;
+import dev.tiller.core.model.Capabilities;
 import dev.tiller.core.model.Constraint;
 import dev.tiller.core.model.HostVolumes;
 import dev.tiller.core.model.Placement;
@@ -76,13 +77,17 @@ record AttributeRule(String attribute, Kind kind, List<String> values) {
         return variable.getValue();
       }
     }
-    return null;
+    return attribute.equals(Capabilities.SUPERVISOR_VERSION_ATTRIBUTE)
+            && "exec".equals(getAttribute(worker, "driver"))
+        ? Capabilities.UNREPORTED_SUPERVISOR_VERSION
+        : null;
   }
 
   static @Nullable String getAttribute(WorkerState worker, String attribute) {
     return switch (attribute) {
       case NAME_ATTRIBUTE -> worker.info().getName();
       case DATACENTER_ATTRIBUTE -> worker.datacenter();
+      case Capabilities.SUPERVISOR_VERSION_ATTRIBUTE -> getAttribute(worker.info(), attribute);
       default -> worker.findAttribute(attribute);
     };
   }
@@ -90,6 +95,10 @@ record AttributeRule(String attribute, Kind kind, List<String> values) {
   static List<String> listAttributeNames(WorkerInfo worker) {
     List<String> names = new ArrayList<>(List.of(NAME_ATTRIBUTE, DATACENTER_ATTRIBUTE));
     worker.getAttributesList().forEach(variable -> names.add(variable.getName()));
+    String derivedName = Capabilities.SUPERVISOR_VERSION_ATTRIBUTE;
+    if (!names.contains(derivedName) && getAttribute(worker, derivedName) != null) {
+      names.add(derivedName);
+    }
     return names;
   }
 

@@ -8,6 +8,7 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import dev.tiller.core.decision.JobVersions;
 import dev.tiller.core.decision.Tip;
+import dev.tiller.core.model.Capabilities;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
@@ -17,10 +18,13 @@ import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Namespace;
+import dev.tiller.core.model.Registration;
 import dev.tiller.core.model.RevokeWorker;
 import dev.tiller.core.model.ScaleJob;
 import dev.tiller.core.model.Secret;
 import dev.tiller.core.model.StopReason;
+import dev.tiller.core.model.WorkerBatch;
+import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.Snapshot;
 import dev.tiller.core.state.StateBudget;
@@ -167,6 +171,22 @@ class StateBudgetTest {
     assertThat(scaleJob("job", 2).getCode()).isEqualTo(Code.APPLIED);
     assertThat(fixture.stopJob("job", false).getCode()).isEqualTo(Code.APPLIED);
     assertThat(fixture.stopJob("job", true).getCode()).isEqualTo(Code.APPLIED);
+  }
+
+  /** O8. */
+  @Test
+  void knownWorkerRegistersWithMoreAttributesFarBeyondTheBudget() {
+    exhaustBudget();
+    WorkerInfo upgraded =
+        fixture.getState().findWorker("a").info().toBuilder()
+            .addAttributes(Capabilities.createAttribute(Capabilities.EXEC))
+            .build();
+
+    fixture.decideBatch(
+        WorkerBatch.newBuilder()
+            .addRegistrations(Registration.newBuilder().setInfo(upgraded).setIncarnation(1)));
+
+    assertThat(fixture.getState().findWorker("a").info()).isEqualTo(upgraded);
   }
 
   @Test

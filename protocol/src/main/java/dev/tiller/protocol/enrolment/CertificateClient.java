@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Requests a certificate from each server in turn, until one answers. Methods block. */
@@ -34,12 +35,17 @@ public final class CertificateClient {
   private static final int RESPONSE_TIMEOUT_SECONDS = 15;
 
   private final Transport transport;
-  private final List<InetSocketAddress> servers;
+  private final Supplier<List<InetSocketAddress>> servers;
 
   /** Creates a client of the worker ports in {@code servers}. */
   public CertificateClient(Transport transport, List<InetSocketAddress> servers) {
+    this(transport, () -> servers);
+  }
+
+  /** Calls {@code servers} for each request. */
+  public CertificateClient(Transport transport, Supplier<List<InetSocketAddress>> servers) {
     this.transport = transport;
-    this.servers = List.copyOf(servers);
+    this.servers = servers;
   }
 
   /** Binds {@code workerName} to {@code keys}. Repeating it with the same keys is harmless. */
@@ -71,7 +77,7 @@ public final class CertificateClient {
       PinnedTrustManager trustManager, CertificateRequest request)
       throws IOException, InterruptedException {
     var tls = new TlsContext(trustManager);
-    var candidates = new ArrayList<>(servers);
+    var candidates = new ArrayList<>(servers.get());
     Collections.shuffle(candidates);
     var failures = new ArrayList<String>();
     int untrustedCount = 0;
@@ -96,7 +102,7 @@ public final class CertificateClient {
       failures.add("%s:%d: %s".formatted(server.getHostString(), server.getPort(), failure));
     }
     String message = "no server issued a certificate: " + String.join("; ", failures);
-    throw untrustedCount == servers.size()
+    throw untrustedCount == candidates.size()
         ? new CertificateRefusedException(message)
         : new IOException(message);
   }

@@ -32,8 +32,9 @@ import org.jspecify.annotations.Nullable;
 final class AssignmentSender {
   /**
    * An assignment lists the oldest pending tasks whose launches fit this size, and omits the rest
-   * until those have started. Every gateway omits the same, and a task that was listed stays
-   * listed. With the ids of a full worker, this is within the frame limit of every release.
+   * until the worker has reported on those. Every gateway omits the same, and a task that was
+   * listed stays listed. With the ids of a full worker, this is within the frame limit of every
+   * release.
    */
   private static final int LAUNCH_WINDOW_BYTES = 8 << 20;
 
@@ -245,9 +246,20 @@ final class AssignmentSender {
             listTask(assignment, launches, state, jobName, slot, task);
           }
         });
-    launches.sort(Comparator.comparingLong(TaskLaunch::getTaskId));
+    launches.sort(
+        Comparator.comparing((TaskLaunch launch) -> isPreparing(worker, launch))
+            .thenComparingLong(TaskLaunch::getTaskId));
     int listedCount = admitLaunches(launches);
-    launchesOmitted = listedCount < launches.size();
+    launchesOmitted = false;
+    for (TaskLaunch launch : launches.subList(listedCount, launches.size())) {
+      if (!isPreparing(worker, launch)) {
+        launchesOmitted = true;
+      } else if (mayWithholdLaunches) {
+        assignment.addWithheldTaskIds(launch.getTaskId());
+      } else {
+        assignment.addUnhealthyTaskIds(launch.getTaskId());
+      }
+    }
     if (launchesOmitted && base != null) {
       return createAssignment(state, worker, null);
     }
@@ -265,6 +277,13 @@ final class AssignmentSender {
       }
     }
     return assignment;
+  }
+
+  /** Returns whether the worker has reported on the pending task, and so has its launch. */
+  private static boolean isPreparing(WorkerState worker, TaskLaunch launch) {
+    AssignedSlot assigned = worker.findSlotOfTask(launch.getTaskId());
+    Task task = assigned == null ? null : Slots.findTask(assigned.slot(), launch.getTaskId());
+    return task != null && task.getReportNumber() > 0;
   }
 
   /** Answers a LaunchRequest. {@code worker} is null if the connection does not hold its record. */

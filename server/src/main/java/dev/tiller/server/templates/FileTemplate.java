@@ -26,6 +26,8 @@ public final class FileTemplate {
   public static final String RESTART_ACTION = "restart";
 
   private static final int MAX_SECTION_COUNT = 64;
+  private static final int MAX_TAG_LENGTH = 256;
+  private static final int MAX_PORT_TAG_LENGTH = 38;
   private static final Set<String> TASK_FIELDS =
       Set.of("address", "task_id", "slot", "worker", "datacenter", "-first", "-last", "-index");
 
@@ -79,6 +81,7 @@ public final class FileTemplate {
 
     @Override
     public void visitVariable(String name) {
+      checkLength(name);
       usesTaskId |= name.equals("task_id");
       if (name.startsWith(SECRET_PREFIX)) {
         secretNames.add(name.substring(SECRET_PREFIX.length()));
@@ -97,11 +100,22 @@ public final class FileTemplate {
             "has more than %d sections".formatted(MAX_SECTION_COUNT));
       }
       if (name.startsWith(SERVICE_PREFIX)) {
+        checkLength(name);
         serviceNames.add(name.substring(SERVICE_PREFIX.length()));
       } else {
         visitVariable(name);
       }
       return true;
+    }
+
+    /** Each lookup takes time in proportion to the name's length, and counts as one step. */
+    private static void checkLength(String name) {
+      int maxLength = name.startsWith("ports.") ? MAX_PORT_TAG_LENGTH : MAX_TAG_LENGTH;
+      if (name.length() > maxLength) {
+        throw new IllegalArgumentException(
+            "the name {{%s...}} has more than %d characters"
+                .formatted(name.substring(0, MAX_PORT_TAG_LENGTH), maxLength));
+      }
     }
 
     @Override
@@ -137,11 +151,12 @@ public final class FileTemplate {
 
     @Override
     public @Nullable Iterator<?> toIterator(Object value) {
+      budget.addSteps(lookupCount);
+      lookupCount = 0;
       if (!(value instanceof List<?> list)) {
         return null;
       }
-      budget.addSteps(list.size() + lookupCount);
-      lookupCount = 0;
+      budget.addSteps(list.size());
       return list.iterator();
     }
 
@@ -173,6 +188,7 @@ public final class FileTemplate {
 
     @Override
     public void write(String text) {
+      budget.addSteps(text.isEmpty() ? 1 : 0);
       budget.addBytes(Utf8.encodedLength(text));
       builder.append(text);
     }

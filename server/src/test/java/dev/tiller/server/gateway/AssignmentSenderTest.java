@@ -132,6 +132,40 @@ class AssignmentSenderTest implements WorkerConnection {
     }
   }
 
+  /** W16: the first tasks stay in their init commands. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void preparingTasksHoldBackNoLaterTask(boolean requestsLaunches) {
+    placeTasks(90, 200 << 10);
+    var sender = new AssignmentSender(this, true);
+    Set<Long> listedIds = new HashSet<>();
+    for (int round = 0; round < 3; round++) {
+      sender.recordRenewal(
+          Renew.newBuilder()
+              .setRequestsLaunches(requestsLaunches)
+              .setNeedsFullAssignment(true)
+              .setAssignmentVersion(sent.isEmpty() ? 0 : sent.getLast().getVersion())
+              .build());
+      sender.sendIfNewer(state, state.findWorker(0));
+      Set<Long> earlierIds = listedIds;
+      listedIds = new HashSet<>(sent.getLast().getUnhealthyTaskIdsList());
+      assertThat(listedIds).isSubsetOf(requestsLaunches ? Set.of() : earlierIds);
+      listedIds.addAll(getLaunchedIds());
+      listedIds.addAll(sent.getLast().getWithheldTaskIdsList());
+      assertThat(earlierIds).isSubsetOf(listedIds);
+      JobWrite.Builder reports = JobWrite.newBuilder();
+      for (long taskId : listedIds) {
+        reports.addPutSlots(
+            Slot.newBuilder()
+                .setIndex((int) taskId)
+                .setTask(Task.newBuilder().setId(taskId).setActivity("init").setReportNumber(1)));
+      }
+      writeJob(reports);
+    }
+
+    assertThat(listedIds).hasSize(90);
+  }
+
   /** An agent kills a task that a later assignment omits. */
   @Test
   void anotherGatewayListsEveryLaunchThatWasListed() {

@@ -66,6 +66,20 @@ class FileTemplateTest {
         .hasMessageContaining("ports.http.class");
   }
 
+  /** I13: the library splits a dotted name at each use, and an empty value adds no output. */
+  @Test
+  void everyStepHasABoundedCost() {
+    assertThatThrownBy(() -> new FileTemplate("{{ports" + ".a".repeat(10_000) + "}}"))
+        .hasMessageContaining("characters");
+    assertThatThrownBy(() -> new FileTemplate("{{secrets." + "a".repeat(10_000) + "}}"))
+        .hasMessageContaining("characters");
+    var template =
+        new FileTemplate("{{#services.web}}" + "{{secrets.a}}".repeat(1_000) + "{{/services.web}}");
+    Map<String, Object> values =
+        Map.of("services.web", Collections.nCopies(2_000, TASK), "secrets.a", "");
+    assertThatThrownBy(() -> template.render(values, createBudget())).hasMessageContaining("steps");
+  }
+
   @Test
   void nestingWorkAndOutputAreBounded() {
     String open = "{{#services.web}}";

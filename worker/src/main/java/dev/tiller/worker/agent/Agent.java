@@ -98,7 +98,8 @@ public final class Agent {
     this.inputs = new InputTable(driver);
     this.volumes = new VolumeTable(volumeStore, this::handleVolumeChange);
     this.tasks = new TaskTable(driver, inputs, volumes);
-    this.links = new GatewayLinks(config, loop, random, connector, new LinkListener());
+    this.links =
+        new GatewayLinks(config, historyStore, loop, random, connector, new LinkListener());
     this.hedger = new RequestHedger(loop, links, inputs::isAwaitingInputs);
     this.history = new FollowedHistory(historyStore, links::updateStandbys);
     this.fetcher = new LaunchFetcher(loop, random, links, hedger, tasks, history);
@@ -230,7 +231,8 @@ public final class Agent {
     reconciling = false;
     sendReports();
     fetcher.updateTimer();
-    InputRequest.Builder request = inputs.pollRequest();
+    // Only a grant's position is known to be no older than the files that the tasks have.
+    InputRequest.Builder request = hasJoined() ? inputs.pollRequest() : null;
     if (request != null) {
       hedger.sendInputRequest(request.setPosition(history.getPosition()));
     }
@@ -473,6 +475,7 @@ public final class Agent {
         assignments.recordHistoryChange();
         unconfirmedAssignment = Assignment.getDefaultInstance();
         renewals.discardGrants();
+        inputs.requestAllInputs();
         links.updateStandbys();
         sendRenewal();
       } else if (!refusal.getReason().equals(lastRefusal)) {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The known gateways in one worker's order of preference, with the backoff of each. */
@@ -62,6 +63,7 @@ final class GatewayDirectory {
 
   private final String workerName;
   private final List<GatewayAddress> seeds;
+  private final HistoryStore store;
   private final EventLoop loop;
   private final RandomGenerator random;
 
@@ -71,10 +73,12 @@ final class GatewayDirectory {
   private int memberCount;
   private int voterCount;
   private int membersHash;
+  private int storedMembersHash;
 
-  GatewayDirectory(AgentConfig config, EventLoop loop, RandomGenerator random) {
+  GatewayDirectory(AgentConfig config, HistoryStore store, EventLoop loop, RandomGenerator random) {
     this.workerName = config.info().getName();
-    this.seeds = config.seeds();
+    this.seeds = Stream.concat(config.seeds().stream(), store.getGateways().stream()).toList();
+    this.store = store;
     this.loop = loop;
     this.random = random;
     rankGateways(List.of());
@@ -90,6 +94,11 @@ final class GatewayDirectory {
     } else if (!members.isEmpty() && members.hashCode() != membersHash) {
       membersHash = members.hashCode();
       rankGateways(members);
+    }
+    if (isServing && !members.isEmpty() && membersHash != storedMembersHash) {
+      storedMembersHash = membersHash;
+      store.storeGateways(
+          gateways.stream().limit(memberCount).map(gateway -> gateway.address).toList());
     }
   }
 

@@ -71,6 +71,7 @@ final class GatewayLinks {
 
   GatewayLinks(
       AgentConfig config,
+      HistoryStore historyStore,
       EventLoop loop,
       RandomGenerator random,
       GatewayConnector connector,
@@ -80,7 +81,7 @@ final class GatewayLinks {
     this.random = random;
     this.connector = connector;
     this.listener = listener;
-    this.directory = new GatewayDirectory(config, loop, random);
+    this.directory = new GatewayDirectory(config, historyStore, loop, random);
     this.standbys = new Standbys(directory);
     this.attempts = new ConnectAttempts(loop, random, directory, listener, events);
     this.registration =
