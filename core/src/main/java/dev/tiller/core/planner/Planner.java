@@ -126,6 +126,14 @@ public final class Planner {
         });
   }
 
+  /** Drops the references to older states. A planner that has seen none stays as it is. */
+  public void releaseOldStates(ClusterState snapshot, long nowNanos) {
+    if (!state.equals(ClusterState.EMPTY)) {
+      synchronizeState(snapshot);
+      advanceTime(nowNanos);
+    }
+  }
+
   private void advanceTime(long nowNanos) {
     preemptibleCapacities.setTime(nowNanos);
     occupancies.setTime(nowNanos);

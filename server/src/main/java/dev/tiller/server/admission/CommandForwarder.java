@@ -296,6 +296,7 @@ public final class CommandForwarder {
 
   /** Times commands out, and resends those whose message or decision was lost. */
   public void handleTimers(long nowNanos) {
+    earlyPlanner.handleTimers();
     List<Pending> expired = new ArrayList<>();
     for (Pending pending : pendingById.values()) {
       Command command = pending.message.getCommand();

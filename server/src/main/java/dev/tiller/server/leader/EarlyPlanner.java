@@ -33,6 +33,7 @@ public final class EarlyPlanner {
   // Null while another thread has it.
   private @Nullable Planner idlePlanner;
   private long seenSequence = -1;
+  private long seenNanos;
 
   public EarlyPlanner(NodeContext context, Supplier<ClusterState> stateSupplier) {
     this.context = context;
@@ -69,16 +70,22 @@ public final class EarlyPlanner {
     boolean isRecent =
         seenSequence >= 0 && Math.abs(state.getSequence() - seenSequence) <= MAX_LAG_ENTRY_COUNT;
     seenSequence = state.getSequence();
+    seenNanos = context.readNanos();
     if (!isRecent) {
-      idlePlanner = null;
-      context.environment().getExecutor(Component.SEARCH).execute(() -> readState(planner, state));
+      readInBackground(planner, state);
     }
     return isRecent;
+  }
+
+  private void readInBackground(Planner planner, ClusterState state) {
+    idlePlanner = null;
+    context.environment().getExecutor(Component.SEARCH).execute(() -> readState(planner, state));
   }
 
   private void readState(Planner planner, ClusterState state) {
     try {
       planner.synchronizeState(state);
+      planner.releaseOldStates(state, context.readNanos());
       context.runOnReplica(() -> idlePlanner = planner);
     } catch (RuntimeException exception) {
       LOG.error("cannot read the workers at sequence={}", state.getSequence(), exception);
@@ -100,5 +107,18 @@ public final class EarlyPlanner {
         .setEvaluationHash(EarlyPlans.hashEvaluation(evaluation))
         .setPlan(plan)
         .build();
+  }
+
+  /** Keeps an idle planner from retaining an old state. */
+  public void handleTimers() {
+    Planner planner = idlePlanner;
+    if (planner != null
+        && seenSequence >= 0
+        && context.readNanos() - seenNanos >= PlannerService.RELEASE_INTERVAL_NANOS) {
+      ClusterState state = stateSupplier.get();
+      if (catchUp(planner, state)) {
+        readInBackground(planner, state);
+      }
+    }
   }
 }

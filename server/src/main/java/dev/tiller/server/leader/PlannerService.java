@@ -45,6 +45,9 @@ public final class PlannerService {
   /** What an evaluation costs apart from its search. */
   private static final long MESSAGE_NANOS = 2_000;
 
+  /** An idle planner retains a state for at most this long after it was replaced. */
+  static final long RELEASE_INTERVAL_NANOS = 1_000_000_000;
+
   private record Request(int leaderId, long term, Evaluation evaluation, long queuedNanos) {}
 
   /** A job has at most one evaluation of each kind outstanding, so a newer one replaces it. */
@@ -63,6 +66,15 @@ public final class PlannerService {
     Level(Effort effort) {
       this.effort = effort;
       this.planner = new Planner(random, effort);
+    }
+
+    void releaseOldStates() {
+      try {
+        planner.releaseOldStates(stateSupplier.get(), context.readNanos());
+      } catch (RuntimeException exception) {
+        LOG.error("cannot read the workers for effort={}", effort, exception);
+        planner = new Planner(random, effort);
+      }
     }
 
     /** Returns null if the evaluation needs more effort. */
@@ -95,6 +107,7 @@ public final class PlannerService {
     private final Executor executor;
     private final @Nullable SearchQueue nextQueue;
     private final CoalescedTask searchTask;
+    private final CoalescedTask releaseTask;
     private final FairQueue<Request> requests;
     private final Map<Key, FairQueue.Entry<Request>> entriesByKey = new HashMap<>();
     private long term;
@@ -106,6 +119,7 @@ public final class PlannerService {
       this.executor = context.environment().getExecutor(component);
       this.nextQueue = nextQueue;
       this.searchTask = new CoalescedTask(executor, this::runSearches);
+      this.releaseTask = new CoalescedTask(executor, level::releaseOldStates);
       this.requests =
           new FairQueue<>(
               namespace -> stateSupplier.get().getNamespaces().getWeight(namespace),
@@ -202,10 +216,12 @@ public final class PlannerService {
   private final NodeContext context;
   private final Supplier<ClusterState> stateSupplier;
   private final SearchQueue quickQueue;
+  private long releasedNanos;
 
   public PlannerService(NodeContext context, Supplier<ClusterState> stateSupplier) {
     this.context = context;
     this.stateSupplier = stateSupplier;
+    this.releasedNanos = context.readNanos();
     var unlimitedQueue = new SearchQueue(Effort.UNLIMITED, Component.LONG_SEARCH, null);
     var thoroughQueue = new SearchQueue(Effort.THOROUGH, Component.SEARCH, unlimitedQueue);
     this.quickQueue = new SearchQueue(Effort.QUICK, Component.PLANNER, thoroughQueue);
@@ -231,5 +247,15 @@ public final class PlannerService {
 
   private void sendPlans(int leaderId, Plans.Builder plans) {
     context.sendMessage(leaderId, PeerMessage.newBuilder().setPlans(plans));
+  }
+
+  /** Keeps idle planners from retaining old states. Call it on the replica's thread. */
+  public void handleTimers() {
+    if (context.readNanos() - releasedNanos >= RELEASE_INTERVAL_NANOS) {
+      releasedNanos = context.readNanos();
+      for (SearchQueue queue = quickQueue; queue != null; queue = queue.nextQueue) {
+        queue.releaseTask.scheduleRun();
+      }
+    }
   }
 }

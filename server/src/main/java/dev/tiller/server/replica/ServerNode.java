@@ -141,6 +141,7 @@ public final class ServerNode implements ReplicatedLog.Listener {
 
   private void handleTick() {
     protocol.handleTick();
+    plannerService.handleTimers();
     writeAdmission.expireWaiters();
     if (getStatus().hasCaughtUp()) {
       revocations.retryWrite(publisher.getState());
