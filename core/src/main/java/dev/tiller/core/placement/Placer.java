@@ -66,6 +66,7 @@ public final class Placer {
   private final PendingOffers offers;
   private final WakeUps wakeUps;
   private final PreemptionDeferrals deferrals;
+  private final Preemptions preemptions;
   private final Shortages shortages;
   private final Rotation smallWork;
 
@@ -84,7 +85,7 @@ public final class Placer {
     holds = queue.holds;
     claims = queue.claims;
     wakeUps = queue.wakeUps;
-    var preemptions = new Preemptions(tip, holds, jobQueue::markDirty);
+    preemptions = new Preemptions(tip, holds, jobQueue::markDirty);
     claimChecks = queue.claimChecks;
     offers = queue.offers;
     deferrals = new PreemptionDeferrals(tip, offers);
@@ -93,7 +94,7 @@ public final class Placer {
         new Rotation(
             () -> wakeUps.applyNextMatch() || wakeUps.assignWorkers(),
             () -> wakeRefusedJob() || searches.startDueSearch(false),
-            () -> checkNextHold() || recheckShortage());
+            () -> continuePreemption() || checkNextHold() || recheckShortage());
   }
 
   /** Does one unit of the work that waits in no fair queue. Returns false if there was none. */
@@ -233,6 +234,16 @@ public final class Placer {
       work.chargeJob(job.name, work.readOwnCost() - startCost);
     }
     return recheck != null;
+  }
+
+  private boolean continuePreemption() {
+    Preemptions.Target target = preemptions.pollUnfinishedTarget();
+    if (target != null && target.job.equals(waitingJobs.findJob(target.job.name))) {
+      long startCost = work.readOwnCost();
+      client.runGuarded(target.job.name, () -> preemptions.continuePreemption(target));
+      work.chargeJob(target.job.name, work.readOwnCost() - startCost);
+    }
+    return target != null;
   }
 
   private boolean wakeRefusedJob() {

@@ -1,5 +1,8 @@
 package dev.tiller.core.placement;
 
+import dev.tiller.core.model.Volumes;
+import dev.tiller.core.model.Slot;
+import java.util.ArrayDeque;
 import dev.tiller.core.decision.ExpeditedStops;
 import dev.tiller.core.decision.TaskEnds;
 import dev.tiller.core.decision.Tip;
@@ -29,13 +32,17 @@ import org.jspecify.annotations.Nullable;
 /** Checks a plan's victims against the tip, stops them, and holds their workers. */
 final class Preemptions {
   /** The capacity of one worker once its stopping tasks and the chosen victims have exited. */
-  private static final class Target {
-    final WorkerState worker;
-    final List<AssignedSlot> victims = new ArrayList<>();
+  static final class Target {
+ final WaitingJob job;
+ final WorkerState worker;
+ final int maxTaskCount;
+ final ArrayDeque<Long> victimTaskIds = new ArrayDeque<>();
     WorkerUsage free;
     int taskCount;
 
-    Target(WorkerState worker) {
+    Target(WaitingJob job, WorkerState worker, int maxTaskCount) {
+ this.job = job;
+ this.maxTaskCount = maxTaskCount;
       this.worker = worker;
       free = worker.capacity();
       for (AssignedSlot assigned : worker.slots()) {
@@ -46,9 +53,15 @@ final class Preemptions {
     }
   }
 
+  /** Bounds a step and its entry. Later steps stop the other victims. */
+  private static final int MAX_STOPS_PER_STEP = 256;
+
   private final Tip tip;
   private final Holds holds;
   private final Consumer<String> onVictimStopped;
+
+  /** A new leader lacks these, and searches again once the stopped victims have exited. */
+  private final ArrayDeque<Target> unfinishedTargets = new ArrayDeque<>();
 
   /** {@code onVictimStopped} gets the victim's job. */
   Preemptions(Tip tip, Holds holds, Consumer<String> onVictimStopped) {
@@ -69,14 +82,57 @@ final class Preemptions {
         taskCount++;
       }
     }
+    int stopCount = 0;
     for (Target target : targets.values()) {
-      target.victims.forEach(this::stopVictim);
       if (target.taskCount > 0) {
-        expediteStops(job, target);
+        stopCount += stopVictims(target, MAX_STOPS_PER_STEP - stopCount);
         holds.holdWorker(target.worker.id(), job, target.taskCount);
       }
     }
     return taskCount;
+  }
+
+  @Nullable Target pollUnfinishedTarget() {
+    return unfinishedTargets.poll();
+  }
+
+  /** Stops further victims, unless the worker is no longer held for the target's job. */
+  void continuePreemption(Target target) {
+    WorkerState worker = tip.getState().findWorker(target.worker.id());
+    if (worker != null && worker.worker().getHold().getJobName().equals(target.job.name)) {
+      stopVictims(target, MAX_STOPS_PER_STEP);
+    }
+  }
+
+  /** Orders or expedites at most {@code maxCount} stops, and returns their number. */
+  private int stopVictims(Target target, int maxCount) {
+    WorkerState worker = Objects.requireNonNull(tip.getState().findWorker(target.worker.id()));
+    int count = 0;
+    for (; count < maxCount && !target.victimTaskIds.isEmpty(); count++) {
+      AssignedSlot victim = findVictim(target.job, worker, target.victimTaskIds.remove());
+      if (victim != null) {
+        stopVictim(victim);
+      }
+    }
+    if (count < maxCount) {
+      count += expediteStops(target.job, target, maxCount - count);
+    }
+    if (count == maxCount) {
+      unfinishedTargets.add(target);
+      tip.addUndoAction(unfinishedTargets::removeLast);
+    }
+    return count;
+  }
+
+  /** Returns the slot of {@code taskId} if {@code job} may preempt it. */
+  private @Nullable AssignedSlot findVictim(WaitingJob job, WorkerState worker, long taskId) {
+    AssignedSlot victim = worker.findSlotOfTask(taskId);
+    return victim != null
+            && !Slots.isStopping(victim.slot().getTask())
+            && PreemptibleCapacities.getVictimPriority(tip.getState(), victim.jobName())
+                < Ranks.getPriority(job.rank)
+        ? victim
+        : null;
   }
 
   private @Nullable Target findTarget(WaitingJob job, int workerId) {
@@ -90,35 +146,47 @@ final class Preemptions {
       return null;
     }
     tip.addWork(worker.getSlotCount());
-    return new Target(worker);
+    return new Target(
+        job, worker, job.request.isPinned() ? countPinnedSlots(job, worker) : Integer.MAX_VALUE);
+  }
+
+  /** Returns how many of the job's empty slots have their volume on {@code worker}. */
+  private int countPinnedSlots(WaitingJob job, WorkerState worker) {
+    JobState state = Objects.requireNonNull(tip.getState().findJob(job.name));
+    int count = 0;
+    for (int index : state.volumes().streamSlotIndexes(worker.info().getName()).toArray()) {
+      Slot slot = index < state.getSpec().getCount() ? state.slots().get(index) : null;
+      count += slot != null && !slot.hasTask() && Volumes.isOnWorker(slot, worker.info()) ? 1 : 0;
+      tip.addWork(1);
+    }
+    return count;
   }
 
   /** Takes only the victims that are still needed, and none unless the task then fits. */
   private boolean addTask(WaitingJob job, Target target, List<Long> victimTaskIds) {
-    List<AssignedSlot> victims = new ArrayList<>();
+    if (target.taskCount == target.maxTaskCount) {
+      return false;
+    }
+    List<Long> neededIds = new ArrayList<>();
     WorkerUsage free = target.free;
     for (long taskId : victimTaskIds) {
-      AssignedSlot victim = target.worker.findSlotOfTask(taskId);
-      if (!Fit.coversDemand(free, job.demand)
-          && victim != null
-          && !Slots.isStopping(victim.slot().getTask())
-          && PreemptibleCapacities.getVictimPriority(tip.getState(), victim.jobName())
-              < Ranks.getPriority(job.rank)) {
-        victims.add(victim);
+      AssignedSlot victim = findVictim(job, target.worker, taskId);
+      if (!Fit.coversDemand(free, job.demand) && victim != null) {
+        neededIds.add(taskId);
         free = free.plus(WorkerUsage.ofSlot(victim.slot()));
       }
     }
     if (!Fit.coversDemand(free, job.demand)) {
       return false;
     }
-    target.victims.addAll(victims);
+    target.victimTaskIds.addAll(neededIds);
     target.free = free.minus(job.demand);
     target.taskCount++;
     return true;
   }
 
-  /** Expedites as many of the long stops of lower priority as the job's tasks would wait for. */
-  private void expediteStops(WaitingJob job, Target target) {
+  /** Expedites as many of the long stops of lower priority as the job's tasks would wait for, up to {@code maxCount}, and returns their number. */
+ private int expediteStops(WaitingJob job, Target target, int maxCount) {
     ClusterState state = tip.getState();
     WorkerState worker = Objects.requireNonNull(state.findWorker(target.worker.id()));
     WorkerUsage free = worker.capacity();
@@ -137,10 +205,9 @@ final class Preemptions {
       }
     }
     longStops.sort(Comparator.comparingInt(this::getPriority));
-    for (AssignedSlot assigned : longStops) {
-      if (Fit.countFits(free, job.demand) >= target.taskCount) {
-        return;
-      }
+    int count = 0;
+ for (AssignedSlot assigned : longStops) { if (count == maxCount || Fit.countFits(free, job.demand) >= target.taskCount) { break; }
+ count++;
       free = free.plus(WorkerUsage.ofSlot(assigned.slot()));
       JobState owner = Objects.requireNonNull(state.findJob(assigned.jobName()));
       tip.commitTransaction(
@@ -148,8 +215,8 @@ final class Preemptions {
               .setName(owner.name())
               .addPutSlots(ExpeditedStops.expediteStops(state, owner, assigned.slot()))
               .addUnreportedSlotIndexes(assigned.slot().getIndex()));
-      onVictimStopped.accept(owner.name());
-    }
+      onVictimStopped.accept(owner.name()); }
+ return count;
   }
 
   /** A purged job keeps its priority. */

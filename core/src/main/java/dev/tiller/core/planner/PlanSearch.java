@@ -30,7 +30,7 @@ final class PlanSearch {
     } else if (candidates.getMissingTaskCount() > 0) {
       WorkerSurvey survey = new WorkerSurvey(candidates);
       boolean needsFaultyWorkers = survey.needsFaultyWorkers();
-      if (needsFaultyWorkers || survey.needsFailedWorkers()) {
+      if (needsFaultyWorkers || survey.needsFailedWorkers() || wouldPreemptNeedlessly(survey)) {
         relaxExclusions(needsFaultyWorkers);
         placeTasks();
         survey = new WorkerSurvey(candidates);
@@ -50,6 +50,14 @@ final class PlanSearch {
       plan.addWorkerIds(workerIds.getInt(i));
     }
     return plan;
+  }
+
+  /** Avoiding a worker is a preference, for which no other job's task is stopped. */
+  private boolean wouldPreemptNeedlessly(WorkerSurvey survey) {
+    return survey.fitsFailedWorker()
+        && new VictimSearch(candidates, preemptibleCapacities)
+            .findPreemptions(survey.getHostIds(), candidates.getMissingTaskCount()).stream()
+                .anyMatch(preemption -> preemption.getVictimTaskIdsCount() > 0);
   }
 
   private void relaxExclusions(boolean usesFaultyWorkers) {

@@ -51,7 +51,7 @@ public final class PreemptibleCapacities {
     JobState job = state.findVisibleJob(jobName);
     return job == null
             || !job.job().getQuarantineReason().isEmpty()
-            || job.getSpec().getType() == JobType.SYSTEM
+            
         ? NOT_PREEMPTIBLE
         : job.getSpec().getPriority();
   }

@@ -43,6 +43,7 @@ final class WorkerSurvey {
   private final IntArrayList contendedIds = new IntArrayList();
   private boolean hasLargeEnoughWorker;
   private boolean hasFailedHost;
+  private boolean fitsFailedWorker;
   private boolean hasFaultyHost;
   private long disconnectedFitCount;
 
@@ -92,6 +93,7 @@ final class WorkerSurvey {
     } else if ((obstacles & ~(HELD | CONFLICTING | FAULTY | FAILED)) == 0) {
       hasFaultyHost |= (obstacles & FAULTY) != 0;
       hasFailedHost |= (obstacles & FAULTY) == 0;
+      fitsFailedWorker |= obstacles == FAILED && Fit.coversDemand(free, candidates.demand);
     } else if (obstacles == (UNPLACEABLE | DISCONNECTED)) {
       int fitCount = Fit.countFits(free, candidates.demand);
       disconnectedFitCount += candidates.isOnePerWorker ? Math.min(1, fitCount) : fitCount;
@@ -150,6 +152,11 @@ final class WorkerSurvey {
     return hasFailedHost
         && !ReservationSearch.expectsCapacity(candidates, contendedIds)
         && !ReservationSearch.expectsCapacity(candidates, hostIds);
+  }
+
+  /** Returns whether only earlier failures keep the task off a worker that has the capacity. */
+  boolean fitsFailedWorker() {
+    return fitsFailedWorker;
   }
 
   int getDisconnectedFitCount() {

@@ -1,5 +1,12 @@
 package dev.tiller.core.controller;
 
+import dev.tiller.core.model.WorkerBatch;
+import dev.tiller.core.model.WorkerReports;
+import dev.tiller.core.model.Incident;
+import dev.tiller.core.decision.StepListener;
+import dev.tiller.core.decision.Steps;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -94,15 +101,51 @@ class EntrySizeTest {
     assertJobIsIntact();
   }
 
-  @Test
-  void jobWhoseDecisionExceedsAnEntryIsQuarantined() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void preemptionThatExceedsAnEntryIsSplit(boolean changesLeader) {
     // The API's longest name would need 24,000 victims, which take 15 s to place on one worker.
-    runTasks(LONG_NAME.repeat(12), 1, 3_000);
+    runTasks(LONG_NAME.repeat(12), 1, 3_010);
+    Command.Builder command = Command.newBuilder();
+    command.getPutJobBuilder().setSpec(createSpec("urgent", 1, 3_000).setPriority(90));
+    fixture.controller.decideCommand(command.build(), 1, fixture.tip.getSequence());
+    boolean moreWork = true;
+    while (moreWork && !(changesLeader && fixture.getState().findWorker(0).hasHold())) {
+      moreWork = fixture.runRound();
+    }
+    fixture.changeLeader();
 
-    fixture.putJob(createSpec("urgent", 1, 3_000).setPriority(90));
+    int victimCount = endStoppingTasks();
+    if (changesLeader) {
+      assertThat(victimCount).isLessThan(3_000);
+      fixture.advanceBy(10_000);
+      victimCount += endStoppingTasks();
+    }
+    assertThat(fixture.getState().getIncidents()).isEmpty();
+    assertThat(victimCount).isEqualTo(3_000);
+    assertThat(fixture.getTasks("urgent")).hasSize(1);
+  }
 
-    assertThat(fixture.getJob("urgent").job().getQuarantineReason()).contains("decisionBytes=");
-    assertThat(fixture.findTasks(Slots::isStopping)).isEmpty();
+  @Test
+  void decisionThatExceedsAnEntryIsRolledBack() {
+    String failure =
+        new Steps(fixture.tip, StepListener.NONE)
+            .tryDecision(() ->
+                fixture.tip.recordIncident(Incident.Kind.PRIMARY_REPAIRED, "", "x".repeat(4 << 20)));
+
+    assertThat(failure).contains("decisionBytes=");
+    assertThat(fixture.tip.hasTransactions()).isFalse();
+  }
+
+  /** Returns how many there were. They must all be on worker 0. */
+  private int endStoppingTasks() {
+    WorkerReports.Builder reports = WorkerReports.newBuilder();
+    reports.getSessionBuilder().setIncarnation(1);
+    for (Task task : fixture.findTasks(Slots::isStopping)) {
+      reports.addReportsBuilder().setTaskId(task.getId()).setStopReason(StopReason.JOB_STOPPED);
+    }
+    fixture.decideBatch(WorkerBatch.newBuilder().addReports(reports));
+    return reports.getReportsCount();
   }
 
   private void runTasks(String jobName, int workerCount, int tasksPerWorker) {

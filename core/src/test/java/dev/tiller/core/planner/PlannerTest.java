@@ -317,4 +317,21 @@ class PlannerTest {
       assertThat(plan.getWorkerIdsList()).containsExactly(i % 3);
     }
   }
+
+  @Test
+  void staticPortThatIsInUseEverywhereCostsOneVisitOfEachWorker() {
+    ClusterState full = createUniformCluster(1000, 1);
+    for (int index = 0; index < 30_000; index++) {
+      // A worker's first task has port 1, and it has three more ports.
+      var resources = createResources(1, 1, index < 1000 ? 1 : 0);
+      full = addSlot(full, "other", createSlot(index % 1000, resources));
+    }
+    Evaluation.Builder evaluation = createEvaluation(100, 1);
+    evaluation.getResourcesBuilder().addPortNames("http").addStaticPorts(1);
+
+    Plan plan = new Planner(new Random(1), Effort.THOROUGH).createPlan(full, evaluation.build(), 0);
+
+    assertThat(plan).as("the plan within the effort").isNotNull();
+    assertThat(plan.getShortage().getReason()).contains("1000 where a static port is in use");
+  }
 }

@@ -187,7 +187,7 @@ class PreemptionTest {
   private boolean isPreemptible(AssignedSlot slot, int priorityLimit) {
     JobState job = state.findJob(slot.jobName());
     return getPriority(slot) < priorityLimit
-        && job.getSpec().getType() != JobType.SYSTEM
+        
         && job.job().getQuarantineReason().isEmpty()
         && !Slots.isStopping(slot.slot().getTask());
   }

@@ -1,0 +1,95 @@
+package dev.tiller.core.controller;
+
+import static dev.tiller.core.controller.ControllerFixture.createSpec;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.Slots;
+import dev.tiller.core.model.StopReason;
+import dev.tiller.core.model.Task;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class PreemptionRulesTest {
+  private final ControllerFixture fixture = new ControllerFixture();
+
+  private void failFirstSlotTwice(int count, int priority) {
+    JobSpec.Builder spec = createSpec("batch", count, 100).setType(JobType.BATCH).setPriority(priority);
+    spec.getRestartBuilder().setMaxAttempts(3);
+    fixture.putJob(spec);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      fixture.reportTask(fixture.getJob("batch").slots().get(0).getTask(), StopReason.FAILED);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SERVICE", "BATCH"})
+  void lastAttemptUsesItsIdleWorkerBeforeItPreempts(JobType victimType) {
+    fixture.registerWorker("a", 100, 1);
+    fixture.putJob(createSpec("victim", 1, 100).setType(victimType));
+    fixture.registerWorker("b", 100, 2);
+
+    failFirstSlotTwice(1, 60);
+
+    assertThat(fixture.findTasks(Slots::isStopping)).isEmpty();
+    assertThat(fixture.getTasks("batch")).hasSize(1);
+  }
+
+  @Test
+  void lastAttemptKeepsNoOtherSlotOffItsWorker() {
+    fixture.registerWorker("a", 100, 1);
+    fixture.putJob(createSpec("long", 1, 100).setType(JobType.BATCH));
+    fixture.registerWorker("b", 100, 2);
+
+    failFirstSlotTwice(8, 50);
+
+    for (int index = 1; index < 8; index++) {
+      assertThat(fixture.getJob("batch").slots().get(index).hasTask()).isTrue();
+      fixture.reportTask(fixture.getTasks("batch").getFirst(), StopReason.COMPLETED);
+    }
+    assertThat(fixture.getTasks("batch")).isEmpty();
+  }
+
+  @Test
+  void pinnedSlotsPreemptOnlyWhatEachNeedsOnItsWorker() {
+    fixture.registerWorker("a", 200, 1);
+    fixture.registerWorker("b", 200, 2);
+    JobSpec.Builder spec = createSpec("db", 2, 100).setPriority(90);
+    spec.getTaskBuilder().addVolumesBuilder().setName("data").setPath("data");
+    fixture.putJob(spec);
+    fixture.reportAssignedChanges();
+    fixture.stopJob("db", false);
+    fixture.reportAssignedChanges();
+    for (String workerName : new String[] {"a", "b"}) {
+      JobSpec.Builder filler =
+          createSpec("on-" + workerName, 2, 100).setPriority(workerName.equals("a") ? 10 : 20);
+      filler.getPlacementBuilder().addConstraintsBuilder().setAttribute("name").addValues(workerName);
+      fixture.putJob(filler);
+    }
+
+    fixture.putJob(spec);
+    assertThat(fixture.findTasks(Slots::isStopping)).map(Task::getWorkerId).containsExactly(0, 1);
+
+    fixture.reportAssignedChanges();
+    assertThat(fixture.getTasks("db")).hasSize(2);
+    assertThat(fixture.findTasks(Slots::isStopping)).isEmpty();
+  }
+
+  @Test
+  void systemTaskOfLowerPriorityIsPreemptedAndReturns() {
+    fixture.registerWorker("a", 100, 1);
+    fixture.putJob(createSpec("agent", 0, 100).setType(JobType.SYSTEM).setPriority(0));
+    fixture.reportAssignedChanges();
+
+    fixture.putJob(createSpec("urgent", 1, 100).setPriority(1000));
+    fixture.reportAssignedChanges();
+    assertThat(fixture.getTasks("urgent")).hasSize(1);
+    assertThat(fixture.getJob("agent").job().getBlockedReason()).isNotEmpty();
+
+    fixture.stopJob("urgent", false);
+    fixture.reportAssignedChanges();
+    assertThat(fixture.getTasks("agent")).hasSize(1);
+  }
+}
