@@ -98,7 +98,9 @@ final class FairnessChecker {
     if (write.hasJob() || write.getDeleteJob()) {
       blockedJobs.remove(write.getName());
       Job record = write.getJob();
+      // The reason that is written during a hold comes from no search for workers.
       if (job != null
+          && before.getClusterInfo().getHoldMs() == 0
           && !record.getFailed()
           && record.getWaitingSinceUs() != 0
           && !record.getBlockedReason().isEmpty()

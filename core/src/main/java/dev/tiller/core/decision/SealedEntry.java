@@ -35,7 +35,12 @@ public final class SealedEntry {
     long baseOffset = sharedOffset.value;
     offset = baseOffset + hashes.computeSum();
     sharedOffset.value = offset;
-    return draft.toBuilder()
+    Entry.Builder entry = draft.toBuilder();
+    long readDigest = draft.getFeatureLevel() >= 3 ? hashes.computeReadDigest() : 0;
+    if (readDigest != 0) {
+      entry.setReadDigest(readDigest);
+    }
+    return entry
         .setBaseDigest(draft.getBaseDigest() + baseOffset)
         .setDigest(draft.getDigest() + offset)
         .build();

@@ -1,8 +1,5 @@
 package dev.tiller.core.placement;
 
-import dev.tiller.core.model.Volumes;
-import dev.tiller.core.model.Slot;
-import java.util.ArrayDeque;
 import dev.tiller.core.decision.ExpeditedStops;
 import dev.tiller.core.decision.TaskEnds;
 import dev.tiller.core.decision.Tip;
@@ -10,8 +7,10 @@ import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Preemption;
+import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
+import dev.tiller.core.model.Volumes;
 import dev.tiller.core.planner.Fit;
 import dev.tiller.core.planner.PreemptibleCapacities;
 import dev.tiller.core.planner.Ranks;
@@ -20,6 +19,7 @@ import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.WorkerUsage;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -33,16 +33,16 @@ import org.jspecify.annotations.Nullable;
 final class Preemptions {
   /** The capacity of one worker once its stopping tasks and the chosen victims have exited. */
   static final class Target {
- final WaitingJob job;
- final WorkerState worker;
- final int maxTaskCount;
- final ArrayDeque<Long> victimTaskIds = new ArrayDeque<>();
+    final WaitingJob job;
+    final WorkerState worker;
+    final int maxTaskCount;
+    final ArrayDeque<Long> victimTaskIds = new ArrayDeque<>();
     WorkerUsage free;
     int taskCount;
 
     Target(WaitingJob job, WorkerState worker, int maxTaskCount) {
- this.job = job;
- this.maxTaskCount = maxTaskCount;
+      this.job = job;
+      this.maxTaskCount = maxTaskCount;
       this.worker = worker;
       free = worker.capacity();
       for (AssignedSlot assigned : worker.slots()) {
@@ -185,8 +185,11 @@ final class Preemptions {
     return true;
   }
 
-  /** Expedites as many of the long stops of lower priority as the job's tasks would wait for, up to {@code maxCount}, and returns their number. */
- private int expediteStops(WaitingJob job, Target target, int maxCount) {
+  /**
+   * Expedites as many of the long stops of lower priority as the job's tasks would wait for, up to
+   * {@code maxCount}, and returns their number.
+   */
+  private int expediteStops(WaitingJob job, Target target, int maxCount) {
     ClusterState state = tip.getState();
     WorkerState worker = Objects.requireNonNull(state.findWorker(target.worker.id()));
     WorkerUsage free = worker.capacity();
@@ -206,8 +209,11 @@ final class Preemptions {
     }
     longStops.sort(Comparator.comparingInt(this::getPriority));
     int count = 0;
- for (AssignedSlot assigned : longStops) { if (count == maxCount || Fit.countFits(free, job.demand) >= target.taskCount) { break; }
- count++;
+    for (AssignedSlot assigned : longStops) {
+      if (count == maxCount || Fit.countFits(free, job.demand) >= target.taskCount) {
+        break;
+      }
+      count++;
       free = free.plus(WorkerUsage.ofSlot(assigned.slot()));
       JobState owner = Objects.requireNonNull(state.findJob(assigned.jobName()));
       tip.commitTransaction(
@@ -215,8 +221,9 @@ final class Preemptions {
               .setName(owner.name())
               .addPutSlots(ExpeditedStops.expediteStops(state, owner, assigned.slot()))
               .addUnreportedSlotIndexes(assigned.slot().getIndex()));
-      onVictimStopped.accept(owner.name()); }
- return count;
+      onVictimStopped.accept(owner.name());
+    }
+    return count;
   }
 
   /** A purged job keeps its priority. */

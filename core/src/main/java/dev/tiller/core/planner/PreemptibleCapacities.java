@@ -1,6 +1,5 @@
 package dev.tiller.core.planner;
 
-import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.ClusterState;
@@ -49,9 +48,7 @@ public final class PreemptibleCapacities {
   /** Returns the priority of the job's tasks as victims. */
   public static int getVictimPriority(ClusterState state, String jobName) {
     JobState job = state.findVisibleJob(jobName);
-    return job == null
-            || !job.job().getQuarantineReason().isEmpty()
-            
+    return job == null || !job.job().getQuarantineReason().isEmpty()
         ? NOT_PREEMPTIBLE
         : job.getSpec().getPriority();
   }

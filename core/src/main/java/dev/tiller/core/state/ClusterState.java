@@ -41,6 +41,7 @@ public final class ClusterState {
   ContentStore contents = ContentStore.EMPTY;
   // Derived; see StateBudget.
   long recordChargeBytes;
+  long slotGrowthBytes;
   long systemSlotChargeBytes;
   IMap<String, NamespaceCharge> namespaceCharges = Map.empty();
   IntTrie<WorkerState> workers = IntTrie.empty();
@@ -71,6 +72,7 @@ public final class ClusterState {
     jobLinks = source.jobLinks;
     contents = source.contents;
     recordChargeBytes = source.recordChargeBytes;
+    slotGrowthBytes = source.slotGrowthBytes;
     systemSlotChargeBytes = source.systemSlotChargeBytes;
     namespaceCharges = source.namespaceCharges;
     workers = source.workers;

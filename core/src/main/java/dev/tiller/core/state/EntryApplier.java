@@ -58,13 +58,18 @@ public final class EntryApplier {
               .formatted(state.digest, entry.getBaseDigest()));
     }
     ClusterState next = state;
+    var hashes = new PendingHashes();
     try {
       for (Transaction transaction : entry.getTransactionsList()) {
-        next = TransactionApplier.applyTransaction(next, transaction, entry.getSequence());
+        next = TransactionApplier.applyTransaction(next, transaction, entry.getSequence(), hashes);
       }
     } catch (RuntimeException exception) {
       return new Rejected(state, describeFailure(exception));
     }
+    if (entry.hasReadDigest() && entry.getReadDigest() != hashes.computeReadDigest()) {
+      return new Rejected(state, "the records behind its stops differ from the proposer's");
+    }
+    next = next.addToDigest(hashes.computeSum());
     if (next.digest != entry.getDigest()) {
       return new Rejected(
           state, "digest=%x differs from predicted=%x".formatted(next.digest, entry.getDigest()));

@@ -46,6 +46,10 @@ public final class JobLinks {
     return namesByLink.get(link, Set.empty());
   }
 
+  boolean hasSameLinks(JobLinks other) {
+    return namesByLink.equals(other.namesByLink);
+  }
+
   /** Returns the links after {@code old} became {@code updated}. Null is an absent job. */
   JobLinks replaceJob(String name, @Nullable JobState old, @Nullable JobState updated) {
     List<Link> oldLinks = old == null ? List.of() : getLinks(old);

@@ -1,6 +1,7 @@
 package dev.tiller.core.state;
 
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import dev.tiller.core.model.IdempotencyRecord;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Slot;
@@ -24,18 +25,21 @@ public final class Scrubber {
    * What a pass found.
    *
    * @param staleSlotLists whether some worker's list of slots differs from the jobs' slots
+   * @param staleIndexes whether any of the {@link ClusterIndexes} is stale. Only a full pass tells
    * @param digestMismatch whether a primary record changed outside the log
    */
   public record Report(
       List<String> staleJobNames,
       List<Integer> staleWorkerIds,
       boolean staleSlotLists,
+      boolean staleIndexes,
       List<String> staleNamespaceNames,
       List<String> damagedJobNames,
       boolean digestMismatch) {
 
     public boolean hasDerivedDamage() {
       return staleSlotLists
+          || staleIndexes
           || !staleJobNames.isEmpty()
           || !staleWorkerIds.isEmpty()
           || !staleNamespaceNames.isEmpty();
@@ -46,6 +50,7 @@ public final class Scrubber {
           staleJobNames,
           staleWorkerIds,
           false,
+          staleIndexes,
           staleNamespaceNames,
           damagedJobNames,
           digestMismatch);
@@ -58,7 +63,14 @@ public final class Scrubber {
       for (String name : staleJobNames) {
         JobState job = rebuilt.findJob(name);
         if (job != null) {
-          rebuilt = rebuilt.withJob(job.withSummary(JobSummary.countSlots(job.slots())));
+          rebuilt =
+              rebuilt.withJob(
+                  new JobState(
+                      name,
+                      job.job(),
+                      job.versions(),
+                      job.slots(),
+                      JobSummary.countSlots(job.slots())));
         }
       }
       for (int workerId : staleWorkerIds) {
@@ -71,7 +83,7 @@ public final class Scrubber {
         rebuilt = new ClusterState(rebuilt);
         rebuilt.namespaces = rebuilt.namespaces.recountUsages(rebuilt.getJobs());
       }
-      return rebuilt;
+      return staleIndexes ? ClusterIndexes.rebuildIndexes(rebuilt) : rebuilt;
     }
   }
 
@@ -125,6 +137,11 @@ public final class Scrubber {
         checkJob(job, JobSummary.countSlots(job.slots()), job.slots().toList());
       }
     }
+    if (fullPass) {
+      Streams.stream(state.getJobs())
+          .filter(Scrubber::hasStaleVolumeIndex)
+          .forEach(job -> staleJobNames.add(job.name()));
+    }
     state.renewalSequences.forEachChangedKey(
         previous.renewalSequences,
         workerId ->
@@ -149,6 +166,7 @@ public final class Scrubber {
         List.copyOf(staleJobNames),
         List.copyOf(staleWorkerIds),
         staleSlotLists,
+        fullPass && ClusterIndexes.areStale(state),
         expectedUsages.listDifferentUsages(state.namespaces),
         List.copyOf(damagedJobNames),
         digest + generationDigest + auditDigest != state.digest
@@ -273,6 +291,15 @@ public final class Scrubber {
     if (JobDamage.findDamage(current, job, slots) != null) {
       damagedJobNames.add(job.name());
     }
+  }
+
+  private static boolean hasStaleVolumeIndex(JobState job) {
+    VolumeIndex remaining = job.volumes();
+    for (Slot slot : job.slots().toList()) {
+      remaining = remaining.replaceSlot(slot, null);
+    }
+    return remaining.size() > 0
+        || job.volumes().size() != VolumeIndex.indexSlots(job.slots()).size();
   }
 
   private static long sumGeneration(IdempotencyGeneration generation, boolean recompute) {

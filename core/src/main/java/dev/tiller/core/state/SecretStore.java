@@ -86,7 +86,7 @@ public final class SecretStore implements Iterable<Secret> {
     return Digests.hashRecord(Digests.SECRET_SEED, secret);
   }
 
-  private static long chargeSecret(@Nullable Secret secret) {
+  static long chargeSecret(@Nullable Secret secret) {
     return secret == null ? 0 : RECORD_BYTES + secret.getSerializedSize();
   }
 

@@ -150,6 +150,7 @@ public final class SnapshotReader {
           state.contents.replaceVersions(List.of(), job.versions(), decoded.versions().contents);
     }
     state.replaceJob(null, job, true);
+    job.slots().forEach(slot -> StateBudget.chargeSlot(state, null, slot));
   }
 
   private void applyTransaction(Transaction transaction) {

@@ -12,6 +12,8 @@ import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Namespaces;
+import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.Worker;
 import java.util.List;
@@ -33,6 +35,10 @@ public final class StateBudget {
   /** A slot with a task, its successor and the end of an earlier one, and a worker's entry. */
   private static final int SLOT_BYTES = 448;
 
+  /** So much of a task's failure text or activity is always stored. */
+  public static final int MIN_TEXT_LENGTH = 64;
+
+  private static final long TASK_BYTES = 192;
   private static final long PORT_BYTES = 16;
   private static final int JOB_BYTES = 768;
   private static final int VERSION_BYTES = 384;
@@ -125,6 +131,35 @@ public final class StateBudget {
     int textLength =
         record.getResult().getMessage().length() + record.getResult().getJobName().length();
     return IDEMPOTENCY_RECORD_BYTES + (textLength == 0 ? 0 : ELEMENT_BYTES + 2L * textLength);
+  }
+
+  /**
+   * Returns how many bytes slots may still gain in long texts and further predecessors. Those get
+   * at most half of what is free, so that they never exhaust the budget.
+   */
+  public static long getSlotGrowthAllowance(ClusterState state) {
+    long budgetBytes = state.clusterInfo.getStateBudgetBytes();
+    return budgetBytes == 0
+        ? Long.MAX_VALUE
+        : (budgetBytes - getChargeBytes(state) - state.slotGrowthBytes) / 2;
+  }
+
+  public static long chargeText(int length) {
+    return 2L * Math.max(0, length - MIN_TEXT_LENGTH);
+  }
+
+  /** Replaces the charge for what a slot holds beyond that of its job's admission. */
+  static void chargeSlot(ClusterState state, @Nullable Slot old, @Nullable Slot updated) {
+    state.slotGrowthBytes += computeSlotGrowth(updated) - computeSlotGrowth(old);
+  }
+
+  private static long computeSlotGrowth(@Nullable Slot slot) {
+    long byteCount = slot == null ? 0 : chargeText(slot.getLastEnd().getDetail().length());
+    for (int position = 0; position < Slots.countLiveTasks(slot); position++) {
+      byteCount += chargeText(Slots.getLiveTask(slot, position).getActivity().length());
+      byteCount += position < 2 ? 0 : TASK_BYTES;
+    }
+    return byteCount;
   }
 
   /** Replaces the charge for the record and slots of the job {@code name}. */

@@ -211,6 +211,10 @@ public final class TransactionApplier {
     if (write.getDeleteJob()) {
       slots.slots.toList().forEach(slot -> slots.replaceSlot(slot.getIndex(), null));
     }
+    if (slots.isDestructive) {
+      hashes.addRead(old.job());
+      hashes.addRead(old.findVersion(old.job().getVersion()));
+    }
     JobState updated =
         new JobState(old.name(), job, versions, slots.slots, slots.summary, slots.volumes);
     if (write.getDeleteJob()) {
@@ -311,6 +315,7 @@ public final class TransactionApplier {
     private IntTrie<Slot> slots;
     private @Nullable JobSummary summary;
     private VolumeIndex volumes;
+    private boolean isDestructive;
 
     SlotWriter(JobState job, long nameHash, Long2ObjectMap<StopReason> endReasons) {
       this.jobName = job.name();
@@ -331,6 +336,8 @@ public final class TransactionApplier {
       slots = slots.with(index, newSlot, originalSlots);
       volumes = volumes.replaceSlot(oldSlot, newSlot);
       hashes.addReplacement(seed, oldSlot, newSlot);
+      StateBudget.chargeSlot(state, oldSlot, newSlot);
+      addReadsOfStop(oldSlot, newSlot);
       summary = summary == null ? null : summary.replaceSlot(oldSlot, newSlot);
       int newCount = Slots.countLiveTasks(newSlot);
       for (int position = 0; position < newCount; position++) {
@@ -346,6 +353,20 @@ public final class TransactionApplier {
           updateWorker(workerId, oldSlot, null);
         }
       }
+    }
+
+    /** Records what a stop was decided on, if the write orders one or deletes the slot. */
+    private void addReadsOfStop(@Nullable Slot oldSlot, @Nullable Slot newSlot) {
+      if (oldSlot == null || Slots.isStopping(oldSlot.getTask())) {
+        return;
+      }
+      Task task = Slots.findTask(newSlot, oldSlot.getTask().getId());
+      if (task != null && Slots.isStopping(task)) {
+        WorkerState worker = state.findWorker(task.getWorkerId());
+        hashes.addRead(worker == null ? null : worker.worker());
+        isDestructive = true;
+      }
+      isDestructive |= newSlot == null;
     }
 
     /** Returns whether one of the first {@code count} live tasks is on {@code workerId}. */

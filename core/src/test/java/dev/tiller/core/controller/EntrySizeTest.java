@@ -1,18 +1,14 @@
 package dev.tiller.core.controller;
 
-import dev.tiller.core.model.WorkerBatch;
-import dev.tiller.core.model.WorkerReports;
-import dev.tiller.core.model.Incident;
-import dev.tiller.core.decision.StepListener;
-import dev.tiller.core.decision.Steps;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.core.decision.StepListener;
+import dev.tiller.core.decision.Steps;
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult.Code;
+import dev.tiller.core.model.Incident;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.RepairJob;
 import dev.tiller.core.model.Slot;
@@ -21,11 +17,15 @@ import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.model.Transaction;
+import dev.tiller.core.model.WorkerBatch;
+import dev.tiller.core.model.WorkerReports;
 import dev.tiller.core.state.JobDamage;
 import dev.tiller.core.state.TransactionApplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The largest decisions stay within the log's limit, which the fixture checks for each entry. */
 class EntrySizeTest {
@@ -131,7 +131,8 @@ class EntrySizeTest {
     String failure =
         new Steps(fixture.tip, StepListener.NONE)
             .tryDecision(() ->
-                fixture.tip.recordIncident(Incident.Kind.PRIMARY_REPAIRED, "", "x".repeat(4 << 20)));
+                fixture.tip.recordIncident(
+                    Incident.Kind.PRIMARY_REPAIRED, "", "x".repeat(4 << 20)));
 
     assertThat(failure).contains("decisionBytes=");
     assertThat(fixture.tip.hasTransactions()).isFalse();

@@ -55,8 +55,12 @@ class FairnessTest {
     fleet.runJob(createSpec("agent", 0, 1000).setType(JobType.SYSTEM));
     JobSpec.Builder service = createSpec("service", 1, 1000).setPriority(servicePriority);
     // It must wait for the second worker, instead of preempting the system task on the first.
-    service.getPlacementBuilder().addConstraintsBuilder().setAttribute("name")
-        .setOperator(Constraint.Operator.NOT_EQUAL).addValues(fleet.getWorker(0).info().getName());
+    service
+        .getPlacementBuilder()
+        .addConstraintsBuilder()
+        .setAttribute("name")
+        .setOperator(Constraint.Operator.NOT_EQUAL)
+        .addValues(fleet.getWorker(0).info().getName());
     fleet.runJob(service);
     if (changesLeader) {
       fixture.changeLeader();

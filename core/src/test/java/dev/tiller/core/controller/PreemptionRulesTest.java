@@ -16,7 +16,8 @@ class PreemptionRulesTest {
   private final ControllerFixture fixture = new ControllerFixture();
 
   private void failFirstSlotTwice(int count, int priority) {
-    JobSpec.Builder spec = createSpec("batch", count, 100).setType(JobType.BATCH).setPriority(priority);
+    JobSpec.Builder spec =
+        createSpec("batch", count, 100).setType(JobType.BATCH).setPriority(priority);
     spec.getRestartBuilder().setMaxAttempts(3);
     fixture.putJob(spec);
     for (int attempt = 0; attempt < 2; attempt++) {
@@ -65,7 +66,11 @@ class PreemptionRulesTest {
     for (String workerName : new String[] {"a", "b"}) {
       JobSpec.Builder filler =
           createSpec("on-" + workerName, 2, 100).setPriority(workerName.equals("a") ? 10 : 20);
-      filler.getPlacementBuilder().addConstraintsBuilder().setAttribute("name").addValues(workerName);
+      filler
+          .getPlacementBuilder()
+          .addConstraintsBuilder()
+          .setAttribute("name")
+          .addValues(workerName);
       fixture.putJob(filler);
     }
 

@@ -187,7 +187,6 @@ class PreemptionTest {
   private boolean isPreemptible(AssignedSlot slot, int priorityLimit) {
     JobState job = state.findJob(slot.jobName());
     return getPriority(slot) < priorityLimit
-        
         && job.job().getQuarantineReason().isEmpty()
         && !Slots.isStopping(slot.slot().getTask());
   }

@@ -110,6 +110,10 @@ final class IncidentReporter {
     for (String name : limitIncidents(report.staleNamespaceNames())) {
       reportRebuild("namespace:" + name, "its quota usage was stale");
     }
+    if (report.staleIndexes()) {
+      reportRebuild(
+          "indexes", "the links between jobs, the workers' names or the charges were stale");
+    }
     if (report.staleSlotLists()) {
       reportRebuild("workers", "a worker's list of tasks differed from the jobs' slots");
     }

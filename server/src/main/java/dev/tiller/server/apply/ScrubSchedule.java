@@ -13,6 +13,11 @@ final class ScrubSchedule {
   /** The pause after an ordinary pass is at least this many times its duration. */
   private static final int IDLE_FACTOR = 10;
 
+  /** The next full pass follows after this many times the duration of the last, within limits. */
+  private static final int FULL_PASS_IDLE_FACTOR = 100;
+
+  private static final long MIN_FULL_PASS_INTERVAL_NANOS = 10_000_000_000L;
+
   private final NodeContext context;
   private final Consumer<Scrubber.Report> onReport;
   // Used only on the background executor.
@@ -42,14 +47,20 @@ final class ScrubSchedule {
     }
     running = true;
     boolean fullPass = nowNanos - nextFullPassNanos >= 0;
-    if (fullPass) {
-      nextFullPassNanos = nowNanos + FULL_PASS_INTERVAL_NANOS;
-    }
+
     long generation = stateGeneration;
     context.runInBackground(() -> {
       Scrubber.Report report = scrubber.scrubState(state, fullPass);
       context.runOnReplica(() -> {
         running = false;
+        if (fullPass) {
+          nextFullPassNanos =
+              nowNanos
+                  + Math.clamp(
+                      (context.readNanos() - nowNanos) * FULL_PASS_IDLE_FACTOR,
+                      MIN_FULL_PASS_INTERVAL_NANOS,
+                      FULL_PASS_INTERVAL_NANOS);
+        }
         long idleNanos = fullPass ? 0 : (context.readNanos() - nowNanos) * IDLE_FACTOR;
         nextPassNanos =
             context.readNanos() + Math.clamp(idleNanos, MIN_INTERVAL_NANOS, 2 * MIN_INTERVAL_NANOS);

@@ -9,6 +9,7 @@ import dev.tiller.core.model.Task;
 import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.Histories;
+import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.protocol.wire.Assignment;
 import dev.tiller.protocol.wire.GatewayMessage;
@@ -194,7 +195,9 @@ final class AssignmentSender {
       urgent = false;
       return;
     }
-    if (awaitedBytes + laterBytes >= MAX_UNCONFIRMED_BYTES || !isWorkerInHistory(state)) {
+    if (awaitedBytes + laterBytes >= MAX_UNCONFIRMED_BYTES
+        || !isWorkerInHistory(state)
+        || hasLostLiveTask(state, worker)) {
       return;
     }
     boolean isDelta = acceptsDeltas && granted && sentWorker != null && !launchesOmitted;
@@ -215,6 +218,26 @@ final class AssignmentSender {
     sentWorker = worker;
     urgent = false;
     connection.sendToWorker(GatewayMessage.newBuilder().setAssignment(built).build());
+  }
+
+  /**
+   * Returns whether a task has left the worker's derived list, but not its job's slot. An
+   * assignment would stop it, so none is sent until the scrubber has rebuilt the list.
+   */
+  private boolean hasLostLiveTask(ClusterState state, WorkerState worker) {
+    boolean[] isLost = {false};
+    if (sentWorker != null) {
+      worker.forEachChangedTask(
+          sentWorker,
+          (taskId, jobName, oldSlot, newSlot) -> {
+            JobState job = newSlot == null ? state.findJob(jobName) : null;
+            if (job != null && oldSlot != null) {
+              Task task = Slots.findTask(job.slots().get(oldSlot.getIndex()), taskId);
+              isLost[0] |= task != null && task.getWorkerId() == worker.id();
+            }
+          });
+    }
+    return isLost[0];
   }
 
   /** Returns a delta from {@code base}, unless that is null or the launches exceed the window. */

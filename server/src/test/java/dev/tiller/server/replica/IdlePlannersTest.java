@@ -38,8 +38,12 @@ class IdlePlannersTest {
                   default -> null;
                 });
     return new NodeContext(
-        1, environment, () -> null, new SplittableRandom(1),
-        new NodeCounters(new ControllerCounters(_ -> {})), (_, _) -> {});
+        1,
+        environment,
+        () -> null,
+        new SplittableRandom(1),
+        new NodeCounters(new ControllerCounters(_ -> {})),
+        (_, _) -> {});
   }
 
   private void runTasks() {

@@ -1,0 +1,60 @@
+package dev.tiller.core.state;
+
+import static dev.tiller.core.controller.ControllerFixture.createSpec;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.core.controller.ControllerFixture;
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobType;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DerivedRecordsTest {
+  private static List<Object> readDerivedRecords(ClusterState state) {
+    return List.of(
+        state.getJobLinks().getNames(JobLinks.Relation.WAITER, "import").size(),
+        state.findJob("db").volumes().streamSlotIndexes("a").count(),
+        state.findWorker("a") != null,
+        state.recordChargeBytes,
+        state.systemSlotChargeBytes,
+        state.namespaceCharges.get("default", NamespaceCharge.NONE));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"links", "volumes", "names", "charge", "systemCharge", "namespaceCharge"})
+  void fullPassRebuildsADamagedRecord(String recordName) {
+    var fixture = new ControllerFixture();
+    fixture.registerWorker("a", 1000, 1);
+    fixture.putJob(createSpec("plan", 1, 100).setType(JobType.BATCH).addDependsOn("import"));
+    JobSpec.Builder spec = createSpec("db", 1, 100);
+    spec.getTaskBuilder().addVolumesBuilder().setName("data").setPath("data");
+    fixture.putJob(spec);
+    JobState db = fixture.getJob("db");
+    var damaged = new ClusterState(fixture.getState());
+    switch (recordName) {
+      case "links" -> damaged.jobLinks = JobLinks.EMPTY;
+      case "names" -> damaged.workerIdsByName = damaged.workerIdsByName.remove("a");
+      case "charge" -> damaged.recordChargeBytes = Long.MAX_VALUE / 2;
+      case "systemCharge" -> damaged.systemSlotChargeBytes++;
+      case "namespaceCharge" -> damaged.namespaceCharges = ClusterState.EMPTY.namespaceCharges;
+      default ->
+          damaged =
+              damaged.withJob(
+                  new JobState(
+                      db.name(),
+                      db.job(),
+                      db.versions(),
+                      db.slots(),
+                      db.storedSummary(),
+                      JobState.createEmpty("").volumes()));
+    }
+
+    Scrubber.Report report = new Scrubber().scrubState(damaged, true);
+    ClusterState rebuilt = report.rebuildDerivedRecords(damaged);
+
+    assertThat(report.hasDerivedDamage()).isTrue();
+    assertThat(readDerivedRecords(rebuilt)).isEqualTo(readDerivedRecords(fixture.getState()));
+    assertThat(new Scrubber().scrubState(rebuilt, true).hasDerivedDamage()).isFalse();
+  }
+}
