@@ -389,6 +389,11 @@ public final class Api {
     return createList("/v1/secrets", SecretInfo.class);
   }
 
+  /** Deletes the secret although a job uses it. */
+  public static ApiRequest<Acknowledgement> forceDeleteSecret(String name) {
+    return deleteSecret(name).withParameter("force", true);
+  }
+
   public static ApiRequest<Acknowledgement> deleteSecret(String name) {
     return createWrite(
         "DELETE", "/v1/secrets/" + encodeComponent(name), null, Acknowledgement.class);

@@ -520,6 +520,8 @@ final class Call {
 
   void failCall(String message, boolean outcomeUnknown) {
     if (!finished) {
+      // A server continues a write or a plan for as long as its stream is open.
+      inFlight.forEach(attempt -> attempt.route.transport.cancelRequest(attempt));
       finishCall(outcomeUnknown);
       result.completeExceptionally(
           new TillerException(message, getLastFailure().problem(), outcomeUnknown));
@@ -529,10 +531,7 @@ final class Call {
   private void finishCall(boolean outcomeUnknown) {
     finished = true;
     updateWindowSlot();
-    if (outcomeUnknown) {
-      // A server keeps a write alive, as during a registry lookup, while its stream is open.
-      inFlight.forEach(attempt -> attempt.route.transport.cancelRequest(attempt));
-    }
+
     dispatcher.removeCall(this, outcomeUnknown);
   }
 }

@@ -104,7 +104,7 @@ class FullDiskTest {
 
   private static boolean isRefused(ClusterScript script, String hash) {
     assertThat(getState(script).findToken(hash)).isNotNull();
-    return script.cluster.getServer(1).getNode().isTokenRevokedAfter(getState(script), hash);
+    return script.cluster.getServer(1).getNode().findLocalToken(hash) == null;
   }
 
   private static String findHash(ClusterScript script, String tokenName) {

@@ -10,6 +10,8 @@ import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.Member;
 import dev.tiller.core.model.RemoveServer;
+import dev.tiller.protocol.wire.Decision;
+import dev.tiller.protocol.wire.Decisions;
 import dev.tiller.protocol.wire.ForwardedCommand;
 import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.server.replica.ServerEnvironment.Component;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -143,6 +146,37 @@ class LateCommandTest extends DirectedTest {
     undo.run();
 
     assertThat(awaitResult(write).getCode()).isEqualTo(Code.APPLIED);
+  }
+
+  @Test
+  void refusalByAFormerLeaderDoesNotEndAMembershipCommand() {
+    var requestId = new AtomicLong();
+    faults.changeCommands(
+        origin,
+        copy -> {
+          if (copy.getCommand().hasAddServer()) {
+            requestId.set(copy.getRequestId());
+          }
+        });
+    var _ = leader.getNode().submitCommand(createAddition(ADDED_ID + 1, true));
+    cluster.runFor(10 * MILLISECOND);
+    var answer = origin.getNode().submitCommand(createAddition(ADDED_ID, false));
+    cluster.runFor(100 * MILLISECOND);
+    var refusal =
+        Decision.newBuilder()
+            .setRequestId(requestId.get())
+            .setResult(CommandResult.newBuilder().setCode(Code.CONFLICT));
+
+    origin
+        .getNode()
+        .onPeerMessage(
+            third.id,
+            PeerMessage.newBuilder()
+                .setDecisions(Decisions.newBuilder().addDecisions(refusal))
+                .build());
+
+    assertThat(awaitCode(answer)).isEqualTo(Code.APPLIED);
+    assertThat(executeOnLeader(createRemoval())).isEqualTo(Code.APPLIED);
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.tiller.cli.admin;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
+import com.google.common.net.InetAddresses;
 import dev.tiller.cli.support.CommandException;
 import dev.tiller.cli.support.ServerPorts;
 import dev.tiller.core.model.Namespaces;
@@ -226,8 +227,18 @@ final class AgentOptions {
     return new WorkerConfig.Capacity(
         cpu == null ? null : Units.parseCpu("--cpu", cpu),
         memory == null ? null : Units.parseMemory("--memory", memory),
-        address,
+        address == null ? null : parseAddress(address),
         firstPort,
         portCount);
+  }
+
+  private static String parseAddress(String text) {
+    return InetAddresses.isInetAddress(text) || InetAddresses.isUriInetAddress(text)
+        ? text
+        : Fields.requireMatch(
+            "--address",
+            text,
+            Pattern.compile("[\\w.-]{1,253}"),
+            "a host name or an IP address, without a port");
   }
 }

@@ -83,9 +83,11 @@ public final class SecretCommands {
   @Command(name = "delete", description = "Delete a secret. Running tasks keep its value.")
   void deleteSecret(
       @Parameters(paramLabel = "NAME") String name,
+      @Option(names = "--force", description = "Delete it although a job uses it.") boolean force,
       @Mixin ClientOptions client,
       @Mixin Output output) {
-    Acknowledgement result = client.execute(Api.deleteSecret(name));
+    Acknowledgement result =
+        client.execute(force ? Api.forceDeleteSecret(name) : Api.deleteSecret(name));
     output.printMessage(
         result,
         name + (result.outcome() == ChangeOutcome.UNCHANGED ? ": does not exist" : ": deleted"));

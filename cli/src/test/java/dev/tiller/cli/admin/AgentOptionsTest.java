@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import picocli.CommandLine;
 
 final class AgentOptionsTest {
@@ -42,6 +44,25 @@ final class AgentOptionsTest {
         .hasMessageContaining("no --host-volume log=PATH");
     assertThatThrownBy(() -> parseNamespaces("--host-volume-namespaces=logs=a,"))
         .hasMessageContaining("--host-volume-namespaces");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "10.0.0.1, true",
+    "w1.example.com, true",
+    "fd00::1, true",
+    "10.0.0.1:7401, false",
+    "[fd00::1]:80, false",
+    "http://w1, false",
+    "'', false"
+  })
+  void addressMustBeAHostWithoutAPort(String address, boolean isValid) throws IOException {
+    if (isValid) {
+      assertThat(parseNamespaces("--address=" + address)).isNotEmpty();
+    } else {
+      assertThatThrownBy(() -> parseNamespaces("--address=" + address))
+          .hasMessageContaining("--address");
+    }
   }
 
   private static List<String> parseNamespaces(String... options) throws IOException {

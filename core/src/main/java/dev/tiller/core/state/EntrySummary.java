@@ -28,7 +28,9 @@ public record EntrySummary(
     List<String> jobNames,
     List<String> namespaces,
     LongList starts,
+    List<Integer> deletedWorkerIds,
     List<String> deletedTokenHashes,
+    boolean hasPutTokens,
     boolean hasNamespaceRemovals) {
   public static final int VALUES_PER_START = 3;
 
@@ -37,6 +39,8 @@ public record EntrySummary(
     Set<String> namespaces = new HashSet<>();
     LongList starts = new LongArrayList();
     List<String> deletedTokenHashes = new ArrayList<>();
+    List<Integer> deletedWorkerIds = new ArrayList<>();
+    boolean hasPutTokens = false;
     boolean hasNamespaceRemovals = false;
     for (Transaction transaction : entry.getTransactionsList()) {
       for (JobWrite write : transaction.getJobWritesList()) {
@@ -49,10 +53,12 @@ public record EntrySummary(
           || transaction.getIncidentsCount() > 0
           || transaction.hasClusterInfo()) {
         namespaces.add(Flow.NO_NAMESPACE);
+        deletedWorkerIds.addAll(transaction.getDeletedWorkerIdsList());
       }
       if (transaction.getDeletedTokenHashesCount() > 0) {
         deletedTokenHashes.addAll(transaction.getDeletedTokenHashesList());
       }
+      hasPutTokens |= transaction.getPutTokensCount() > 0;
       hasNamespaceRemovals |= transaction.getClusterInfo().getNamespaceRemovalsCount() > 0;
     }
     return new EntrySummary(
@@ -61,7 +67,9 @@ public record EntrySummary(
         jobNames,
         List.copyOf(namespaces),
         starts,
+        deletedWorkerIds,
         deletedTokenHashes,
+        hasPutTokens,
         hasNamespaceRemovals);
   }
 

@@ -27,6 +27,7 @@ public final class ChangeLog {
   private final NamespaceHistories histories = new NamespaceHistories();
   // Parsed entries would multiply what each young collection has to copy.
   private final ArrayDeque<Item> items = new ArrayDeque<>();
+  private final RemovedWorkers removedWorkers = new RemovedWorkers();
   private long byteCount;
   private long droppedSequence;
   private long lastSequence;
@@ -71,6 +72,10 @@ public final class ChangeLog {
       return byteCount + histories.getByteCount();
     }
     return listLatestEntries(afterSequence).stream().mapToLong(EncodedEntry::getByteCount).sum();
+  }
+
+  public RemovedWorkers getRemovedWorkers() {
+    return removedWorkers;
   }
 
   public synchronized long getLastSequence() {

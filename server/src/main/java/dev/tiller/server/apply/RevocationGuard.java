@@ -1,6 +1,7 @@
 package dev.tiller.server.apply;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import dev.tiller.core.model.Token;
 import dev.tiller.core.model.UnrevokedTokens;
@@ -8,19 +9,30 @@ import dev.tiller.core.state.ClusterState;
 import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.replica.ServerEnvironment;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a token revoked across a restart. A restarted server holds only its last snapshot until a
- * quorum tells it which entries are committed, and still answers status and metrics requests.
+ * Keeps a token revoked, or valid, across a restart. A restarted server holds only its last
+ * snapshot until a quorum tells it which entries are committed, and still answers status and
+ * metrics requests.
  */
 public final class RevocationGuard {
   private static final Logger LOG = LoggerFactory.getLogger(RevocationGuard.class);
-  private static final Stored UNREADABLE = new Stored(Long.MAX_VALUE, Set.of());
+  private static final Stored UNREADABLE = new Stored(Long.MAX_VALUE, Set.of(), Map.of());
 
-  private record Stored(long sequence, Set<String> hashes) {}
+  /** {@code tokensByHash} is empty if version 0.2.0 wrote the file. */
+  private record Stored(long sequence, Set<String> hashes, Map<String, Token> tokensByHash) {
+    Stored(UnrevokedTokens tokens) {
+      this(
+          tokens.getSequence(),
+          Set.copyOf(tokens.getHashesList()),
+          Maps.uniqueIndex(tokens.getTokensList(), Token::getHash));
+    }
+  }
 
   private final ServerEnvironment environment;
   private volatile Stored stored;
@@ -35,14 +47,14 @@ public final class RevocationGuard {
     this.environment = environment;
     this.stored = readStored(environment);
     // A full disk may not allow a new file, but always allows the truncation of an existing one.
-    needsWrite = stored.sequence() == 0 || stored.equals(UNREADABLE);
+    needsWrite = stored.tokensByHash().isEmpty();
     nextRetryNanos = environment.readNanos();
   }
 
   private static Stored readStored(ServerEnvironment environment) {
     try {
       UnrevokedTokens tokens = UnrevokedTokens.parseFrom(environment.readUnrevokedTokens());
-      return new Stored(tokens.getSequence(), Set.copyOf(tokens.getHashesList()));
+      return new Stored(tokens);
     } catch (IOException exception) {
       LOG.warn("accepting no token until this server has caught up: {}", exception.toString());
       return UNREADABLE;
@@ -50,7 +62,7 @@ public final class RevocationGuard {
   }
 
   /** Returns whether this server has seen a later state than {@code state} without the token. */
-  public boolean isRevokedAfter(ClusterState state, String hash) {
+  private boolean isRevokedAfter(ClusterState state, String hash) {
     Stored latest = stored;
     return state.getSequence() < latest.sequence() && !latest.hashes().contains(hash);
   }
@@ -67,10 +79,28 @@ public final class RevocationGuard {
     storeTokens(next);
   }
 
-  /** Repeats a failed write. {@code current} must be the state of a server that has caught up. */
+  /** Returns the token as the later of {@code state} and the file has it. */
+  public @Nullable Token findToken(ClusterState state, String hash) {
+    Stored latest = stored;
+    if (state.getSequence() < latest.sequence() && latest.tokensByHash().containsKey(hash)) {
+      return latest.tokensByHash().get(hash);
+    }
+    return isRevokedAfter(state, hash) ? null : state.findToken(hash);
+  }
+
+  /** Makes {@link #retryWrite} store the new tokens, at most once a second. */
+  void scheduleWrite() {
+    needsWrite = true;
+  }
+
+  /**
+   * Repeats a failed write, or makes a scheduled one. {@code current} must be the state of a server
+   * that has caught up.
+   */
   public void retryWrite(ClusterState current) {
     if (needsWrite && environment.readNanos() - nextRetryNanos >= 0) {
       storeTokens(current);
+      nextRetryNanos = environment.readNanos() + Timeouts.RETRY_NANOS;
     }
   }
 
@@ -79,8 +109,9 @@ public final class RevocationGuard {
         UnrevokedTokens.newBuilder()
             .setSequence(state.getSequence())
             .addAllHashes(Streams.stream(state.getTokens()).map(Token::getHash).toList())
+            .addAllTokens(state.getTokens())
             .build();
-    stored = new Stored(tokens.getSequence(), Set.copyOf(tokens.getHashesList()));
+    stored = new Stored(tokens);
     try {
       environment.writeUnrevokedTokens(tokens.toByteArray());
       needsWrite = false;

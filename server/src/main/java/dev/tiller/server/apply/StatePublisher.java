@@ -3,6 +3,7 @@ package dev.tiller.server.apply;
 import dev.tiller.core.model.ChainHead;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.EntrySummary;
+import dev.tiller.core.state.WorkerState;
 import dev.tiller.server.admission.CommandForwarder;
 import dev.tiller.server.tracing.Hop;
 import java.util.ArrayDeque;
@@ -74,16 +75,33 @@ public final class StatePublisher {
       return;
     }
     long sequence = confirmed.state.getSequence();
+    ClusterState previous = published;
     while (!unconfirmed.isEmpty() && unconfirmed.element().state.getSequence() <= sequence) {
       Unconfirmed next = unconfirmed.remove();
       if (mayRevokeToken(next.summary)) {
         revocations.recordChange(published, confirmed.state);
       }
+      if (next.summary.hasPutTokens()) {
+        revocations.scheduleWrite();
+      }
+      recordRemovedWorkers(previous, next.summary);
+      previous = next.state;
       forwarder.recordAppliedEntry(next.summary.term(), next.summary.sequence());
       changeLog.appendEntry(next.summary, next.bytes);
       startLatencies.recordEntry(next.summary);
     }
     publishState(confirmed.state);
+  }
+
+  private void recordRemovedWorkers(ClusterState previous, EntrySummary entry) {
+    for (int workerId : entry.deletedWorkerIds()) {
+      WorkerState worker = previous.findWorker(workerId);
+      if (worker != null) {
+        changeLog
+            .getRemovedWorkers()
+            .addRemoval(entry.sequence(), workerId, worker.info().getName());
+      }
+    }
   }
 
   /** The later deletion of a token that a namespace's removal has revoked changes nothing. */

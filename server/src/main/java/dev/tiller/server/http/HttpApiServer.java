@@ -66,6 +66,7 @@ public final class HttpApiServer implements AutoCloseable {
       Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 2);
   private static final int IDLE_TIMEOUT_SECONDS = 120;
   private static final int FIRST_SCRAPE_DELAY_MILLIS = 10_000;
+  private static final int KEY_CHECK_INTERVAL_MILLIS = 250;
   private static final int SHUTDOWN_TIMEOUT_MILLIS = 2000;
 
   /** Above the router's limit, so that excess requests get a 429 rather than a stream error. */
@@ -91,6 +92,7 @@ public final class HttpApiServer implements AutoCloseable {
   private final EventEndpoints events;
   private final Router router;
   private final long samplerTimerId;
+  private final long keyCheckTimerId;
 
   /**
    * Returns once {@code address} is bound.
@@ -160,14 +162,21 @@ public final class HttpApiServer implements AutoCloseable {
     routes.addAll(VolumeEndpoints.createRoutes());
     routes.addAll(WorkerEndpoints.createRoutes());
     routes.addAll(new ClusterEndpoints(node, sampler).createRoutes());
-    routes.addAll(new SecretEndpoints(keyFile).createRoutes());
+    var secrets = new SecretEndpoints(keyFile);
+    keyCheckTimerId =
+        vertx.setPeriodic(
+            KEY_CHECK_INTERVAL_MILLIS,
+            _ ->
+                vertx.executeBlocking(
+                    Executors.callable(() -> secrets.checkKey(node.getLocalState()))));
+    routes.addAll(secrets.createRoutes());
     routes.addAll(TokenEndpoints.createRoutes());
     routes.addAll(NamespaceEndpoints.createRoutes());
     routes.addAll(AuditEndpoints.createRoutes());
     routes.addAll(events.createRoutes());
     routes.addAll(
         MonitoringEndpoints.createRoutes(
-            node, metrics, () -> OpenApiDocument.renderDocument(routes)));
+            node, metrics, secrets::getKeyProblem, () -> OpenApiDocument.renderDocument(routes)));
     router = new Router(routes, new UiFiles()::findFile, node, limits, resources);
   }
 
@@ -186,6 +195,7 @@ public final class HttpApiServer implements AutoCloseable {
   @Override
   public void close() {
     vertx.cancelTimer(samplerTimerId);
+    vertx.cancelTimer(keyCheckTimerId);
     events.endWaits();
     try {
       awaitResult(

@@ -9,6 +9,7 @@ import dev.tiller.core.model.SecretVariable;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.Variable;
 import dev.tiller.server.templates.FileTemplate;
+import dev.tiller.server.templates.TemplateValidator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -60,7 +61,7 @@ final class InputParser {
     String text =
         Fields.parseText(field + ".template", file.template(), JobSpecParser.MAX_SPEC_BYTES);
     try {
-      var template = new FileTemplate(text);
+      var template = TemplateValidator.parseTemplate(text);
       template.getSecretNames().forEach(name -> Fields.parseName("secrets", name));
       template.getServiceNames().forEach(name -> Fields.parseName("services", name));
     } catch (IllegalArgumentException | InvalidFieldException invalid) {

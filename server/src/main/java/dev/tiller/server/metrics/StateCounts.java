@@ -2,12 +2,14 @@ package dev.tiller.server.metrics;
 
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
+import dev.tiller.client.model.JobStatus;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.planner.Fit;
 import dev.tiller.core.reconcile.CrashLoops;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.JobSummary;
+import dev.tiller.server.http.views.JobViews;
 
 /** Counts the records of one state. */
 final class StateCounts {
@@ -28,7 +30,7 @@ final class StateCounts {
         });
     for (JobState job : state.getJobs()) {
       jobCount += job.isVisible() ? 1 : 0;
-      blockedJobCount += job.job().getBlockedReason().isEmpty() ? 0 : 1;
+      blockedJobCount += job.isVisible() && JobViews.getStatus(job) == JobStatus.BLOCKED ? 1 : 0;
       quarantinedJobCount += job.job().getQuarantineReason().isEmpty() ? 0 : 1;
       crashLoopingJobCount += CrashLoops.isCrashLooping(job) ? 1 : 0;
       JobSummary summary = job.getSummary();

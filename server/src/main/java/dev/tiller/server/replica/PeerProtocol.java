@@ -3,6 +3,7 @@ package dev.tiller.server.replica;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.tiller.core.model.Attestation;
+import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.Member;
 import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.Snapshot;
@@ -179,7 +180,16 @@ final class PeerProtocol {
           leadership.acceptPlans(message.getPlans());
         }
       }
-      case DECISIONS -> forwarder.handleDecisions(message.getDecisions());
+      case DECISIONS -> {
+        // A former leader's refusal of a membership command says nothing of the copy that its
+        // successor has.
+        if (peerId == replica.getLeaderId()
+            || message.getDecisions().getDecisionsList().stream()
+                .noneMatch(
+                    decision -> decision.getResult().getCode() == CommandResult.Code.CONFLICT)) {
+          forwarder.handleDecisions(message.getDecisions());
+        }
+      }
       default -> {}
     }
   }

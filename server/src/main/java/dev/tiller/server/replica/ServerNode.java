@@ -11,6 +11,7 @@ import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.Incident;
 import dev.tiller.core.model.Member;
 import dev.tiller.core.model.PackedSpec;
+import dev.tiller.core.model.Token;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.state.ClusterState;
@@ -273,9 +274,11 @@ public final class ServerNode implements ReplicatedLog.Listener {
     return publisher.getState();
   }
 
-  /** Returns whether {@code localState} has the token only because this server is behind itself. */
-  public boolean isTokenRevokedAfter(ClusterState localState, String hash) {
-    return !getStatus().hasCaughtUp() && revocations.isRevokedAfter(localState, hash);
+  /** Returns the token as this server last knew it, also before its restart. */
+  public @Nullable Token findLocalToken(String hash) {
+    return getStatus().hasCaughtUp()
+        ? getLocalState().findToken(hash)
+        : revocations.findToken(getLocalState(), hash);
   }
 
   public NodeStatus getStatus() {

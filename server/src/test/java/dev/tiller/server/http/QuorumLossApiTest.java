@@ -4,14 +4,49 @@ import static dev.tiller.server.http.ApiFixture.awaitValue;
 import static dev.tiller.server.http.ApiFixture.parseBody;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.client.Api;
+import dev.tiller.client.model.TokenRole;
 import dev.tiller.server.consensus.ReplicatedLog;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 class QuorumLossApiTest {
+  @Test
+  void serverThatRestartsWithoutAQuorumAcceptsATokenThatItsSnapshotLacks(@TempDir Path directory)
+      throws Exception {
+    try (var api = new ApiFixture(directory, 2)) {
+      String token =
+          api.cluster.execute(Api.createToken("prometheus", TokenRole.READ, null)).secret();
+      Path file = api.cluster.loadConfig(1).dataDirectory().resolve("unrevoked-tokens");
+      awaitValue(
+          () -> Files.exists(file) ? Files.readString(file, StandardCharsets.ISO_8859_1) : "",
+          text -> text.contains("prometheus"));
+      api.cluster.stopServer(2);
+      api.cluster.stopServer(1);
+
+      api.cluster.startServer(1);
+
+      awaitValue(
+          () -> api.cluster.getServer(1).getNode().getLocalState().getTokens(),
+          tokens -> tokens.iterator().hasNext());
+      for (String target : List.of("/v1/cluster", "/v1/cluster/activity", "/v1/token")) {
+        assertThat(api.sendTo(1, token, "GET", target, null).statusCode())
+            .as(target)
+            .isEqualTo(200);
+      }
+      assertThat(api.sendTo(1, token, "GET", "/metrics", null).body())
+          .contains("tiller_jobs NaN")
+          .doesNotContain("tiller_namespace_jobs{");
+      assertThat(api.sendTo(1, token, "GET", "/v1/jobs", null).statusCode()).isEqualTo(503);
+    }
+  }
+
   @Test
   void serverWithoutAQuorumRefusesRequestsButStillDescribesItself(@TempDir Path directory)
       throws Exception {

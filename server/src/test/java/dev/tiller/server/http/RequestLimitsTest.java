@@ -8,6 +8,9 @@ import dev.tiller.client.Api;
 import dev.tiller.client.model.JobSummary;
 import dev.tiller.client.model.NamespaceDefinition;
 import dev.tiller.client.model.TokenRole;
+import dev.tiller.core.model.Token;
+import dev.tiller.core.model.Transaction;
+import dev.tiller.protocol.tls.Secrets;
 import dev.tiller.server.TestCluster;
 import dev.tiller.server.http.routing.RequestLimits;
 import java.io.IOException;
@@ -16,6 +19,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -85,6 +89,30 @@ class RequestLimitsTest {
             HIGH_LIMIT, HIGH_LIMIT, HIGH_LIMIT, BODY.length(), 1 << 20, LONG_TIMEOUT));
 
     assertOneOfTwoRequestsIsRefused("buffered-", "server's %d bytes".formatted(BODY.length()));
+  }
+
+  @Test
+  void writeWhoseTokenExpiresBeforeItsBodyEndsIsRefused() throws Exception {
+    startListener(
+        new RequestLimits(HIGH_LIMIT, HIGH_LIMIT, HIGH_LIMIT, HIGH_LIMIT, 1 << 20, LONG_TIMEOUT));
+    Instant expiry = Instant.now().plusSeconds(2);
+    Token token =
+        Token.newBuilder()
+            .setName("brief")
+            .setHash(Secrets.hashSecret("brief"))
+            .setRole(Token.Role.DEPLOY)
+            .setExpiresAtMs(expiry.toEpochMilli())
+            .build();
+    cluster
+        .getServer(1)
+        .getNode()
+        .commitTransaction(_ -> Transaction.newBuilder().addPutTokens(token).build());
+
+    try (var request = new PartialRequest("brief", "expired")) {
+      awaitValue(Instant::now, expiry::isBefore);
+      assertThat(request.completeBody().readResponse()).contains("refused");
+    }
+    assertThat(listJobNames("expired")).isEmpty();
   }
 
   @Test

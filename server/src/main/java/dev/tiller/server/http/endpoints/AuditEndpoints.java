@@ -117,7 +117,8 @@ public final class AuditEndpoints {
       // An evicted record has no action.
       return visible
           && !record.getAction().isEmpty()
-          && (job == null || record.getSubject().equals(job))
+          && (job == null
+              || (record.getSubject().equals(job) && !record.getAction().endsWith("_secret")))
           && (token == null || record.getTokenName().equals(token))
           && record.getRecordedAtMs() >= sinceMillis
           && record.getRecordedAtMs() < untilMillis;

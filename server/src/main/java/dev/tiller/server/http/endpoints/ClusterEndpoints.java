@@ -118,7 +118,9 @@ public final class ClusterEndpoints {
         .thenCompose(linearizable ->
             exchange.runMonitoring(() ->
                 ClusterViews.renderStatus(
-                    exchange.checkToken(node.getLocalState()), node.getStatus(), linearizable)));
+                    linearizable ? exchange.checkToken(node.getLocalState()) : node.getLocalState(),
+                    node.getStatus(),
+                    linearizable)));
   }
 
   private static CompletableFuture<Page<Repair>> listRepairs(Exchange exchange) {

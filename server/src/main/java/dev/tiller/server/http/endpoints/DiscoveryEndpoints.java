@@ -121,18 +121,31 @@ public final class DiscoveryEndpoints {
         .anyMatch(version -> version.getSpec().getTask().getResources().getPortNamesCount() > 0);
   }
 
-  private static void forEachTargetGroup(
+  /** An older worker may have registered with a port in its address, or with no valid host. */
+  private static @Nullable String findHost(String workerAddress) {
+    try {
+      return HostAndPort.fromString(workerAddress).getHost();
+    } catch (IllegalArgumentException _) {
+      return null;
+    }
+  }
+
+  static void forEachTargetGroup(
       String jobName,
       TaskAddress address,
       @Nullable String portName,
       Consumer<PrometheusTargetGroup> action) {
+    String host = findHost(address.address());
+    if (host == null) {
+      return;
+    }
     address
         .ports()
         .forEach((name, port) -> {
           if (portName == null || name.equals(portName)) {
             action.accept(
                 new PrometheusTargetGroup(
-                    List.of(HostAndPort.fromParts(address.address(), port).toString()),
+                    List.of(HostAndPort.fromParts(host, port).toString()),
                     Map.of(
                         "__meta_tiller_namespace",
                         Namespaces.getNamespace(jobName),

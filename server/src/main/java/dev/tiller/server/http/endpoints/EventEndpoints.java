@@ -14,6 +14,7 @@ import dev.tiller.core.state.WorkerState;
 import dev.tiller.server.admission.PermitPool;
 import dev.tiller.server.apply.ChangeLog;
 import dev.tiller.server.apply.EncodedEntry;
+import dev.tiller.server.apply.RemovedWorkers;
 import dev.tiller.server.http.routing.Exchange;
 import dev.tiller.server.http.routing.NamespaceScope;
 import dev.tiller.server.http.routing.Paging;
@@ -87,6 +88,7 @@ public final class EventEndpoints {
       long deadlineNanos,
       Visibility visibility,
       NamespaceScope scope,
+      RemovedWorkers removedWorkers,
       Predicate<String> inScope) {
 
     /** Returns the matching events of {@code entry}, except for its first {@code skipCount}. */
@@ -94,7 +96,7 @@ public final class EventEndpoints {
       if (!mayMatch(state, entry)) {
         return List.of();
       }
-      return EventViews.renderEvents(state, entry.parseEntry(), visibility).stream()
+      return EventViews.renderEvents(state, removedWorkers, entry.parseEntry(), visibility).stream()
           .skip(skipCount)
           .filter(this::matchesJob)
           .filter(event -> isPermitted(state, entry, event))
@@ -131,7 +133,14 @@ public final class EventEndpoints {
         return job == null || entry.mayContainText(job);
       }
       WorkerState member = state.findWorker(worker);
-      return entry.mayContainText(worker) || (member != null && entry.containsTaskOn(member.id()));
+      return entry.mayContainText(worker)
+          || (member != null && entry.containsTaskOn(member.id()))
+          || removedWorkers.listRemovals(worker).stream()
+              .filter(removal -> removal.sequence() >= entry.getSequence())
+              .limit(1)
+              .anyMatch(removal ->
+                  removal.sequence() == entry.getSequence()
+                      || entry.containsTaskOn(removal.workerId()));
     }
   }
 
@@ -178,6 +187,7 @@ public final class EventEndpoints {
             System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMillis),
             exchange.getVisibility(),
             exchange.getScope(),
+            node.getChangeLog().getRemovedWorkers(),
             exchange.getScope().createListFilter());
     PermitPool.Permit permit =
         waitMillis > 0 ? waitPermits.takePermit(exchange.getFlow(), 1) : null;

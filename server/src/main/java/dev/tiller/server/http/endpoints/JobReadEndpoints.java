@@ -87,7 +87,7 @@ public final class JobReadEndpoints {
               .filter(job -> inScope.test(job.name()) && job.isVisible())
               .filter(job -> names.matchesName(Namespaces.getLocalName(job.name())))
               .filter(job -> type == null || JobSpecFormatter.formatType(job.getSpec()) == type)
-              .filter(job -> status == null || JobViews.getStatus(state, job) == status);
+              .filter(job -> status == null || JobViews.getStatus(job) == status);
       return paging.selectByName(
           jobs,
           JobState::name,
@@ -97,13 +97,19 @@ public final class JobReadEndpoints {
 
   private static CompletableFuture<JobDetail> getJob(Exchange exchange) {
     return exchange.readState(
-        state -> JobViews.estimateDetailCost(requireJob(state, exchange.getJobName())),
+        state -> estimateDetailCost(requireJob(state, exchange.getJobName())),
         state -> {
           JobState job = requireJob(state, exchange.getJobName());
           exchange.setEntityTag(EntityTags.formatTag(state, job.job()));
           return JobViews.renderDetail(
               state, job, exchange.getVisibility(), System.currentTimeMillis());
         });
+  }
+
+  private static long estimateDetailCost(JobState job) {
+    return Math.max(
+        JobViews.estimateDetailCost(job),
+        JobViews.mayMatchRegexps(job) ? Exchange.MAX_LOOKUP_RECORD_COUNT : 0);
   }
 
   private static CompletableFuture<Page<JobRevision>> listVersions(Exchange exchange) {

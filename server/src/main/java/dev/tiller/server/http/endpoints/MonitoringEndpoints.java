@@ -18,6 +18,7 @@ import dev.tiller.server.replica.ServerNode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.apache.commons.lang3.StringUtils;
 
 /** The routes that describe one server, and need no quorum. */
 public final class MonitoringEndpoints {
@@ -35,7 +36,10 @@ public final class MonitoringEndpoints {
   private MonitoringEndpoints() {}
 
   public static List<Route> createRoutes(
-      ServerNode node, Supplier<String> metrics, Supplier<byte[]> openApiRenderer) {
+      ServerNode node,
+      Supplier<String> metrics,
+      Supplier<String> secretsKeyProblem,
+      Supplier<byte[]> openApiRenderer) {
     Supplier<Content> openApi =
         Suppliers.memoize(() -> new Content(Content.JSON, openApiRenderer.get()));
     return List.of(
@@ -49,7 +53,9 @@ public final class MonitoringEndpoints {
                 "checkReadiness",
                 "Succeeds while this server can serve requests")
             .buildContent(
-                Content.TEXT, exchange -> completedFuture(checkReadiness(exchange, node))),
+                Content.TEXT,
+                exchange ->
+                    completedFuture(checkReadiness(exchange, node, secretsKeyProblem.get()))),
         Route.defineRoute(
                 "GET", "/metrics", READ, "getMetrics", "Get this server's Prometheus metrics")
             .forMonitoring()
@@ -69,15 +75,20 @@ public final class MonitoringEndpoints {
             MAX_JOB_LIMIT);
     return exchange.runMonitoring(() -> {
       String jobMetrics =
-          JobMetrics.renderMetrics(node.getLocalState(), exchange.getScope()::isCovered, jobLimit);
+          node.getStatus().hasCaughtUp()
+              ? JobMetrics.renderMetrics(
+                  node.getLocalState(), exchange.getScope()::isCovered, jobLimit)
+              : "";
       String serverMetrics =
           ShareMetrics.filterSeries(metrics.get(), exchange.getScope()::isCovered);
       return new Content(PROMETHEUS_TEXT, (serverMetrics + jobMetrics).getBytes(UTF_8));
     });
   }
 
-  private static Content checkReadiness(Exchange exchange, ServerNode node) {
-    String reason = node.getStatus().unavailableReason();
+  private static Content checkReadiness(
+      Exchange exchange, ServerNode node, String secretsKeyProblem) {
+    String reason =
+        StringUtils.defaultIfEmpty(node.getStatus().unavailableReason(), secretsKeyProblem);
     if (!reason.isEmpty()) {
       throw new ProblemException(503, reason);
     }

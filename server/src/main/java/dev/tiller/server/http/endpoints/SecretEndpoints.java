@@ -10,17 +10,24 @@ import dev.tiller.client.model.SecretInfo;
 import dev.tiller.client.model.SecretRequest;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.DeleteSecret;
+import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Secret;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.SecretStore;
 import dev.tiller.server.http.routing.Exchange;
 import dev.tiller.server.http.routing.Paging;
+import dev.tiller.server.http.routing.Parameter;
 import dev.tiller.server.http.routing.ProblemException;
 import dev.tiller.server.http.routing.Route;
 import dev.tiller.server.jobspec.Fields;
 import dev.tiller.server.secrets.SecretsKeyFile;
+import dev.tiller.server.templates.FileTemplate;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -28,10 +35,32 @@ import java.util.function.Predicate;
 public final class SecretEndpoints {
   private static final int MAX_VALUE_BYTES = 64 << 10;
 
+  private static final Parameter<Boolean> FORCE =
+      new Parameter<>("force", Boolean.class, "Deletes the secret although a job uses it.");
+
   private final SecretsKeyFile keyFile;
+  private volatile String keyProblem = "";
 
   public SecretEndpoints(SecretsKeyFile keyFile) {
     this.keyFile = keyFile;
+  }
+
+  /** Compares this server's key with that of the stored secrets. It reads a file. */
+  public void checkKey(ClusterState state) {
+    SecretStore secrets = state.getSecrets();
+    try {
+      keyProblem =
+          secrets.size() == 0 || secrets.isKeyAccepted(keyFile.readKey().getId())
+              ? ""
+              : "this server has another secrets.key than the stored secrets need";
+    } catch (IOException _) {
+      keyProblem = "this server cannot read the secrets.key that the stored secrets need";
+    }
+  }
+
+  /** Returns what the latest {@link #checkKey} found, or an empty string. */
+  public String getKeyProblem() {
+    return keyProblem;
   }
 
   public List<Route> createRoutes() {
@@ -47,6 +76,7 @@ public final class SecretEndpoints {
             .withBody(SecretRequest.class)
             .buildJson(Acknowledgement.class, this::putSecret),
         Route.defineRoute("DELETE", "/v1/secrets/{name}", DEPLOY, "deleteSecret", "Delete a secret")
+            .withParameters(FORCE)
             .buildJson(Acknowledgement.class, SecretEndpoints::deleteSecret));
   }
 
@@ -88,10 +118,50 @@ public final class SecretEndpoints {
   }
 
   private static CompletableFuture<Acknowledgement> deleteSecret(Exchange exchange) {
-    return Results.submitAndAcknowledge(
-        exchange,
-        Command.newBuilder()
-            .setDeleteSecret(DeleteSecret.newBuilder().setName(parseName(exchange))));
+    String name = parseName(exchange);
+    Command.Builder command =
+        Command.newBuilder().setDeleteSecret(DeleteSecret.newBuilder().setName(name));
+    if (exchange.getParameter(FORCE, false)) {
+      return Results.submitAndAcknowledge(exchange, command);
+    }
+    return exchange
+        .prepareWrite(state -> findUser(state, name))
+        .thenCompose(user ->
+            user.isEmpty()
+                ? Results.submitAndAcknowledge(exchange, command)
+                : Results.acknowledgeRepeat(
+                    exchange,
+                    new ProblemException(
+                        409,
+                        "job=%s uses secret=%s, and could start no task without it; stop the job, or force the deletion"
+                            .formatted(user.get().name(), name))));
+  }
+
+  private static Optional<JobState> findUser(ClusterState state, String secretName) {
+    String namespace = Namespaces.getNamespace(secretName);
+    return state.getSecrets().findSecret(secretName) == null
+        ? Optional.empty()
+        : Streams.stream(state.getJobs())
+            .filter(job -> job.isVisible() && Namespaces.getNamespace(job.name()).equals(namespace))
+            .filter(job -> !job.job().getStopped() && job.job().getFinishedAtMs() == 0)
+            .filter(job -> usesSecret(state, job, Namespaces.getLocalName(secretName)))
+            .findAny();
+  }
+
+  /** During a rollout, a job also starts tasks of its stable version. */
+  private static boolean usesSecret(ClusterState state, JobState job, String localName) {
+    return job.versions().stream()
+        .filter(version ->
+            version.getVersion() == job.job().getVersion()
+                || version.getVersion() == job.job().getStableVersion())
+        .map(JobVersion::getSpec)
+        .anyMatch(spec ->
+            spec.getTask().getSecretsList().stream()
+                    .anyMatch(variable -> variable.getSecretName().equals(localName))
+                || state.unpackSpec(spec).getTask().getFilesList().stream()
+                    .filter(file -> file.getTemplate() && file.getContent().contains(localName))
+                    .anyMatch(file ->
+                        new FileTemplate(file.getContent()).getSecretNames().contains(localName)));
   }
 
   private static String parseName(Exchange exchange) {

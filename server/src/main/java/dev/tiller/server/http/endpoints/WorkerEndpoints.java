@@ -163,13 +163,19 @@ public final class WorkerEndpoints {
 
   private static CompletableFuture<WorkerDetail> getWorker(Exchange exchange) {
     return exchange.readState(
-        state -> requireWorker(state, exchange.getPathName()).getSlotCount(),
+        state -> estimateDetailCost(requireWorker(state, exchange.getPathName())),
         state ->
             WorkerViews.renderDetail(
                 state,
                 requireWorker(state, exchange.getPathName()),
                 exchange.getVisibility(),
                 task -> exchange.getScope().isTaskPermitted(state, task.jobName(), task.getId())));
+  }
+
+  /** To explain a drain's wait, the view visits every slot of each of the worker's jobs. */
+  private static long estimateDetailCost(WorkerState worker) {
+    return Math.max(
+        worker.getSlotCount(), worker.isDraining() ? Exchange.MAX_LOOKUP_RECORD_COUNT : 0);
   }
 
   private static CompletableFuture<WorkerRemoval> removeWorker(Exchange exchange) {

@@ -43,26 +43,31 @@ final class Authenticator {
     }
     String secret = authorization.substring(SCHEME.length()).strip();
     String hash = Secrets.hashSecret(secret);
-    ClusterState state = node.getLocalState();
-    if (state.findToken(hash) != null && !node.isTokenRevokedAfter(state, hash)) {
+    Token localToken = node.findLocalToken(hash);
+    if (localToken != null) {
       if (!limitersByHash.getUnchecked(hash).tryAcquire(System.nanoTime())) {
         throw new ProblemException(
             429,
             "the token exceeds %d requests per second on this server"
                 .formatted(limits.requestsPerSecondPerToken()));
       }
-      return CompletableFuture.completedFuture(new Caller(checkRole(state, hash, role), secret));
+      return CompletableFuture.completedFuture(
+          new Caller(checkRole(requireUnexpired(localToken), role), secret));
     }
     if (!unknownTokenLimiter.tryAcquire(System.nanoTime())) {
       throw new ProblemException(429, "too many requests have unknown tokens");
     }
     // The token may have been created through another server a moment ago.
     return node.readState()
-        .thenApply(current -> new Caller(checkRole(current, hash, role), secret));
+        .thenApply(
+            current -> new Caller(checkRole(requireValidToken(current, hash), role), secret));
   }
 
   static Token requireValidToken(ClusterState state, String hash) {
-    Token token = state.findToken(hash);
+    return requireUnexpired(state.findToken(hash));
+  }
+
+  static Token requireUnexpired(@Nullable Token token) {
     if (token == null
         || (token.getExpiresAtMs() != 0 && token.getExpiresAtMs() <= System.currentTimeMillis())) {
       throw ProblemException.createUnauthorized();
@@ -70,8 +75,7 @@ final class Authenticator {
     return token;
   }
 
-  private static Token checkRole(ClusterState state, String hash, Token.Role required) {
-    Token token = requireValidToken(state, hash);
+  private static Token checkRole(Token token, Token.Role required) {
     Token.Role role = token.getRole();
     boolean permitted =
         switch (role) {

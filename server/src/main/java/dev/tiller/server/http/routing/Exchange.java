@@ -213,6 +213,14 @@ public final class Exchange {
     return readFrom(CompletableFuture.completedFuture(node.getLocalState()), countRecords, reader);
   }
 
+  /** Like {@link #scanState}, on the threads of writes, which never wait for a read. */
+  public <T> CompletableFuture<T> prepareWrite(Function<ClusterState, T> reader) {
+    return readState(state -> state)
+        .thenCompose(state ->
+            resources.runParser(
+                flow, () -> CompletableFuture.completedFuture(reader.apply(state))));
+  }
+
   /** Runs {@code reader} on the threads that only monitoring uses. */
   public <T> CompletableFuture<T> runMonitoring(Supplier<T> reader) {
     return runInLane(resources.monitoring, reader);
@@ -385,6 +393,8 @@ public final class Exchange {
 
   private CompletableFuture<CommandResult> forwardItem(Command.Builder command, int itemNumber) {
     checkClientIsWaiting();
+    // The token may have expired while the body or a registry was awaited.
+    Authenticator.requireUnexpired(caller.token());
     String namespace =
         Api.isNamespaced(route.path)
             ? Objects.requireNonNullElse(scope.findRequested(), Namespaces.DEFAULT)

@@ -20,34 +20,46 @@ import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.server.apply.RemovedWorkers;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Renders the events of one log entry. Their number and order depend on the entry alone, so that a
- * cursor means the same on every server; the state only supplies the names of workers.
+ * cursor means the same on every server; the state and the removed workers only supply the names of
+ * workers.
  */
 public final class EventViews {
   private final ClusterState state;
   private final Visibility visibility;
+  private final RemovedWorkers removedWorkers;
   private final long sequence;
   private final Instant time;
   private final List<Event> events = new ArrayList<>();
 
-  private EventViews(ClusterState state, Entry entry, Visibility visibility) {
+  /** These come last, so that the other events keep the cursors that version 0.2.0 gives them. */
+  private final Map<Long, Runnable> stoppingEventsByTaskId = new LinkedHashMap<>();
+
+  private EventViews(
+      ClusterState state, RemovedWorkers removedWorkers, Entry entry, Visibility visibility) {
     this.visibility = visibility;
     this.state = state;
+    this.removedWorkers = removedWorkers;
     this.sequence = entry.getSequence();
     this.time = Instant.ofEpochMilli(entry.getProposedAtMs());
   }
 
-  public static List<Event> renderEvents(ClusterState state, Entry entry, Visibility visibility) {
-    var views = new EventViews(state, entry, visibility);
+  public static List<Event> renderEvents(
+      ClusterState state, RemovedWorkers removedWorkers, Entry entry, Visibility visibility) {
+    var views = new EventViews(state, removedWorkers, entry, visibility);
     entry.getTransactionsList().forEach(views::addTransaction);
+    views.stoppingEventsByTaskId.values().forEach(Runnable::run);
     return views.events;
   }
 
@@ -64,7 +76,12 @@ public final class EventViews {
     }
     transaction.getJobWritesList().forEach(this::addJobWrite);
     for (int workerId : transaction.getDeletedWorkerIdsList()) {
-      addEvent("worker.removed", null, null, null, "worker id " + workerId);
+      addEvent(
+          "worker.removed",
+          null,
+          null,
+          removedWorkers.findName(workerId, sequence),
+          "worker id " + workerId);
     }
     if (transaction.hasClusterInfo()) {
       addEvent(
@@ -123,6 +140,7 @@ public final class EventViews {
     for (EndedTask ended : write.getEndedTasksList()) {
       TaskEnd end = ended.getEnd();
       endedSlotIndexes.add(ended.getSlotIndex());
+      stoppingEventsByTaskId.remove(end.getTaskId());
       addTaskEvent(
           "task.stopped",
           write,
@@ -144,6 +162,11 @@ public final class EventViews {
           && !write.getUnreportedSlotIndexesList().contains(slot.getIndex())
           && (Slots.isStarted(slot.getTask()) || !endedSlotIndexes.contains(slot.getIndex()))) {
         addLiveTask(write, slot.getIndex(), slot.getTask());
+        if (slot.getPredecessorsCount() > 0) {
+          Task replaced = slot.getPredecessorsList().getLast();
+          stoppingEventsByTaskId.put(
+              replaced.getId(), () -> addLiveTask(write, slot.getIndex(), replaced));
+        }
       }
     }
   }
@@ -226,11 +249,14 @@ public final class EventViews {
 
   private void addTaskEvent(
       String type, JobWrite write, long taskId, int workerId, String message) {
+    String removedName = removedWorkers.findName(workerId, sequence);
     addEvent(
         type,
         write.getName(),
         taskId,
-        emptyToNull(TaskEntry.getWorkerName(state, workerId, taskId)),
+        removedName != null
+            ? removedName
+            : emptyToNull(TaskEntry.getWorkerName(state, workerId, taskId)),
         message);
   }
 

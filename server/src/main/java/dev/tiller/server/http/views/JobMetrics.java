@@ -33,9 +33,9 @@ public final class JobMetrics {
     long healthyCount;
     long failedCount;
 
-    Row(ClusterState state, JobState job) {
+    Row(JobState job) {
       this.job = job;
-      this.status = JobViews.getStatus(state, job);
+      this.status = JobViews.getStatus(job);
     }
 
     void addTasks(JobState source) {
@@ -81,7 +81,7 @@ public final class JobMetrics {
           && owner != null
           && (templateName == null || job.job().getFinishedAtMs() == 0)
           && isCovered.test(Namespaces.getNamespace(job.name()))) {
-        rowsByName.computeIfAbsent(owner.name(), _ -> new Row(state, owner)).addTasks(job);
+        rowsByName.computeIfAbsent(owner.name(), _ -> new Row(owner)).addTasks(job);
       }
     }
     List<Row> rows = rowsByName.values().stream().collect(Comparators.least(jobLimit, IMPORTANCE));

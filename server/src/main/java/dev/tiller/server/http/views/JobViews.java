@@ -14,6 +14,7 @@ import dev.tiller.client.model.RebalanceProgress;
 import dev.tiller.client.model.RolloutProgress;
 import dev.tiller.client.model.RolloutStatus;
 import dev.tiller.core.controller.JobPreview;
+import dev.tiller.core.model.Constraint;
 import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
@@ -40,7 +41,7 @@ public final class JobViews {
 
   private JobViews() {}
 
-  public static JobStatus getStatus(ClusterState state, JobState job) {
+  public static JobStatus getStatus(JobState job) {
     Job record = job.job();
     JobSpec spec = job.getSpec();
     var counts = job.getSummary();
@@ -69,7 +70,7 @@ public final class JobViews {
 
   public static JobSummary renderSummary(ClusterState state, JobState job, Visibility visibility) {
     JobSpec spec = job.getSpec();
-    JobStatus status = getStatus(state, job);
+    JobStatus status = getStatus(job);
     var counts = job.getSummary();
     return new JobSummary(
         Namespaces.getLocalName(job.name()),
@@ -100,6 +101,19 @@ public final class JobViews {
   public static long estimateDetailCost(JobState job) {
     return job.slots().size() / 8L
         + (job.getSpec().getSerializedSize() + job.getSpec().getTask().getContentBytes()) / 128;
+  }
+
+  /**
+   * Returns whether rendering {@code job} may run its regexps, which can take milliseconds for each
+   * slot.
+   */
+  public static boolean mayMatchRegexps(JobState job) {
+    Job record = job.job();
+    return ((record.hasRollout() && record.getRollout().getStatus() == Rollout.Status.RUNNING)
+            || record.getRebalanceSequence() != 0)
+        && job.versions().stream()
+            .flatMap(version -> version.getSpec().getPlacement().getConstraintsList().stream())
+            .anyMatch(constraint -> constraint.getOperator() == Constraint.Operator.REGEXP);
   }
 
   public static JobDetail renderDetail(

@@ -1,0 +1,267 @@
+package dev.tiller.server.http;
+
+import static dev.tiller.server.http.ApiFixture.awaitValue;
+import static dev.tiller.server.http.ApiFixture.parseBody;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.client.Api;
+import dev.tiller.client.json.ApiJson;
+import dev.tiller.client.model.JobDefinition;
+import dev.tiller.client.model.RolloutStatus;
+import dev.tiller.client.model.TaskInfo;
+import dev.tiller.client.model.TaskState;
+import dev.tiller.core.fairness.Flow;
+import dev.tiller.core.fairness.ShareMeters;
+import dev.tiller.core.model.EndedTask;
+import dev.tiller.core.model.JobWrite;
+import dev.tiller.core.model.TaskEnd;
+import dev.tiller.core.model.Transaction;
+import dev.tiller.core.model.Worker;
+import dev.tiller.core.model.WorkerInfo;
+import dev.tiller.server.replica.ServerNode;
+import dev.tiller.server.secrets.SecretsKey;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.JsonNode;
+
+/** What events, plans, metrics, discovery and the audit log say of the state. */
+class StateViewsApiTest {
+  private static ApiFixture api;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) throws Exception {
+    api = new ApiFixture(directory, 1);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    api.close();
+  }
+
+  @Test
+  void taskThatARolloutReplacesGetsAStoppingEvent() {
+    putJob(
+        "replaced",
+        "\"shutdown_delay\": \"10m\", \"lease\": \"5m\", \"update\": {\"min_healthy\": \"0s\"}");
+    api.awaitJob("replaced", job -> job.rollout().status() == RolloutStatus.SUCCEEDED);
+    long taskId = listTasks("replaced").getFirst().id();
+
+    api.cluster.execute(Api.restartJob("replaced"));
+    awaitValue(() -> api.cluster.execute(Api.getTask(taskId)).state(), TaskState.STOPPING::equals);
+
+    assertThat(readJson("/v1/events?job=replaced").get("events").values())
+        .filteredOn(event -> event.path("task_id").asLong(0) == taskId)
+        .extracting(event -> event.get("type").asString())
+        .endsWith("task.stopping");
+  }
+
+  @Test
+  void eventsOfARemovedWorkerKeepItsName() {
+    Worker worker = createWorker(7, "removed");
+    commitTransaction(Transaction.newBuilder().addPutWorkers(worker));
+    var ended = EndedTask.newBuilder().setEnd(TaskEnd.newBuilder().setTaskId(1).setWorkerId(7));
+    commitTransaction(
+        Transaction.newBuilder()
+            .setRepair(true)
+            .addJobWrites(
+                JobWrite.newBuilder().setName("gone").addEndedTasks(ended).setDeleteJob(true)));
+    commitTransaction(Transaction.newBuilder().addDeletedWorkerIds(7));
+    commitTransaction(Transaction.newBuilder().addPutWorkers(createWorker(7, "successor")));
+
+    assertThat(readJson("/v1/events?worker=removed").findValuesAsString("type"))
+        .containsExactly("worker.enrolled", "task.stopped", "worker.removed");
+    assertThat(readJson("/v1/events?worker=successor").findValuesAsString("type"))
+        .containsExactly("worker.enrolled");
+  }
+
+  @Test
+  void auditOfAJobOmitsTheSecretOfItsName() {
+    putJob("db", "\"count\": 0");
+    api.cluster.execute(Api.putSecret("db", "value"));
+    api.cluster.execute(Api.deleteSecret("db"));
+
+    assertThat(readJson("/v1/audit?job=db").findValuesAsString("action"))
+        .containsExactly("put_job");
+  }
+
+  @Test
+  void jobThatWaitsForADependencyIsNotCountedAsBlocked() {
+    putJob("dependent", "\"type\": \"batch\", \"depends_on\": [\"absent\"]");
+    api.awaitJob("dependent", job -> job.blockedReason() != null);
+    String jobCountSample = "tiller_jobs %d.0".formatted(readJson("/v1/jobs").get("total").asInt());
+
+    assertThat(
+            awaitValue(
+                () -> api.sendRequest("GET", "/metrics", null).body(),
+                text -> text.contains(jobCountSample)))
+        .contains("tiller_blocked_jobs 0.0");
+  }
+
+  @Test
+  @ExpectedToFail("C15: the plan subtracts from count, which a system job lacks")
+  void planCountsTheWorkersOnWhichASystemJobDoesNotFit() {
+    String body =
+        "{\"type\": \"system\", \"command\": [\"run\"], \"resources\": {\"cpu\": \"64\"}}";
+
+    JsonNode plan =
+        parseBody(
+            awaitValue(
+                () -> api.sendRequest("POST", "/v1/jobs/large/plan", body),
+                reply -> reply.statusCode() != 429));
+
+    assertThat(plan.get("blocked_count").asInt()).as(plan.toString()).isEqualTo(2);
+  }
+
+  @Test
+  void drainingWorkerIsRenderedOffTheEventLoop() {
+    Worker.Builder worker = createWorker(8, "draining").toBuilder().setDrainDeadlineAtMs(1);
+    commitTransaction(Transaction.newBuilder().addPutWorkers(worker));
+
+    assertReadIsALookup("/v1/workers/draining");
+  }
+
+  @Test
+  void rolloutWithRegexpsIsRenderedOffTheEventLoop() {
+    putJob(
+        "matched",
+        """
+        "update": {"min_healthy": "4m"},
+        "constraints": [{"attribute": "name", "operator": "regexp", "value": "w.*"}]
+        """);
+
+    assertReadIsALookup("/v1/jobs/matched");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\"secrets\": {\"A\": \"used\"}",
+        "\"files\": [{\"path\": \"a\", \"template\": \"{{secrets.used}}\"}]"
+      })
+  void secretOfAnActiveJobIsDeletedOnlyByForce(String fields) {
+    api.cluster.execute(Api.putSecret("used", "value"));
+    putJob("user", "\"count\": 0, " + fields);
+
+    assertThat(api.sendRequest("DELETE", "/v1/secrets/used", null).body())
+        .contains("409", "job=user");
+    assertThat(api.sendRequest("DELETE", "/v1/secrets/used?force=true", null).body())
+        .contains("updated");
+
+    api.cluster.execute(Api.putSecret("used", "value"));
+    api.cluster.execute(Api.stopJob("user", false));
+    assertThat(api.sendRequest("DELETE", "/v1/secrets/used", null).body()).contains("updated");
+  }
+
+  @Test
+  void serverWithAnotherSecretsKeyIsNotReady() throws IOException {
+    api.cluster.execute(Api.putSecret("sealed", "value"));
+    Path file =
+        api.cluster.getFiles().getConfigFile(1).resolveSibling("tls").resolve(SecretsKey.FILE_NAME);
+    Path original = Files.move(file, file.resolveSibling("original.key"));
+    try {
+      SecretsKey.generateKey().writeTo(file);
+      awaitValue(
+          () -> api.sendRequest("GET", "/health/ready", null).body(),
+          body -> body.contains("another secrets.key"));
+    } finally {
+      Files.move(original, file, StandardCopyOption.REPLACE_EXISTING);
+    }
+    awaitValue(
+        () -> api.sendRequest("GET", "/health/ready", null).statusCode(), status -> status == 200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{{}}",
+        "{{ }}",
+        "a {{secrets.a",
+        "{{secrets.a} b",
+        "{{address}}",
+        "{{^services.a}}{{slot}}{{/services.a}}",
+        "{{ports.http}}"
+      })
+  void templateThatCannotRenderIsRefused(String template) {
+    String body =
+        "{\"command\": [\"run\"], \"count\": 0, \"files\": [{\"path\": \"a\", \"template\": \"%s\"}]}"
+            .formatted(template);
+
+    assertThat(api.sendRequest("PUT", "/v1/jobs/templated", body).body())
+        .contains("\"status\":400", "files[0].template");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{{=<% %>=}}{{ <%secrets.a%>",
+        "{{{secrets.a}}}",
+        "{ {{secrets.a}} }",
+        "{{! note }}",
+        "{{#services.a}}{{^-first}},{{/-first}}{{slot}}{{/services.a}}"
+      })
+  void unusualTemplateIsAccepted(String template) {
+    putJob(
+        "unusual",
+        "\"count\": 0, \"files\": [{\"path\": \"a\", \"template\": \"%s\"}]".formatted(template));
+
+    assertThat(readJson("/v1/jobs/unusual").at("/definition/files/0/template").asString())
+        .isEqualTo(template);
+  }
+
+  private static void assertReadIsALookup(String target) {
+    LongAdder lookupCount =
+        getNode()
+            .getShares()
+            .meters()
+            .getMeter(ShareMeters.Resource.LOOKUPS, new Flow("default", ""))
+            .servedCount;
+    long startCount = lookupCount.sum();
+
+    readJson(target);
+
+    assertThat(lookupCount.sum()).isGreaterThan(startCount);
+  }
+
+  private static Worker createWorker(int id, String name) {
+    return Worker.newBuilder()
+        .setId(id)
+        .setStatus(Worker.Status.DOWN)
+        .setInfo(WorkerInfo.newBuilder().setName(name))
+        .build();
+  }
+
+  private static void commitTransaction(Transaction.Builder transaction) {
+    getNode().commitTransaction(_ -> transaction.build());
+    // The read's barrier follows the transaction.
+    readJson("/v1/namespaces");
+  }
+
+  private static ServerNode getNode() {
+    return api.cluster.getServer(1).getNode();
+  }
+
+  private static void putJob(String name, String fields) {
+    String body = "{\"name\": \"%s\", \"command\": [\"run\"], %s}".formatted(name, fields);
+    api.cluster.execute(Api.putJob(ApiJson.MAPPER.readValue(body, JobDefinition.class)));
+  }
+
+  private static List<TaskInfo> listTasks(String jobName) {
+    return api.cluster.execute(Api.listJobTasks(jobName, null)).items();
+  }
+
+  private static JsonNode readJson(String target) {
+    return parseBody(
+        awaitValue(() -> api.sendRequest("GET", target, null), reply -> reply.statusCode() == 200));
+  }
+}
