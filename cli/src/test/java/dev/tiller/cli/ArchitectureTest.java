@@ -1,6 +1,7 @@
 package dev.tiller.cli;
 
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.methods;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -13,6 +14,7 @@ import dev.tiller.core.commands.TaskReports;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.model.TaskReport;
+import dev.tiller.core.state.TaskTextLengths;
 import dev.tiller.server.http.views.TaskText;
 import dev.tiller.server.http.views.Visibility;
 import dev.tiller.server.jvm.PeriodicTasks;
@@ -169,13 +171,24 @@ class ArchitectureTest {
 
   @Test
   void serversReadTextFromTasksOnlyThroughTaskText() {
+    methods()
+        .that()
+        .areDeclaredIn(TaskTextLengths.class)
+        .should()
+        .haveRawReturnType(int.class)
+        .check(CLASSES);
     Set<String> getters = Set.of("TaskEnd.getDetail", "Task.getActivity", "TaskReport.getDetail");
     noClasses()
         .that()
         .resideInAnyPackage("dev.tiller.core..", "dev.tiller.server..")
         .and()
         .doNotBelongToAnyOf(
-            TaskText.class, TaskReports.class, Task.class, TaskEnd.class, TaskReport.class)
+            TaskText.class,
+            TaskTextLengths.class,
+            TaskReports.class,
+            Task.class,
+            TaskEnd.class,
+            TaskReport.class)
         .should()
         .accessTargetWhere(
             DescribedPredicate.describe(

@@ -154,9 +154,10 @@ public final class StateBudget {
   }
 
   private static long computeSlotGrowth(@Nullable Slot slot) {
-    long byteCount = slot == null ? 0 : chargeText(slot.getLastEnd().getDetail().length());
+    long byteCount =
+        slot == null ? 0 : chargeText(TaskTextLengths.getDetailLength(slot.getLastEnd()));
     for (int position = 0; position < Slots.countLiveTasks(slot); position++) {
-      byteCount += chargeText(Slots.getLiveTask(slot, position).getActivity().length());
+      byteCount += chargeText(TaskTextLengths.getActivityLength(Slots.getLiveTask(slot, position)));
       byteCount += position < 2 ? 0 : TASK_BYTES;
     }
     return byteCount;
