@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * A sequential model of users' changes to jobs. It takes the commands in log order, and checks each
@@ -45,6 +46,40 @@ final class JobModel {
       return spec == null
           ? number > 0 && number <= lastUnknownVersion
           : spec.getDependsOnCount() > 0;
+    }
+
+    /**
+     * An automatic revert keeps the later changes that replaced no task. Its count is that of the
+     * last such change, or of a later version if the cluster's history has a gap.
+     */
+    JobSpec buildRevertedSpec(long restoredVersion, JobSpec actual) {
+      JobSpec.Builder spec = specsByVersion.get(restoredVersion).toBuilder();
+      Set<Integer> counts = new HashSet<>(Set.of(spec.getCount()));
+      for (long number = restoredVersion + 1;
+          number <= version && spec.getType() == getSpec().getType();
+          number++) {
+        JobSpec before = specsByVersion.get(number - 1);
+        JobSpec after = specsByVersion.get(number);
+        if (after.getType() != spec.getType()) {
+          continue;
+        }
+        if (JobSpecs.computeRevision(before, 0) == JobSpecs.computeRevision(after, 0)) {
+          if (before.getCount() != after.getCount()) {
+            counts.clear();
+          }
+          Stream.of("priority", "restart", "max_unavailable", "shutdown_delay_ms")
+              .map(JobSpec.getDescriptor()::findFieldByName)
+              .filter(field -> !before.getField(field).equals(after.getField(field)))
+              .forEach(field -> spec.setField(field, after.getField(field)));
+        }
+        counts.add(after.getCount());
+      }
+      if (!counts.contains(actual.getCount())) {
+        throw new Violation(
+            "job=%s is reverted to count=%d, expected one of %s",
+            spec.getName(), actual.getCount(), counts);
+      }
+      return spec.setCount(actual.getCount()).build();
     }
 
     void addVersion(JobSpec spec, boolean isStopped) {
@@ -125,11 +160,11 @@ final class JobModel {
       JobVersion version = write.getPutVersions(0);
       long restoredVersion = version.getRevertedToVersion();
       if (restoredVersion != 0 && job.getSpec().getUpdate().getAutoRevert()) {
-        JobSpec restored =
+        job.addVersion(
             restoredVersion <= job.lastUnknownVersion
                 ? version.getSpec()
-                : job.specsByVersion.get(restoredVersion);
-        job.addVersion(restored.toBuilder().setCount(version.getSpec().getCount()).build(), false);
+                : job.buildRevertedSpec(restoredVersion, version.getSpec()),
+            false);
       }
     }
   }

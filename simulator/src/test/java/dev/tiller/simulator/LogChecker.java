@@ -9,6 +9,7 @@ import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.TaskEnd;
@@ -132,13 +133,14 @@ final class LogChecker {
     JobState old = before.findJob(write.getName());
     IntTrie<Slot> slots = old == null ? IntTrie.empty() : old.slots();
     for (Slot slot : write.getPutSlotsList()) {
+      Slot oldSlot = slots.get(slot.getIndex());
       slots = slots.with(slot.getIndex(), slot);
       if (slot.getTask().getId() > before.getLastTaskId()) {
         if (completions.contains(new Completion(slot.getIndex(), slot.getTask().getRevision()))) {
           throw new Violation(
               "the completed slot=%d of job=%s runs again", slot.getIndex(), write.getName());
         }
-        checkPlacement(job, slots, slot, after.findWorker(slot.getTask().getWorkerId()));
+        checkPlacement(job, slots, oldSlot, slot, after.findWorker(slot.getTask().getWorkerId()));
       }
     }
     if (write.getPutVersionsCount() > 0) {
@@ -161,7 +163,7 @@ final class LogChecker {
 
   /** {@code slots} are the job's slots at the moment of the placement. */
   private static void checkPlacement(
-      JobState job, IntTrie<Slot> slots, Slot slot, WorkerState worker) {
+      JobState job, IntTrie<Slot> slots, Slot old, Slot slot, WorkerState worker) {
     Task task = slot.getTask();
     JobSpec spec = job.findRevision(task.getRevision()).getSpec();
     boolean sharesWorker =
@@ -170,8 +172,17 @@ final class LogChecker {
                 other.hasTask()
                     && other.getIndex() != slot.getIndex()
                     && other.getTask().getWorkerId() == worker.id());
+    // A system task cannot leave its worker, so an update replaces it there also during a drain.
+
+    boolean updatesSystemTask =
+        spec.getType() == JobType.SYSTEM
+            && slot.getPredecessorsCount() > 0
+            && slot.getPredecessorsList().getLast().getStopReason() == StopReason.UPDATED
+            && old != null
+            && !Slots.isStopping(old.getTask())
+            && old.getTask().getRevision() != task.getRevision();
     if (job.job().getStopped()
-        || worker.isDraining()
+        || (worker.isDraining() && !updatesSystemTask)
         || worker.worker().getStatus() != Worker.Status.READY
         || !Placements.satisfiesConstraints(worker.info(), spec.getPlacement())
         || (spec.getType() == JobType.SYSTEM && slot.getIndex() != worker.id())

@@ -1,5 +1,6 @@
 package dev.tiller.core.commands;
 
+import dev.tiller.core.decision.AutomaticReverts;
 import dev.tiller.core.decision.ExpeditedStops;
 import dev.tiller.core.decision.JobQueue;
 import dev.tiller.core.decision.JobVersions;
@@ -42,6 +43,7 @@ import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Decides users' changes to jobs. */
 public final class JobCommands {
@@ -70,6 +72,10 @@ public final class JobCommands {
     if (problem != null) {
       return Results.createError(Code.INVALID, "%s", problem);
     }
+    CommandResult conflict = findTypeConflict(tip.getState().findJob(spec.getName()), spec);
+    if (conflict != null) {
+      return conflict;
+    }
     List<Content> contents =
         command.getContentsCount() > 0 ? command.getContentsList() : packed.contents();
     TaskTemplate stored =
@@ -97,7 +103,8 @@ public final class JobCommands {
           if (job.job().getStopped()) {
             return createStoppedConflict(job);
           }
-          if (job.getSpec().getCount() == command.getCount()) {
+          if (job.getSpec().getCount() == command.getCount()
+              && !AutomaticReverts.wouldChangeCount(job)) {
             return Results.createJobResult(Code.UNCHANGED, job.job().getVersion());
           }
           JobWrite.Builder write =
@@ -169,6 +176,10 @@ public final class JobCommands {
           String problem = DependencyCycles.findProblem(tip.getState(), spec);
           if (problem != null) {
             return Results.createError(Code.INVALID, "%s", problem);
+          }
+          CommandResult conflict = findTypeConflict(job, spec);
+          if (conflict != null) {
+            return conflict;
           }
           JobWrite.Builder write = JobVersions.writeRevert(tip, job, spec, version);
           if (restoresCount(job, version)) {
@@ -244,9 +255,10 @@ public final class JobCommands {
           JobSpec spec = job.getSpec().toBuilder().setRestartId(job.job().getVersion() + 1).build();
           JobWrite.Builder write = JobVersions.writeSpec(tip, job, spec);
           // The same spec needs no canaries, unless it has not passed its own yet.
-          if (rollout.getPromoted() || rollout.getStatus() == Rollout.Status.SUCCEEDED) {
+          if (rollout.getPromoted()) {
             write.getJobBuilder().getRolloutBuilder().setPromoted(true);
           } else if (job.job().hasRollout()
+              && rollout.getStatus() != Rollout.Status.SUCCEEDED
               && !write.getJob().getRollout().getPromoted()
               && !spec.getUpdate().getAutoPromote()) {
             return Results.createError(
@@ -351,6 +363,25 @@ public final class JobCommands {
         && job.job().getQuarantineReason().isEmpty()
         && job.job().getRollout().getStatus() != Rollout.Status.FAILED
         && job.getSpec().equals(spec);
+  }
+
+  /**
+   * A system job's slot indexes are worker ids, so its volumes and a service's do not correspond.
+   */
+  private static @Nullable CommandResult findTypeConflict(@Nullable JobState job, JobSpec spec) {
+    JobVersion last = job == null ? null : job.findVersion(job.job().getVersion());
+    if (job == null
+        || last == null
+        || !job.hasVolumes()
+        || (last.getSpec().getType() == JobType.SYSTEM) == (spec.getType() == JobType.SYSTEM)) {
+      return null;
+    }
+    return Results.createError(
+        Code.CONFLICT,
+        "job=%s has %d volumes, so its type cannot change to or from system; use another name, or"
+            + " stop it and delete them with `tiller volume delete`",
+        job.name(),
+        job.volumes().size());
   }
 
   private static CommandResult createVersionConflict(String name, long version, long expected) {

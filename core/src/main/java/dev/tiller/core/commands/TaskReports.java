@@ -165,7 +165,7 @@ public final class TaskReports {
         report.getDetail().substring(0, Math.min(report.getDetail().length(), MAX_DETAIL_LENGTH));
     if (report.getStopReason() != StopReason.NONE) {
       TaskEnd.Builder end =
-          TaskEnds.createEnd(task, getEndReason(task, report), tip.getWallMillis())
+          TaskEnds.createEnd(task, getEndReason(changes.job, task, report), tip.getWallMillis())
               .setExitCode(report.getExitCode())
               .setDetail(detail);
       if (hasRun(report) && !Slots.isStarted(task)) {
@@ -220,11 +220,13 @@ public final class TaskReports {
     return report.getVolumeMissing() && FeatureLevels.hasLevel3(tip.getState());
   }
 
-  private StopReason getEndReason(Task task, TaskReport report) {
+  private StopReason getEndReason(JobState job, Task task, TaskReport report) {
     StopReason reported = report.getStopReason();
     if (Slots.isStopping(task)) {
       boolean completed =
-          reported == StopReason.COMPLETED && task.getStopReason() != StopReason.UPDATED;
+          reported == StopReason.COMPLETED
+              && task.getStopReason() != StopReason.UPDATED
+              && !(job.isVisible() && TaskEnds.isFailure(reported, job.getSpec().getType()));
       return completed ? reported : task.getStopReason();
     } else if (isVolumeMissing(report)) {
       return StopReason.WORKER_INELIGIBLE;

@@ -150,7 +150,7 @@ public record JobPreview(
     Map<String, Integer> taskCountsByWorker = new TreeMap<>();
     for (Slot slot : newJob.slots().toList()) {
       WorkerState worker = after.findWorker(slot.getTask().getWorkerId());
-      if (!isActive(slot) || worker == null || isSurplus(newJob, slot)) {
+      if (!isActive(slot) || worker == null || isSurplus(after, newJob, slot)) {
         continue;
       }
       Slot oldSlot = oldJob.slots().get(slot.getIndex());
@@ -176,11 +176,11 @@ public record JobPreview(
         taskCountsByWorker);
   }
 
-  /** A scale-down keeps such a task until the remaining ones have started. */
-  private static boolean isSurplus(JobState job, Slot slot) {
+  /** A scale-down, or a system job's rollout, keeps such a task until the others have started. */
+  private static boolean isSurplus(ClusterState state, JobState job, Slot slot) {
     return job.isVisible()
-        && JobStrategy.forType(job.getSpec().getType()).movesTasks()
-        && slot.getIndex() >= job.getSpec().getCount();
+        && !JobStrategy.forType(job.getSpec().getType())
+            .isRegular(state, job.getSpec(), slot.getIndex(), slot);
   }
 
   private static boolean isActive(Slot slot) {

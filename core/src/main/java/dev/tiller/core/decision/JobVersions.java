@@ -16,6 +16,7 @@ import dev.tiller.core.state.JobState;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -82,7 +83,14 @@ public final class JobVersions {
       job.setRollout(
           Rollout.newBuilder()
               .setVersion(job.getVersion())
+              .setStartSequence(
+                  FeatureLevels.hasLevel3(tip.getState()) && spec.getType() == JobType.SYSTEM
+                      ? tip.getSequence()
+                      : 0)
               .setPromoted(spec.getUpdate().getCanary() == 0 || previous == null));
+    }
+    if (FeatureLevels.hasLevel3(tip.getState()) && old.isVisible() && !sameRevision) {
+      job.clearUnpromotedRevisions().addAllUnpromotedRevisions(listUnpromotedRevisions(old));
     }
     return appendVersion(tip, old, write.setJob(job), spec, revision);
   }
@@ -120,9 +128,23 @@ public final class JobVersions {
     return revision;
   }
 
-  private static boolean isStable(JobState job, long revision) {
+  /** Returns whether the stable version of {@code job} has {@code revision}. */
+  public static boolean isStable(JobState job, long revision) {
     JobVersion stable = job.findVersion(job.job().getStableVersion());
     return stable != null && stable.getRevision() == revision;
+  }
+
+  /** Returns the revisions in the job's history whose last rollout has not passed its canaries. */
+  private static List<Long> listUnpromotedRevisions(JobState job) {
+    long current = job.getCurrentVersion().getRevision();
+    List<Long> revisions = new ArrayList<>(job.job().getUnpromotedRevisionsList());
+    revisions.removeIf(revision -> revision == current || job.findRevision(revision) == null);
+    if (job.job().hasRollout()
+        && !job.job().getRollout().getPromoted()
+        && !isStable(job, current)) {
+      revisions.add(current);
+    }
+    return revisions;
   }
 
   /** Returns the write that stops the job. Its version increases, for compare-and-set. */
@@ -144,7 +166,10 @@ public final class JobVersions {
         : version.getSpec();
   }
 
-  /** Returns the write that restores a version as {@code spec}, without a canary phase. */
+  /**
+   * Returns the write that restores a version as {@code spec}. It has a canary phase only if {@code
+   * restored} has not passed its own.
+   */
   public static JobWrite.Builder writeRevert(
       Tip tip, JobState old, JobSpec spec, JobVersion restored) {
     JobWrite.Builder write = writeSpec(tip, old, spec);
@@ -152,7 +177,8 @@ public final class JobVersions {
         .getPutVersionsBuilder(0)
         .setRevertedToVersion(restored.getVersion())
         .setCountOrigin(inheritCountOrigin(restored));
-    if (write.getJob().hasRollout()) {
+    if (write.getJob().hasRollout()
+        && !listUnpromotedRevisions(old).contains(restored.getRevision())) {
       write.getJobBuilder().getRolloutBuilder().setPromoted(true);
     }
     return write;
@@ -203,7 +229,7 @@ public final class JobVersions {
         : source.getCountOrigin();
   }
 
-  private static boolean isRestartOf(JobSpec newer, JobSpec older) {
+  static boolean isRestartOf(JobSpec newer, JobSpec older) {
     return newer.getRestartId() != older.getRestartId()
         && newer.getTask().equals(older.getTask())
         && newer.getPlacement().equals(older.getPlacement());

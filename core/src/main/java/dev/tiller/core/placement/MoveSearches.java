@@ -69,7 +69,9 @@ final class MoveSearches {
             /* prefersLocal= */ true,
             plan -> {
               searchesByJob.put(
-                  jobName, new Search(key, 0, new Moves(plan.getMisplacedTaskIdsList())));
+                  jobName,
+                  new Search(
+                      key, 0, new Moves(plan.getMisplacedTaskIdsList(), plan.getWorkerIdsList())));
               onAnswered.accept(jobName);
             });
     return new Search(key, evaluationId, null);

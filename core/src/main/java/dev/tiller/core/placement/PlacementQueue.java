@@ -111,6 +111,11 @@ public final class PlacementQueue {
     return Fit.isHeldAgainst(worker, job.name(), rank) || wakeUps.hasPendingOffer(worker, rank);
   }
 
+  /** Returns whether tasks are exiting whose capacity is kept for the job. */
+  public boolean isAwaitingVictims(String jobName) {
+    return holds.getAwaitedTaskCount(jobName) > 0;
+  }
+
   /** See {@link ClaimChecks#admitTask}. */
   public boolean admitTask(JobState job, NewTask task, long workLimit) {
     long rank = computeRank(job);

@@ -61,7 +61,8 @@ final class Shortages {
     WakeUps.MissedFits missed = wakeUps.enqueueMissedWorkers(job, workerClass, knownSequence);
     PreemptionDeferrals.Deferral deferral = deferrals.continueDeferral(job.deferral);
     job.deferral = null;
-    boolean isRefused = !job.conflictingWorkerIds.isEmpty() && claimChecks.isRefused(job);
+    boolean hadConflicts = !job.conflictingWorkerIds.isEmpty();
+    boolean isRefused = hadConflicts && claimChecks.isRefused(job);
     job.conflictingWorkerIds.clear();
     if (!wasBlocked) {
       holds.requestChecks(job.name);
@@ -78,7 +79,12 @@ final class Shortages {
     int shortCount = job.getTaskCount() - missed.fitCount();
     if (shortCount <= 0 || job.unconfirmedSequence != 0) {
       // The missed workers include those that a claim refuses for as long as it lasts.
-      if (isRefused && job.unconfirmedSequence == 0 && job.getTaskCount() > 0) {
+      // Without a reason, each declined offer would start the periodic search again at once.
+      boolean keepsConflicting =
+          hadConflicts && NextSearch.createRetry(job, tip.getNowNanos()).isPeriodic();
+      if ((isRefused || keepsConflicting)
+          && job.unconfirmedSequence == 0
+          && job.getTaskCount() > 0) {
         recordReason(job, formatReason(job, shortage), wasBlocked);
       }
       return job.unconfirmedSequence != 0 || job.getTaskCount() > 0
@@ -138,7 +144,8 @@ final class Shortages {
         ? "%d eligible workers lack the CPU, memory or ports for the task"
             .formatted(job.getTaskCount())
         : (job.request.isPinned() ? "the slots' volumes pin them to their workers; " : "")
-            + shortage.getReason();
+            + shortage.getReason()
+            + job.request.reasonSuffix();
   }
 
   void recordReason(WaitingJob job, String reason, boolean isRefresh) {

@@ -184,7 +184,8 @@ final class WaitingJob {
           || (!slot.hasTask()
               && (slot.getFailureCount() == 0 || request.mayUseWorker().test(worker.id())));
     }
-    return !isOnePerWorker || !tenants.containsJob(name);
+    return (!isOnePerWorker || !tenants.containsJob(name))
+        && (getTaskCount() == 0 || request.mayUseWorker().test(worker.id()));
   }
 
   /** Returns how many tasks fit in the worker's free capacity. */

@@ -160,7 +160,7 @@ final class WaitingJobs {
   }
 
   private static WorkerRequest createEmptyRequest(String jobName, JobSpec spec) {
-    return new WorkerRequest(jobName, spec, 0, List.of(), List.of(), false, _ -> false);
+    return new WorkerRequest(jobName, spec, 0, List.of(), List.of(), false, _ -> false, "");
   }
 
   private WaitingJob createJob(WorkerRequest request) {

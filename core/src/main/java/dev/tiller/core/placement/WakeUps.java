@@ -157,6 +157,7 @@ final class WakeUps {
     return freed.cpuMillis() > 0
         || freed.memoryMib() > 0
         || freed.portCount() > 0
+        || worker.hasFreedPort(old)
         || old.getSlotCount() > worker.getSlotCount();
   }
 

@@ -12,7 +12,9 @@ import java.util.function.IntPredicate;
  * @param avoidedWorkerIds used only if a task fits nowhere else
  * @param failedWorkerIds where slots have failed that have one attempt left
  * @param isPinned the slots have volumes, and {@code spec} is constrained to their workers
- * @param mayUseWorker for a system job, accepts only the workers of those slots
+ * @param mayUseWorker for a system job, accepts only the workers of those slots; for another,
+ *     rejects those that the job's other slots need
+ * @param reasonSuffix is appended to the job's blocked reason
  */
 public record WorkerRequest(
     String jobName,
@@ -21,4 +23,5 @@ public record WorkerRequest(
     List<Integer> avoidedWorkerIds,
     List<Integer> failedWorkerIds,
     boolean isPinned,
-    IntPredicate mayUseWorker) {}
+    IntPredicate mayUseWorker,
+    String reasonSuffix) {}

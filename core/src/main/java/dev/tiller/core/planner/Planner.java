@@ -87,7 +87,9 @@ public final class Planner {
         new Candidates(evaluation, state, capacities, attributes, meter, random)) {
       candidates.markWorkers(occupancies);
       if (evaluation.getKind() == Evaluation.Kind.MOVES) {
-        return plan.addAllMisplacedTaskIds(new MoveSearch(candidates).findMisplacedTasks()).build();
+        return plan.addAllMisplacedTaskIds(new MoveSearch(candidates).findMisplacedTasks())
+            .addAllWorkerIds(candidates.getChosenWorkerIds())
+            .build();
       }
       var search = new PlanSearch(candidates, preemptibleCapacities);
       if (!placesTasks

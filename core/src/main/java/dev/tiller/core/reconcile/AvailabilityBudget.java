@@ -35,7 +35,8 @@ final class AvailabilityBudget {
    */
   static @Nullable AvailabilityBudget compute(
       JobGoal goal, SlotTable table, SlotClassifier classifier, long workLimit) {
-    if (!table.refreshSlots(classifier, workLimit)) {
+    if (!table.refreshSlots(classifier, workLimit)
+        || !table.canaries.selectSlots(goal, classifier, workLimit)) {
       return null;
     }
     var budget = new AvailabilityBudget(goal, table);
@@ -65,8 +66,7 @@ final class AvailabilityBudget {
     }
     return rollout.getPromoted()
         ? Integer.MAX_VALUE
-        : Math.max(
-            0, spec.getUpdate().getCanary() - table.getCount(SlotFlag.UPDATE_BEGUN) - updatedCount);
+        : Math.max(0, CanarySlots.countMissingCanaries(goal, table) - updatedCount);
   }
 
   /** Returns whether the rollout may stop one more available task. */
@@ -115,6 +115,9 @@ final class AvailabilityBudget {
 
   /** Says why the rollout stops no further available task; null if it has none to stop, or may. */
   @Nullable String describeUpdateWait() {
+    if (table.getCount(SlotFlag.REGULAR) == 0 && table.getCount(SlotFlag.RETAINED) > 0) {
+      return Rollouts.NO_ELIGIBLE_WORKER;
+    }
     return countWaitingUpdates() == 0 ? null : describeWait("max_parallel", getUpdateLimit());
   }
 

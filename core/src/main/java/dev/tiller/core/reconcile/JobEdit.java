@@ -15,6 +15,7 @@ import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.Volumes;
+import dev.tiller.core.model.Worker;
 import dev.tiller.core.placement.NewTask;
 import dev.tiller.core.placement.PlacementQueue;
 import dev.tiller.core.planner.Fit;
@@ -45,18 +46,20 @@ final class JobEdit {
   private final JobGoal goal;
   private final JobState job;
   private final PlacementQueue placements;
+  private final SlotReservations reservations;
   private final long startWork;
   private final JobWrite.Builder write;
   private final IntSet editedIndexes = new IntArraySet();
-  // By worker, this edit's latest placement that needed capacity.
+  // By worker, this edit's latest placement that needed capacity or a port.
   private final Int2ObjectMap<SlotChange> changesByWorker = new Int2ObjectArrayMap<>();
   private long lastTaskId;
 
-  JobEdit(Tip tip, JobGoal goal, PlacementQueue placements) {
+  JobEdit(Tip tip, JobGoal goal, TrackedJob tracked, PlacementQueue placements) {
     this.tip = tip;
     this.goal = goal;
     this.job = goal.job();
     this.placements = placements;
+    this.reservations = new SlotReservations(tip, goal, tracked);
     this.startWork = tip.getWork();
     this.write = JobWrite.newBuilder().setName(job.name());
     this.lastTaskId = tip.getState().getLastTaskId();
@@ -90,7 +93,11 @@ final class JobEdit {
   }
 
   void stopTask(Slot slot, StopReason reason) {
-    putSlot(expediteIfForced(TaskEnds.orderStop(job, slot, reason, tip.getWallMillis())));
+    Slot stopped = expediteIfForced(TaskEnds.orderStop(job, slot, reason, tip.getWallMillis()));
+    putSlot(
+        reason == StopReason.UPDATED
+            ? stopped.toBuilder().clearRestoredRolloutVersion().build()
+            : stopped);
   }
 
   private Slot expediteIfForced(Slot slot) {
@@ -108,7 +115,10 @@ final class JobEdit {
   }
 
   void markExtraTask(Slot slot) {
-    putSlot(slot.toBuilder().setTask(slot.getTask().toBuilder().setExtra(true)).build());
+    putSlot(
+        slot.toBuilder()
+            .setTask(slot.getTask().toBuilder().setExtra(goal.isExtra(slot.getIndex())))
+            .build());
     write.addUnreportedSlotIndexes(slot.getIndex());
   }
 
@@ -126,7 +136,7 @@ final class JobEdit {
     WorkerState worker = findWorker(current.getWorkerId(), false);
     if (worker == null
         || mustLeave(slot, worker.id())
-        || !keepsStaticPorts(current, version.getSpec())
+        || (goal.strategy().hasSlotPerWorker() && worker.id() != slot.getIndex())
         || Slots.countLiveTasks(slot) >= MAX_LIVE_TASKS_PER_SLOT
         || !isOnCurrentIncarnation(slot, worker)) {
       return false;
@@ -146,18 +156,6 @@ final class JobEdit {
         && Fit.isFaulty(worker)
         && !goal.strategy().hasSlotPerWorker()
         && !goal.isPinned(slot);
-  }
-
-  /**
-   * Otherwise the slot would hold two sets of ports, and free one without a change of its usage.
-   */
-  private boolean keepsStaticPorts(Task task, JobSpec spec) {
-    JobVersion old = job.findRevision(task.getRevision());
-    return (old == null ? JobSpec.getDefaultInstance() : old.getSpec())
-        .getTask()
-        .getResources()
-        .getStaticPortsList()
-        .equals(spec.getTask().getResources().getStaticPortsList());
   }
 
   /** Adds a task to a slot that has no live task. Returns false if it does not fit the worker. */
@@ -180,22 +178,33 @@ final class JobEdit {
     JobSpec spec = version.getSpec();
     Resources resources = spec.getTask().getResources();
     WorkerUsage held = WorkerUsage.ofSlot(replaced);
-    boolean needsCapacity =
+    // A successor that needs only further ports does not wait behind other jobs.
+    boolean competes =
         replaced == null
             || resources.getCpuMillis() > held.cpuMillis()
-            || resources.getMemoryMib() > held.memoryMib()
-            || resources.getPortNamesCount() > replaced.getTask().getPortsCount();
+            || resources.getMemoryMib() > held.memoryMib();
+    boolean needsCapacity = competes || resources.getPortNamesCount() > held.portCount();
     WorkerState worker = findWorker(workerId, needsCapacity);
     tip.addWork(Work.estimatePlacement(spec, worker));
     if (worker == null
-        || !Fit.isPlaceable(worker)
+        || !(Fit.isPlaceable(worker) || mayUpdateDuringDrain(replaced, worker, spec))
         || (goal.isPinned(slot, spec) && !Volumes.isOnWorker(slot, worker.info()))
         || goal.isVolumeMissing(tip.getState(), slot, spec)
         || !Fit.matchesPlacement(worker, JobSpecs.getEffectivePlacement(spec))
         || (needsCapacity && !Fit.hasCapacity(worker, resources, replaced))
-        || (needsCapacity && placements.isReserved(worker, job))
+        || (competes && placements.isReserved(worker, job))
+        || (replaced == null
+            && !goal.isPinned(slot, spec)
+            && !reservations.admitsTask(
+                worker, spec, index -> index == slot.getIndex() || hasEdited(index)))
         || (Fit.requiresDistinctHosts(spec.getPlacement())
             && Fit.hasOtherSlot(worker, job.name(), slot.getIndex()))) {
+      return false;
+    }
+    boolean createsVolume = Volumes.hasSlotVolume(spec) && !Volumes.isOnWorker(slot, worker.info());
+    if (createsVolume
+        && goal.strategy().hasSlotPerWorker()
+        && !SystemVolumes.mayCreateVolume(job, slot, worker)) {
       return false;
     }
     Task.Builder task =
@@ -208,12 +217,12 @@ final class JobEdit {
             .setCpuMillis(resources.getCpuMillis())
             .setMemoryMib(resources.getMemoryMib())
             .setLeaseMs(spec.getTask().getLeaseMs())
-            .setExtra(isExtra(slot.getIndex()))
+            .setExtra(goal.isExtra(slot.getIndex()))
             .setRequestedAtMs(getRequestTimeMillis(slot, version));
     if (!Ports.assignPorts(task, worker, replaced, resources)) {
       return false;
     }
-    if (needsCapacity) {
+    if (competes) {
       WorkerUsage added = Fit.getDemand(resources).max(held).minus(held);
       var newTask = new NewTask(job.name(), worker, resources, added);
       if (!placements.admitTask(job, newTask, startWork + MAX_CHECK_WORK)) {
@@ -221,7 +230,7 @@ final class JobEdit {
       }
     }
     lastTaskId++;
-    if (Volumes.hasSlotVolume(spec) && !Volumes.isOnWorker(slot, worker.info())) {
+    if (createsVolume) {
       // Another cluster may have left a volume with this id on the worker.
       while (Volumes.isListed(worker.worker(), lastTaskId)) {
         task.setId(++lastTaskId);
@@ -235,16 +244,26 @@ final class JobEdit {
     if (slot.getFailureCount() == 0 || slot.getLastEnd().getRevision() != version.getRevision()) {
       slot.clearLastEnd().clearFailureCount().clearWorkerFailureCount();
     }
+    if (version.getRevision() == goal.target().getRevision()) {
+      slot.clearRestoredRolloutVersion();
+    }
     Slot placed = slot.setTask(task).build();
     putSlot(placed);
-    if (needsCapacity) {
+    if (needsCapacity || !task.getPortsList().stream().allMatch(worker::usesPort)) {
       changesByWorker.put(workerId, new SlotChange(worker, replaced, placed));
     }
     return true;
   }
 
-  private boolean isExtra(int index) {
-    return goal.strategy().movesTasks() && index >= goal.getSpec().getCount();
+  /** A task that cannot move runs until its drain's deadline, and so does its successor. */
+  private boolean mayUpdateDuringDrain(@Nullable Slot replaced, WorkerState worker, JobSpec spec) {
+    return replaced != null
+        && !Slots.isStopping(replaced.getTask())
+        && worker.isDraining()
+        && worker.status() == Worker.Status.READY
+        && !worker.hasDiskPressure()
+        && (goal.strategy().hasSlotPerWorker()
+            || (goal.strategy().movesTasks() && goal.isPinned(replaced, spec)));
   }
 
   /** Leaves out the waits that the job itself asks for. */
@@ -252,7 +271,7 @@ final class JobEdit {
     JobSpec spec = version.getSpec();
     boolean waitedByPolicy =
         goal.strategy().hasSlotPerWorker()
-            || isExtra(slot.getIndex())
+            || goal.isExtra(slot.getIndex())
             || spec.getDependsOnCount() > 0
             || slot.getFailureCount() > 0
             || (slot.hasTask() && spec.getUpdate().getMaxParallel() > 0);

@@ -1,5 +1,6 @@
 package dev.tiller.core.reconcile;
 
+import dev.tiller.core.decision.JobVersions;
 import dev.tiller.core.decision.TaskEnds;
 import dev.tiller.core.decision.Work;
 import dev.tiller.core.model.Job;
@@ -23,9 +24,16 @@ import org.jspecify.annotations.Nullable;
  * @param active false if the job is to have no task
  * @param target the current version
  * @param fallback the version for a slot that the rollout has not reached
+ * @param stable the stable version until the rollout has succeeded, if it has the same type;
+ *     otherwise {@code target}
  */
 public record JobGoal(
-    JobState job, boolean active, JobStrategy strategy, JobVersion target, JobVersion fallback) {
+    JobState job,
+    boolean active,
+    JobStrategy strategy,
+    JobVersion target,
+    JobVersion fallback,
+    JobVersion stable) {
 
   static JobGoal of(JobState job) {
     Job record = job.job();
@@ -40,12 +48,16 @@ public record JobGoal(
     // Until a revision is promoted, and after it has failed, it gets no further slots.
     Rollout rollout = record.getRollout();
     boolean held = !rollout.getPromoted() || rollout.getStatus() == Rollout.Status.FAILED;
-    JobVersion stable = held ? job.findVersion(record.getStableVersion()) : null;
-    JobVersion fallback =
-        stable != null && stable.getSpec().getType() == spec.getType()
-            ? withPriority(stable, spec.getPriority())
+    JobVersion stored =
+        held || rollout.getStatus() != Rollout.Status.SUCCEEDED
+            ? job.findVersion(record.getStableVersion())
+            : null;
+    JobVersion stable =
+        stored != null && stored.getSpec().getType() == spec.getType()
+            ? withPriority(stored, spec.getPriority())
             : target;
-    return new JobGoal(job, active, JobStrategy.forType(spec.getType()), target, fallback);
+    return new JobGoal(
+        job, active, JobStrategy.forType(spec.getType()), target, held ? stable : target, stable);
   }
 
   /** A job has one priority, the current one. With another it could preempt its own tasks. */
@@ -57,7 +69,7 @@ public record JobGoal(
 
   /** {@code edited} must differ from this goal's job only in its slots. */
   JobGoal withJob(JobState edited) {
-    return new JobGoal(edited, active, strategy, target, fallback);
+    return new JobGoal(edited, active, strategy, target, fallback, stable);
   }
 
   /** Returns the {@link Work} of classifying one slot. */
@@ -70,12 +82,47 @@ public record JobGoal(
   }
 
   JobVersion getVacancyVersion(SlotFlag vacancyFlag) {
-    return vacancyFlag == SlotFlag.STABLE_VACANCY ? fallback : target;
+    return vacancyFlag == SlotFlag.STABLE_VACANCY ? stable : target;
   }
 
   /** Returns whether new slots get another revision than the target's. */
   boolean isHeld() {
     return fallback.getRevision() != target.getRevision();
+  }
+
+  /** Returns whether all slots but the canaries are to run the stable version. */
+  boolean isLimitedToCanaries() {
+    return isHeld() && !job.job().getRollout().getPromoted();
+  }
+
+  /** Returns whether the rollout has not succeeded, and its revision is not the stable one. */
+  boolean isTargetUnproven() {
+    return job.job().getRollout().getStatus() != Rollout.Status.SUCCEEDED
+        && !JobVersions.isStable(job, target.getRevision());
+  }
+
+  /** See {@link SlotFlag#RESTORED}. */
+  boolean isRestored(Slot slot) {
+    return slot.getRestoredRolloutVersion() == job.job().getRollout().getVersion()
+        && stable.getRevision() != target.getRevision();
+  }
+
+  /** Returns whether the empty {@code slot} continues with the target version. */
+  boolean isUpdating(Slot slot) {
+    TaskEnd end = slot.getLastEnd();
+    return !isRestored(slot)
+        && !(isHeld() && isExtra(slot.getIndex()))
+        && (end.getRevision() == target.getRevision()
+            || (end.getReason() == StopReason.UPDATED && !isLimitedToCanaries()));
+  }
+
+  boolean isExtra(int index) {
+    return strategy.movesTasks() && index >= getSpec().getCount();
+  }
+
+  /** Returns whether a version that an empty slot may get has a volume. */
+  boolean usesVolumes() {
+    return Volumes.hasSlotVolume(getSpec()) || Volumes.hasSlotVolume(stable.getSpec());
   }
 
   /** Returns the worker on which an empty slot stays if it fits there, or -1. */
@@ -100,12 +147,13 @@ public record JobGoal(
 
   /** Returns how many vacancies one pass examines. Pinned ones cannot stand in for each other. */
   int getVacancyWindow() {
-    return Volumes.hasSlotVolume(getSpec()) ? 16 * JobEdit.MAX_SLOT_COUNT : JobEdit.MAX_SLOT_COUNT;
+    return usesVolumes() ? 16 * JobEdit.MAX_SLOT_COUNT : JobEdit.MAX_SLOT_COUNT;
   }
 
   /** Returns whether the slot's volume keeps it on one worker. */
   public boolean isPinned(@Nullable Slot slot) {
-    return slot != null && isPinned(slot, getSpec());
+    return slot != null
+        && (isPinned(slot, getSpec()) || (isPinned(slot, fallback.getSpec()) && !isUpdating(slot)));
   }
 
   /** Returns whether a task of {@code spec} cannot start, because its worker lacks the volume. */

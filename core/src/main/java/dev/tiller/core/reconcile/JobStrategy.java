@@ -126,9 +126,8 @@ public sealed interface JobStrategy {
     public boolean isRegular(ClusterState state, JobSpec spec, int index, @Nullable Slot slot) {
       WorkerState worker = state.findWorker(index);
       return worker != null
-          && ((slot != null && slot.hasTask())
-              ? slot.getTask().getWorkerId() == index
-              : Fit.isPlaceable(worker))
+          && ((slot != null && slot.hasTask() && slot.getTask().getWorkerId() == index)
+              || Fit.isPlaceable(worker))
           && Fit.matchesPlacement(worker, JobSpecs.getEffectivePlacement(spec));
     }
 

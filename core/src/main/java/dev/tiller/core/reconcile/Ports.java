@@ -6,6 +6,7 @@ import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.core.state.WorkerState;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import org.jspecify.annotations.Nullable;
@@ -16,38 +17,34 @@ final class Ports {
 
   /**
    * Returns false if a static port is in use, or the worker has too few others. A successor takes
-   * the ports of its predecessors, so that a slot holds no more ports than one task needs. Other
+   * the ports of {@code replaced} where it may, so that a slot holds as few as possible. Other
    * ports vary, so that a port is reused late.
-   *
-   * @param replaced must have the same static ports
    */
   static boolean assignPorts(
       Task.Builder task, WorkerState worker, @Nullable Slot replaced, Resources resources) {
     int portCount = resources.getPortNamesCount();
-    if (replaced != null && portCount > 0) {
-      var heldPorts = new IntOpenHashSet(portCount);
-      for (int position = Slots.countLiveTasks(replaced) - 1; position >= 0; position--) {
-        Task live = Slots.getLiveTask(replaced, position);
-        for (int index = 0; index < live.getPortsCount() && heldPorts.size() < portCount; index++) {
-          if (heldPorts.add(live.getPorts(index))) {
-            task.addPorts(live.getPorts(index));
-          }
-        }
-      }
-    }
-    if (task.getPortsCount() == portCount) {
+    if (portCount == 0) {
       return true;
     }
+    var heldPorts = new IntLinkedOpenHashSet(portCount);
+    Slots.getLiveTasks(replaced).reversed().forEach(live -> heldPorts.addAll(live.getPortsList()));
     var claimedPorts = new IntOpenHashSet(portCount);
     for (int port : resources.getStaticPortsList()) {
-      if (port != 0 && !claimPort(worker, claimedPorts, port)) {
+      if (port != 0 && !heldPorts.remove(port) && !claimPort(worker, claimedPorts, port)) {
         return false;
       }
     }
     WorkerInfo info = worker.info();
     int step = 0;
-    for (int index = task.getPortsCount(); index < portCount; index++) {
+    for (int index = 0; index < portCount; index++) {
       int port = resources.getStaticPortsCount() == 0 ? 0 : resources.getStaticPorts(index);
+      while (port == 0 && !heldPorts.isEmpty()) {
+        int held = heldPorts.removeFirstInt();
+        port =
+            held >= info.getFirstPort() && held < info.getFirstPort() + info.getPortCount()
+                ? held
+                : 0;
+      }
       for (; port == 0 && step < info.getPortCount(); step++) {
         int candidate = info.getFirstPort() + (int) ((task.getId() + step) % info.getPortCount());
         port = claimPort(worker, claimedPorts, candidate) ? candidate : 0;

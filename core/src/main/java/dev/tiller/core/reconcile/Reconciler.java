@@ -33,6 +33,9 @@ public final class Reconciler {
   /** A job with more slots than this left to change is bulk work. */
   private static final int MAX_SMALL_CHANGE_COUNT = 512;
 
+  /** Ends a rebalance whose moved tasks keep missing their destinations. */
+  private static final int MAX_FINAL_SEARCH_COUNT = 3;
+
   private static final long UPDATE_FLAGS =
       SlotFlag.createMask(SlotFlag.OUTDATED, SlotFlag.OUTDATED_UNAVAILABLE);
 
@@ -138,7 +141,7 @@ public final class Reconciler {
     SlotTable table = tracked.table;
     boolean current = refreshTable(goal, tracked) != null;
     SlotClassifier classifier = createClassifier(goal, tracked);
-    var edit = new JobEdit(tip, goal, placements);
+    var edit = new JobEdit(tip, goal, tracked, placements);
     var decisions = new SlotDecisions(tip, queue, goal, tracked, edit);
     if (goal.strategy().hasSlotPerWorker()) {
       decisions.fillWorkerSlots(classifier, workerIds);
@@ -156,7 +159,7 @@ public final class Reconciler {
       queue.setLarge(name, isLarge(table));
       untrackIfAtRest(edited, tracked);
     }
-    return WorkerRequests.createRequest(tip, edited, table);
+    return WorkerRequests.createRequest(tip, edited, tracked);
   }
 
   private void reconcileSlots(JobGoal goal, TrackedJob tracked) {
@@ -193,7 +196,7 @@ public final class Reconciler {
     // An edit writes a slot once, so the end of a shutdown delay postpones what else the slot
     // needs.
     needsPass |= tracked.table.getCount(SlotFlag.SIGNAL_DUE) > 0;
-    var edit = new JobEdit(tip, goal, placements);
+    var edit = new JobEdit(tip, goal, tracked, placements);
     var decisions = new SlotDecisions(tip, queue, goal, tracked, edit);
     decisions.endShutdownDelays();
     if (!deferred) {
@@ -251,8 +254,9 @@ public final class Reconciler {
       finishJob(goal.job(), table.getCount(SlotFlag.ABANDONED) > 0, "");
     } else {
       updateBlockedReason(goal, table);
-      endRebalance(name, tracked);
-      requestWorkers(goal, table);
+      endRebalance(goal, tracked);
+      requestWorkers(goal, tracked);
+      alternateVersions(goal, table);
     }
   }
 
@@ -275,12 +279,26 @@ public final class Reconciler {
     }
   }
 
-  private void requestWorkers(JobGoal goal, SlotTable table) {
+  private void alternateVersions(JobGoal goal, SlotTable table) {
+    String name = goal.job().name();
+    long delayMillis =
+        table.canaries.alternateVersions(
+            goal, tip.getNowNanos(), placements.isAwaitingVictims(name));
+    if (delayMillis == 0) {
+      queue.markDirty(name);
+    } else if (delayMillis != Long.MAX_VALUE) {
+      queue.markDirtyAfter(name, delayMillis);
+    }
+  }
+
+  private void requestWorkers(JobGoal goal, TrackedJob tracked) {
+    SlotTable table = tracked.table;
     if (!isStartHeld() && table.getCount(SlotFlag.LOCAL_VACANCY) > 0) {
       announceRequest(goal, table);
     } else {
       placements.setRequest(
-          goal.job().name(), isStartHeld() ? null : WorkerRequests.createRequest(tip, goal, table));
+          goal.job().name(),
+          isStartHeld() ? null : WorkerRequests.createRequest(tip, goal, tracked));
     }
   }
 
@@ -370,8 +388,17 @@ public final class Reconciler {
 
   private SlotClassifier createClassifier(JobGoal goal, TrackedJob tracked) {
     Job record = goal.job().job();
-    tracked.rebalanceMoves =
+    if (tracked.hasStaleMoves) {
+      tracked.hasStaleMoves = false;
+      placements.forgetMoves(goal.job().name());
+    }
+    Moves moves =
         isRebalancing(goal) ? findMoves(goal, tracked, -record.getRebalanceSequence()) : null;
+    if (!Objects.equals(moves, tracked.rebalanceMoves)) {
+      tracked.rebalanceMoves = moves;
+      tracked.destinations =
+          moves == null ? null : new MoveDestinations(moves, tip.getState().getLastTaskId());
+    }
     return new SlotClassifier(
         tip.getState(), goal, tracked.rebalanceMoves, tip.getNowNanos(), tip.getWallMillis());
   }
@@ -396,11 +423,26 @@ public final class Reconciler {
     return placements.findMoves(goal.job(), key);
   }
 
-  private void endRebalance(String name, TrackedJob tracked) {
-    if (tracked.rebalanceMoves != null
-        && tracked.table.getCount(SlotFlag.UNBALANCED) == 0
-        && !workerWatcher.hasPendingChanges(tracked)) {
+  /** If a moved task has missed its destination, the rebalance searches again instead. */
+  private void endRebalance(JobGoal goal, TrackedJob tracked) {
+    String name = goal.job().name();
+    MoveDestinations destinations = tracked.destinations;
+    if (destinations == null
+        || tracked.table.hasAny(
+            SlotFlag.UNBALANCED.mask | SlotFlag.UNBALANCED_UNREACHABLE.mask | SlotFlag.MOVING.mask)
+        || workerWatcher.hasPendingChanges(tracked)) {
+      return;
+    }
+    if (tracked.finalSearchCount >= MAX_FINAL_SEARCH_COUNT
+        || !destinations.hasRemainingMoves(tip, goal)) {
+      tracked.finalSearchCount = 0;
       writeRecord(name, getJob(name).job().toBuilder().clearRebalanceSequence());
+      queue.markDirty(name);
+    } else if (destinations.hasDisconnectedWorker(tip.getState())) {
+      queue.markDirtyAfter(name, MoveDestinations.POLL_INTERVAL_MILLIS);
+    } else {
+      tracked.finalSearchCount++;
+      tracked.hasStaleMoves = true;
       queue.markDirty(name);
     }
   }

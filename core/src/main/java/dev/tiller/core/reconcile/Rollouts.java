@@ -1,11 +1,10 @@
 package dev.tiller.core.reconcile;
 
+import dev.tiller.core.decision.AutomaticReverts;
 import dev.tiller.core.decision.JobQueue;
 import dev.tiller.core.decision.JobVersions;
 import dev.tiller.core.decision.Tip;
 import dev.tiller.core.model.Job;
-import dev.tiller.core.model.JobSpec;
-import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Rollout.Status;
@@ -14,17 +13,29 @@ import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.model.UpdatePolicy;
 import dev.tiller.core.placement.FaultyWorkers;
 import dev.tiller.core.planner.Fit;
+import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when a job's move to a new revision is promoted, has succeeded or has failed. */
 final class Rollouts {
+  static final String NO_ELIGIBLE_WORKER =
+      "no ready worker satisfies the new version's constraints";
+
   private static final long UNFINISHED_FLAGS =
       SlotFlag.createMask(
           SlotFlag.AWAITED, SlotFlag.EVICTED, SlotFlag.OBSOLETE, SlotFlag.LOCAL_VACANCY);
   private static final long OUTDATED_FLAGS =
-      SlotFlag.createMask(SlotFlag.OUTDATED, SlotFlag.OUTDATED_UNAVAILABLE);
+      SlotFlag.createMask(
+          SlotFlag.OUTDATED,
+          SlotFlag.OUTDATED_UNAVAILABLE,
+          SlotFlag.UNREACHABLE,
+          SlotFlag.RETAINED);
+
+  /** A system job's slots that are not regular, but have a task or may get one. */
+  private static final long INELIGIBLE_FLAGS =
+      SlotFlag.createMask(SlotFlag.RETAINED, SlotFlag.UNPLACEABLE);
 
   private final Tip tip;
   private final JobQueue queue;
@@ -53,13 +64,24 @@ final class Rollouts {
           && !isStable(goal)
           && commitRollout(job, tracked, rollout.toBuilder().setStatus(Status.RUNNING));
     }
-    if (!table.hasAny(UNFINISHED_FLAGS)
+    boolean mayPromote = !rollout.getPromoted() && isPromotionDue(goal, table);
+    if (!hasSlots && rollout.getStatus() == Status.RUNNING && !table.hasAny(INELIGIBLE_FLAGS)) {
+      return commitRollout(
+          job,
+          tracked,
+          rollout.toBuilder()
+              .setStatus(Status.SUCCEEDED)
+              .setPromoted(rollout.getPromoted() || mayPromote));
+    }
+    boolean maySucceed =
+        rollout.getStatus() == Status.FAILED
+            ? (rollout.getPromoted() || mayPromote) && (!goal.isHeld() || areAllSlotsUpdated(table))
+            : rollout.getPromoted();
+    if (maySucceed
+        && !table.hasAny(UNFINISHED_FLAGS)
         && table.getCount(SlotFlag.EXTRA_UPDATED) >= table.getCount(SlotFlag.SILENT)
-        && (countUpdatedSlots(table) > 0 || !hasSlots)) {
-      Job.Builder record = job.job().toBuilder();
-      if (hasSlots) {
-        record.setStableVersion(record.getVersion());
-      }
+        && countUpdatedSlots(table) > 0) {
+      Job.Builder record = job.job().toBuilder().setStableVersion(job.job().getVersion());
       record.getRolloutBuilder().setStatus(Status.SUCCEEDED).setPromoted(true);
       return commitRecord(job, tracked, record);
     }
@@ -71,26 +93,64 @@ final class Rollouts {
       return exemptFailingWorker(goal, table, failing.getLastEnd().getWorkerId())
           || failRollout(job, tracked, describeFailure(failing));
     }
+    if (mayPromote) {
+      return commitRollout(
+          job, tracked, rollout.toBuilder().setStatus(Status.RUNNING).setPromoted(true));
+    }
+    Slot exempt = job.slots().get(table.findNext(SlotFlag.FAILING_EXEMPT, 0));
+    if (exempt != null && goal.isLimitedToCanaries() && restoreSlot(goal, exempt)) {
+      return true;
+    }
     if (rollout.getStatus() == Status.AWAITING_PROMOTION) {
       return false;
     }
-    UpdatePolicy policy = job.getSpec().getUpdate();
-    boolean nothingToProtect = !table.hasAny(OUTDATED_FLAGS) && job.job().getStableVersion() == 0;
-    if (!rollout.getPromoted()
-        && (table.getCount(SlotFlag.UPDATED) >= policy.getCanary() || nothingToProtect)) {
-      return commitRollout(
-          job,
-          tracked,
-          policy.getAutoPromote() || nothingToProtect
-              ? rollout.toBuilder().setPromoted(true)
-              : rollout.toBuilder().setStatus(Status.AWAITING_PROMOTION));
+    if (!rollout.getPromoted() && areCanariesHealthy(goal, table)) {
+      return commitRollout(job, tracked, rollout.toBuilder().setStatus(Status.AWAITING_PROMOTION));
     }
-    return checkDeadline(job, tracked, policy);
+    return checkDeadline(job, tracked, job.getSpec().getUpdate());
+  }
+
+  /** Returns whether the rollout goes beyond its canaries without {@code job promote}. */
+  private static boolean isPromotionDue(JobGoal goal, SlotTable table) {
+    UpdatePolicy policy = goal.getSpec().getUpdate();
+    boolean nothingToProtect =
+        !table.hasAny(OUTDATED_FLAGS) && goal.job().job().getStableVersion() == 0;
+    return policy.getCanary() == 0
+        || isStable(goal)
+        || (policy.getAutoPromote() && areCanariesHealthy(goal, table))
+        || (goal.job().job().getRollout().getStatus() != Status.AWAITING_PROMOTION
+            && (nothingToProtect || hasOnlyCanaries(goal, table)));
+  }
+
+  /** Returns false if the other slots are gone only through a scale-down or their workers. */
+  private static boolean hasOnlyCanaries(JobGoal goal, SlotTable table) {
+    JobState job = goal.job();
+    int canaryCount = goal.getSpec().getUpdate().getCanary();
+    long firstVersion = job.job().getRollout().getVersion();
+    return areAllSlotsUpdated(table)
+        && table.getCount(SlotFlag.UPDATED) <= canaryCount
+        && !table.hasAny(INELIGIBLE_FLAGS)
+        && job.findVersion(firstVersion) != null
+        && job.versions().stream()
+            .allMatch(version ->
+                version.getVersion() < firstVersion || version.getSpec().getCount() <= canaryCount);
+  }
+
+  private static boolean areAllSlotsUpdated(SlotTable table) {
+    return table.getCount(SlotFlag.UPDATED) > 0
+        && table.getCount(SlotFlag.UPDATED)
+            == table.getCount(SlotFlag.REGULAR) + table.getCount(SlotFlag.UNPLACEABLE);
+  }
+
+  /** A job may have fewer usable slots than {@code canary}. */
+  private static boolean areCanariesHealthy(JobGoal goal, SlotTable table) {
+    int updatedCount = table.getCount(SlotFlag.UPDATED);
+    return updatedCount >= goal.getSpec().getUpdate().getCanary()
+        || (updatedCount > 0 && !table.hasAny(UNFINISHED_FLAGS));
   }
 
   private static boolean isStable(JobGoal goal) {
-    JobVersion stable = goal.job().findVersion(goal.job().job().getStableVersion());
-    return stable != null && stable.getRevision() == goal.target().getRevision();
+    return JobVersions.isStable(goal.job(), goal.target().getRevision());
   }
 
   private static int countUpdatedSlots(SlotTable table) {
@@ -99,12 +159,17 @@ final class Rollouts {
 
   /** Slots that failed before the rollout began fail it only if no slot does better. */
   private static @Nullable Slot findFailingSlot(JobState job, SlotTable table) {
-    boolean allFail = table.getCount(SlotFlag.FAILING_EXEMPT) == table.getCount(SlotFlag.REGULAR);
+    boolean allFail = countSkippedSlots(table) == table.getCount(SlotFlag.REGULAR);
     SlotFlag flag =
         allFail && !table.hasAny(SlotFlag.FAILING.mask)
             ? SlotFlag.FAILING_EXEMPT
             : SlotFlag.FAILING;
     return job.slots().get(table.findNext(flag, 0));
+  }
+
+  /** Returns how many slots have failed with the target revision without failing the rollout. */
+  private static int countSkippedSlots(SlotTable table) {
+    return table.getCount(SlotFlag.FAILING_EXEMPT) + table.getCount(SlotFlag.RESTORED);
   }
 
   private static Rollout.Builder describeFailure(Slot slot) {
@@ -120,38 +185,63 @@ final class Rollouts {
   /**
    * A system task cannot leave a worker on which it fails. If the worker is known to be faulty, or
    * the revision is healthy on others, or it has failed on no other and some are still awaited, the
-   * slot counts as unavailable from before the rollout.
+   * slot counts as unavailable from before the rollout. While the revision is healthy nowhere or is
+   * limited to canaries, the slot returns to the stable version instead.
    */
   private boolean exemptFailingWorker(JobGoal goal, SlotTable table, int workerId) {
     Slot slot = goal.job().slots().get(workerId);
     WorkerState worker = tip.getState().findWorker(workerId);
     // The failing slot is one of the awaited.
     boolean awaitsSecondWorker =
-        table.getCount(SlotFlag.FAILING) + table.getCount(SlotFlag.FAILING_EXEMPT) == 1
+        table.getCount(SlotFlag.FAILING) + countSkippedSlots(table) == 1
             && table.getCount(SlotFlag.AWAITED) > 1;
     if (!goal.strategy().hasSlotPerWorker()
         || slot == null
         || worker == null
         || goal.strategy().isExempt(goal.job(), slot)
         || (table.getCount(SlotFlag.UPDATED) == 0 && !Fit.isFaulty(worker) && !awaitsSecondWorker)
-        || table.getCount(SlotFlag.FAILING_EXEMPT)
-            >= FaultyWorkers.getLimit(table.getCount(SlotFlag.REGULAR))) {
+        || countSkippedSlots(table) >= FaultyWorkers.getLimit(table.getCount(SlotFlag.REGULAR))) {
       return false;
     }
-    tip.commitTransaction(
-        JobWrite.newBuilder()
-            .setName(goal.job().name())
-            .addPutSlots(slot.toBuilder().clearInterruptedVersion()));
+    boolean isUnproven = table.getCount(SlotFlag.UPDATED) == 0 || goal.isLimitedToCanaries();
+    if (!(isUnproven && restoreSlot(goal, slot))) {
+      commitSlot(goal, slot.toBuilder().clearInterruptedVersion());
+    }
     return true;
+  }
+
+  /** Returns false if {@code slot} cannot return to the stable version. */
+  private boolean restoreSlot(JobGoal goal, Slot slot) {
+    if (slot.hasTask()
+        || goal.isRestored(slot)
+        || goal.stable().getRevision() == goal.target().getRevision()
+        || !FeatureLevels.hasLevel3(tip.getState())) {
+      return false;
+    }
+    commitSlot(
+        goal,
+        slot.toBuilder()
+            .clearFailureCount()
+            .clearWorkerFailureCount()
+            .setRestoredRolloutVersion(goal.job().job().getRollout().getVersion()));
+    return true;
+  }
+
+  private void commitSlot(JobGoal goal, Slot.Builder slot) {
+    tip.commitTransaction(JobWrite.newBuilder().setName(goal.job().name()).addPutSlots(slot));
   }
 
   private boolean checkDeadline(JobState job, TrackedJob tracked, UpdatePolicy policy) {
     long version = job.job().getRollout().getVersion();
     int updatedCount = countUpdatedSlots(tracked.table);
-    if (tracked.progressVersion != version || tracked.progressCount < updatedCount) {
+    long taskId = tracked.table.getNewestUpdatedTaskId();
+    if (tracked.progressVersion != version
+        || tracked.progressCount < updatedCount
+        || tracked.progressTaskId < taskId) {
       tracked.progress.reset();
       tracked.progressVersion = version;
       tracked.progressCount = updatedCount;
+      tracked.progressTaskId = taskId;
     }
     long remainingMillis =
         tracked.progress.getRemainingMillis(tip.getNowNanos(), policy.getProgressDeadlineMs());
@@ -159,52 +249,31 @@ final class Rollouts {
       queue.markDirtyAfter(job.name(), remainingMillis);
       return false;
     }
+    int slotCount = tracked.table.getCount(SlotFlag.REGULAR);
+    String progress =
+        slotCount == 0
+            ? NO_ELIGIBLE_WORKER
+            : "%d of %d are healthy".formatted(tracked.table.getCount(SlotFlag.UPDATED), slotCount);
     return failRollout(
         job,
         tracked,
         Rollout.newBuilder()
             .setDetail(
-                "no task became healthy within progress_deadline=%dms; %d of %d are healthy"
-                    .formatted(
-                        policy.getProgressDeadlineMs(),
-                        tracked.table.getCount(SlotFlag.UPDATED),
-                        tracked.table.getCount(SlotFlag.REGULAR))));
+                "no task became healthy within progress_deadline=%dms; %s"
+                    .formatted(policy.getProgressDeadlineMs(), progress)));
   }
 
   /** {@code cause} has only the detail and the failed task. */
   private boolean failRollout(JobState job, TrackedJob tracked, Rollout.Builder cause) {
-    JobVersion stable = job.findVersion(job.job().getStableVersion());
-    if (stable == null
-        || !job.getSpec().getUpdate().getAutoRevert()
-        || stable.getRevision() == job.getCurrentVersion().getRevision()) {
-      return commitRollout(
-          job,
-          tracked,
-          job.job().getRollout().toBuilder()
-              .clearFailedTask()
-              .clearFailedSlotIndex()
-              .mergeFrom(cause.build())
-              .setStatus(Status.FAILED));
-    }
-    JobWrite.Builder write =
-        JobVersions.writeRevert(tip, job, getRevertedSpec(job, stable), stable);
-    write
-        .getJobBuilder()
-        .getRolloutBuilder()
-        .mergeFrom(cause.build())
-        .setFailedVersion(job.job().getRollout().getVersion());
-    tip.commitTransaction(write);
-    return true;
-  }
-
-  /** Undoes the failed change, but leaves a count that this change did not set. */
-  private static JobSpec getRevertedSpec(JobState job, JobVersion stable) {
-    JobVersion failed = job.findVersion(job.job().getRollout().getVersion());
-    boolean setsCount =
-        failed != null
-            && failed.getCountOrigin() == JobVersion.CountOrigin.DEFINITION
-            && failed.getSpec().getCount() == job.getSpec().getCount();
-    return setsCount ? stable.getSpec() : JobVersions.withCurrentCount(job, stable);
+    return AutomaticReverts.revertJob(tip, job, cause)
+        || commitRollout(
+            job,
+            tracked,
+            job.job().getRollout().toBuilder()
+                .clearFailedTask()
+                .clearFailedSlotIndex()
+                .mergeFrom(cause.build())
+                .setStatus(Status.FAILED));
   }
 
   private boolean commitRollout(JobState job, TrackedJob tracked, Rollout.Builder rollout) {

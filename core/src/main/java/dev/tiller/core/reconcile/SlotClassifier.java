@@ -3,22 +3,29 @@ package dev.tiller.core.reconcile;
 import static dev.tiller.core.reconcile.SlotFlag.ABANDONED;
 import static dev.tiller.core.reconcile.SlotFlag.AWAITED;
 import static dev.tiller.core.reconcile.SlotFlag.BACKING_OFF;
+import static dev.tiller.core.reconcile.SlotFlag.CANARY_CANDIDATE;
 import static dev.tiller.core.reconcile.SlotFlag.COMPLETED;
 import static dev.tiller.core.reconcile.SlotFlag.DRAINING;
 import static dev.tiller.core.reconcile.SlotFlag.EVICTED;
 import static dev.tiller.core.reconcile.SlotFlag.EXTRA_AVAILABLE;
 import static dev.tiller.core.reconcile.SlotFlag.EXTRA_SILENT;
+import static dev.tiller.core.reconcile.SlotFlag.EXTRA_UNMARKED;
 import static dev.tiller.core.reconcile.SlotFlag.EXTRA_UPDATED;
 import static dev.tiller.core.reconcile.SlotFlag.FAILING;
 import static dev.tiller.core.reconcile.SlotFlag.FAILING_EXEMPT;
 import static dev.tiller.core.reconcile.SlotFlag.LIVE;
 import static dev.tiller.core.reconcile.SlotFlag.LOCAL_VACANCY;
 import static dev.tiller.core.reconcile.SlotFlag.MISPLACED;
+import static dev.tiller.core.reconcile.SlotFlag.MOVING;
 import static dev.tiller.core.reconcile.SlotFlag.OBSOLETE;
+import static dev.tiller.core.reconcile.SlotFlag.ON_OTHER_WORKER;
 import static dev.tiller.core.reconcile.SlotFlag.OUTDATED;
 import static dev.tiller.core.reconcile.SlotFlag.OUTDATED_UNAVAILABLE;
 import static dev.tiller.core.reconcile.SlotFlag.REGULAR;
 import static dev.tiller.core.reconcile.SlotFlag.REPLACEABLE;
+import static dev.tiller.core.reconcile.SlotFlag.RESTORED;
+import static dev.tiller.core.reconcile.SlotFlag.RETAINED;
+import static dev.tiller.core.reconcile.SlotFlag.SELECTED_CANARY;
 import static dev.tiller.core.reconcile.SlotFlag.SIGNAL_DUE;
 import static dev.tiller.core.reconcile.SlotFlag.SILENT;
 import static dev.tiller.core.reconcile.SlotFlag.STABLE_VACANCY;
@@ -29,9 +36,13 @@ import static dev.tiller.core.reconcile.SlotFlag.SURPLUS_EXTRA;
 import static dev.tiller.core.reconcile.SlotFlag.TARGET_VACANCY;
 import static dev.tiller.core.reconcile.SlotFlag.UNAVAILABLE;
 import static dev.tiller.core.reconcile.SlotFlag.UNBALANCED;
+import static dev.tiller.core.reconcile.SlotFlag.UNBALANCED_UNREACHABLE;
+import static dev.tiller.core.reconcile.SlotFlag.UNPLACEABLE;
 import static dev.tiller.core.reconcile.SlotFlag.UNREACHABLE;
 import static dev.tiller.core.reconcile.SlotFlag.UPDATED;
 import static dev.tiller.core.reconcile.SlotFlag.UPDATE_BEGUN;
+import static dev.tiller.core.reconcile.SlotFlag.UPDATE_DEFERRED;
+import static dev.tiller.core.reconcile.SlotFlag.VACATED_CANDIDATE;
 
 import dev.tiller.core.decision.ExpeditedStops;
 import dev.tiller.core.decision.TaskEnds;
@@ -64,7 +75,18 @@ final class SlotClassifier {
 
   private static final long REGULAR_ONLY_FLAGS =
       SlotFlag.createMask(
-          UNAVAILABLE, STARTING, UPDATE_BEGUN, UPDATED, AWAITED, SILENT, COMPLETED, ABANDONED);
+          UNAVAILABLE,
+          STARTING,
+          UPDATE_BEGUN,
+          UPDATED,
+          AWAITED,
+          SILENT,
+          COMPLETED,
+          ABANDONED,
+          CANARY_CANDIDATE,
+          VACATED_CANDIDATE,
+          UPDATE_DEFERRED,
+          MOVING);
 
   /**
    * Everything that flags depend on, other than the slot, its worker, the counts and the time.
@@ -77,6 +99,9 @@ final class SlotClassifier {
       boolean stopForced,
       long targetRevision,
       long fallbackRevision,
+      long stableRevision,
+      boolean limitedToCanaries,
+      boolean retainsSlots,
       long rolloutVersion,
       RestartPolicy restart,
       boolean surgesAfterSilence,
@@ -114,6 +139,9 @@ final class SlotClassifier {
             job.job().getStopForced(),
             goal.target().getRevision(),
             goal.fallback().getRevision(),
+            goal.stable().getRevision(),
+            goal.isLimitedToCanaries(),
+            strategy.hasSlotPerWorker() && goal.isTargetUnproven(),
             job.job().getRollout().getVersion(),
             spec.getRestart(),
             spec.getSurgeAfterMs() > 0,
@@ -154,7 +182,8 @@ final class SlotClassifier {
     return delayMillis;
   }
 
-  long classifySlot(int index, int extraCount) {
+  /** If {@code selected} is true, a candidate is classified as a canary. */
+  long classifySlot(int index, int extraCount, boolean selected) {
     work += workPerSlot;
     delayMillis = Long.MAX_VALUE;
     Slot slot = job.slots().get(index);
@@ -162,23 +191,77 @@ final class SlotClassifier {
     if (!goal.active()) {
       return flags | SURPLUS.maskIf(slot != null && isRemovable(slot, inputs.purged()));
     }
+    flags |= slot != null && slot.hasTask() ? classifyPosition(index, slot.getTask()) : 0;
     if (strategy.isRegular(state, spec, index, slot)) {
-      return flags | REGULAR.mask | applyExemption(slot, classifyDesiredSlot(index, slot));
+      return flags
+          | REGULAR.mask
+          | applyExemption(slot, classifyDesiredSlot(index, slot, selected));
+    }
+    if (strategy.hasSlotPerWorker()) {
+      return flags | classifyIneligibleSlot(index, slot);
     }
     if (!strategy.movesTasks() || index >= spec.getCount() + extraCount) {
-      return flags | (slot == null ? 0 : classifySurplusSlot(slot));
+      return (flags & ~EXTRA_UNMARKED.mask) | (slot == null ? 0 : classifySurplusSlot(slot));
     }
-    long desired = classifyDesiredSlot(index, slot);
-    return flags
-        | (desired & ~REGULAR_ONLY_FLAGS)
+    return flags | classifyExtraSlot(index, slot);
+  }
+
+  private long classifyPosition(int index, Task task) {
+    if (strategy.hasSlotPerWorker()) {
+      return ON_OTHER_WORKER.maskIf(task.getWorkerId() != index);
+    }
+    return Slots.isStopping(task)
+        ? 0
+        : EXTRA_UNMARKED.maskIf(task.getExtra() != goal.isExtra(index))
+            | UPDATE_BEGUN.maskIf(
+                inputs.limitedToCanaries() && task.getRevision() == inputs.targetRevision());
+  }
+
+  private long classifyExtraSlot(int index, @Nullable Slot slot) {
+    long desired = classifyDesiredSlot(index, slot, false);
+    if (slot != null && goal.isHeld()) {
+      // An unavailable task of a third revision gives way to one of the stable version.
+      boolean isStable = slot.getTask().getRevision() == inputs.stableRevision();
+      desired |= SURPLUS.maskIf(OUTDATED_UNAVAILABLE.isIn(desired) && !isStable);
+      desired &= ~(OUTDATED.mask | OUTDATED_UNAVAILABLE.mask);
+    }
+    // A rebalance may have stopped the task to free its worker.
+    desired &= ~REPLACEABLE.maskIf(inputs.rebalanceSequence() != 0);
+    return (desired & ~REGULAR_ONLY_FLAGS)
         | EXTRA_AVAILABLE.maskIf(!UNAVAILABLE.isIn(desired))
-        | SlotFlag.EXTRA_UNMARKED.maskIf(
-            slot != null
-                && slot.hasTask()
-                && !slot.getTask().getExtra()
-                && !Slots.isStopping(slot.getTask()))
         | EXTRA_UPDATED.maskIf(UPDATED.isIn(desired))
         | EXTRA_SILENT.maskIf(SILENT.isIn(desired));
+  }
+
+  /** Classifies a system job's slot that the target version does not ask for. */
+  private long classifyIneligibleSlot(int index, @Nullable Slot slot) {
+    long surplus = slot == null ? 0 : classifySurplusSlot(slot);
+    if (!inputs.retainsSlots()) {
+      return surplus;
+    }
+    work += workPerSlot + Work.estimateMatch(goal.stable().getSpec().getPlacement());
+    boolean matchesStable = strategy.isRegular(state, goal.stable().getSpec(), index, slot);
+    if (slot != null && slot.hasTask()) {
+      return mayRetainTask(slot.getTask())
+          ? RETAINED.mask
+          : surplus | RETAINED.maskIf(matchesStable);
+    } else if (matchesStable) {
+      return RETAINED.mask | (classifyRestart(index, slot, goal.stable()) & ~REGULAR_ONLY_FLAGS);
+    }
+    WorkerState worker = state.findWorker(index);
+    return surplus
+        | UNPLACEABLE.maskIf(
+            worker != null && Fit.matchesPlacement(worker, JobSpecs.getEffectivePlacement(spec)));
+  }
+
+  private boolean mayRetainTask(Task task) {
+    WorkerState worker = state.findWorker(task.getWorkerId());
+    JobVersion version = job.findRevision(task.getRevision());
+    return !Slots.isStopping(task)
+        && worker != null
+        && version != null
+        && !EVICTED.isIn(classifyActiveTask(task, worker, isReachable(worker, task)))
+        && Fit.matchesPlacement(worker, JobSpecs.getEffectivePlacement(version.getSpec()));
   }
 
   private long classifyShutdown(Slot slot) {
@@ -217,12 +300,10 @@ final class SlotClassifier {
     return flags | (mayStay ? keptFlag : SURPLUS).mask;
   }
 
-  private long classifyDesiredSlot(int index, @Nullable Slot slot) {
+  private long classifyDesiredSlot(int index, @Nullable Slot slot, boolean selected) {
     long flags;
-    if (slot == null) {
-      flags = UNAVAILABLE.mask | classifyVacancy(index, null, goal.fallback());
-    } else if (!slot.hasTask()) {
-      flags = UNAVAILABLE.mask | classifyEmptySlot(slot, slot.getLastEnd());
+    if (slot == null || !slot.hasTask()) {
+      flags = UNAVAILABLE.mask | classifyEmptySlot(index, slot, selected);
     } else {
       Task task = slot.getTask();
       WorkerState worker = state.findWorker(task.getWorkerId());
@@ -233,14 +314,17 @@ final class SlotClassifier {
               : classifyActiveTask(task, worker, reachable);
       flags |= reachable ? 0 : UNREACHABLE.mask | SILENT.maskIf(isSilent(task));
     }
-    // Only a task that keeps its old revision until its worker is drained has neither flag.
+    if (slot != null && goal.isRestored(slot)) {
+      flags |= RESTORED.mask | UPDATE_DEFERRED.mask;
+      flags &= ~(OUTDATED.maskIf(goal.isHeld()) | OUTDATED_UNAVAILABLE.maskIf(goal.isHeld()));
+    }
     boolean pending = UNAVAILABLE.isIn(flags) || OUTDATED.isIn(flags);
     return flags | AWAITED.maskIf(pending && !SILENT.isIn(flags));
   }
 
   /** An exempt slot holds up the rollout only until its first new task is healthy or has failed. */
   private long applyExemption(@Nullable Slot slot, long flags) {
-    if (!UNAVAILABLE.isIn(flags) || !strategy.isExempt(job, slot)) {
+    if (!UNAVAILABLE.isIn(flags) || !isExempt(slot)) {
       return flags;
     }
     boolean failed = slot != null && slot.getFailureCount() > 0 && isInRollout(slot.getLastEnd());
@@ -254,6 +338,24 @@ final class SlotClassifier {
         | FAILING_EXEMPT.maskIf(failing);
   }
 
+  private boolean isExempt(@Nullable Slot slot) {
+    if (slot != null && goal.isRestored(slot) && slot.getFailureCount() > 0) {
+      // The stable version fails on its worker too.
+      return true;
+    }
+    return strategy.isExempt(job, slot)
+        && (slot == null || !hasDisconnectedInRollout(slot.getTask()));
+  }
+
+  private boolean hasDisconnectedInRollout(Task task) {
+    WorkerState worker = task.getHealthy() ? state.findWorker(task.getWorkerId()) : null;
+    long startSequence = job.job().getRollout().getStartSequence();
+    return worker != null
+        && worker.status() == Worker.Status.DISCONNECTED
+        && startSequence != 0
+        && worker.worker().getStatusSequence() > startSequence;
+  }
+
   private long classifyStoppingTask(Slot slot, Task task) {
     StopReason reason = task.getStopReason();
     // A batch task that is told to stop may still complete, and must not run again then.
@@ -263,7 +365,9 @@ final class SlotClassifier {
             && !(strategy.runsToCompletion() && task.getRevision() == inputs.targetRevision())
             && !isCompleted(slot);
     return UNAVAILABLE.mask
-        | UPDATE_BEGUN.maskIf(reason == StopReason.UPDATED)
+        | UPDATE_BEGUN.maskIf(
+            reason == StopReason.UPDATED || task.getRevision() == inputs.targetRevision())
+        | MOVING.maskIf(reason == StopReason.REBALANCED)
         | REPLACEABLE.maskIf(replaceable);
   }
 
@@ -284,7 +388,7 @@ final class SlotClassifier {
       return flags | EVICTED.mask;
     }
     if (worker == null || !reachable) {
-      return flags;
+      return flags | UNBALANCED_UNREACHABLE.maskIf(moves.contains(task.getId()));
     }
     if (!isTarget) {
       work += Work.estimateMatch(version.getSpec().getPlacement());
@@ -305,24 +409,60 @@ final class SlotClassifier {
     if (move != 0 && !(available && strategy.movesTasks())) {
       return flags | EVICTED.mask;
     }
-    if (isTarget || departure == Departure.AT_DEADLINE) {
+    if (isTarget) {
       return flags | move;
     }
-    return flags | move | (available ? OUTDATED.mask : OUTDATED_UNAVAILABLE.mask);
+    // A task that fails on a draining worker cannot start there again.
+    return flags
+        | move
+        | (available ? OUTDATED.mask : OUTDATED_UNAVAILABLE.mask)
+        | UPDATE_DEFERRED.maskIf(departure == Departure.AT_DEADLINE);
   }
 
-  private long classifyEmptySlot(Slot slot, TaskEnd end) {
-    if (isCompleted(slot)) {
+  private long classifyEmptySlot(int index, @Nullable Slot slot, boolean selected) {
+    if (slot != null && isCompleted(slot)) {
       return COMPLETED.mask;
+    } else if (slot != null && goal.isRestored(slot)) {
+      return classifyStableRestart(index, slot);
     }
-    boolean isTarget = end.getRevision() == inputs.targetRevision();
-    boolean updating = isTarget || end.getReason() == StopReason.UPDATED;
-    long flags = UPDATE_BEGUN.maskIf(updating);
-    JobVersion version = updating ? goal.target() : goal.fallback();
-    if (slot.getFailureCount() > 0 && end.getRevision() == version.getRevision()) {
+    StopReason reason = slot == null ? StopReason.NONE : slot.getLastEnd().getReason();
+    long flags = MOVING.maskIf(reason == StopReason.REBALANCED);
+    if (slot != null && goal.isUpdating(slot)) {
+      return flags | UPDATE_BEGUN.mask | classifyRestart(index, slot, goal.target());
+    } else if (!goal.isHeld()) {
+      return flags | classifyRestart(index, slot, goal.target());
+    } else if (inputs.limitedToCanaries()
+        && (slot == null || !goal.isVolumeMissing(state, slot, spec))) {
+      if (selected) {
+        return flags
+            | SELECTED_CANARY.mask
+            | UPDATE_BEGUN.mask
+            | classifyRestart(index, slot, goal.target());
+      }
+      flags |= (reason == StopReason.UPDATED ? VACATED_CANDIDATE : CANARY_CANDIDATE).mask;
+    }
+    return flags | classifyStableRestart(index, slot);
+  }
+
+  /** A system job's slot stays empty if only the target version matches its worker. */
+  private long classifyStableRestart(int index, @Nullable Slot slot) {
+    return strategy.hasSlotPerWorker()
+            && !strategy.isRegular(state, goal.stable().getSpec(), index, slot)
+        ? 0
+        : classifyRestart(index, slot, goal.stable());
+  }
+
+  /** Returns whether and when an empty slot gets a task of {@code version}. */
+  private long classifyRestart(int index, @Nullable Slot slot, JobVersion version) {
+    long flags = 0;
+    if (slot != null
+        && slot.getFailureCount() > 0
+        && slot.getLastEnd().getRevision() == version.getRevision()) {
+      TaskEnd end = slot.getLastEnd();
       // A rollout gives each slot of its revision another attempt.
       boolean abandoned =
-          (isInRollout(end) || !isTarget) && TaskEnds.hasExhaustedAttempts(job, slot);
+          (isInRollout(end) || end.getRevision() != inputs.targetRevision())
+              && TaskEnds.hasExhaustedAttempts(job, slot);
       flags |=
           FAILING.maskIf(
               isInRollout(end) && (abandoned || slot.getFailureCount() >= ROLLOUT_FAILURE_COUNT));
@@ -333,7 +473,7 @@ final class SlotClassifier {
         return flags | BACKING_OFF.mask;
       }
     }
-    return flags | classifyVacancy(slot.getIndex(), slot, version);
+    return flags | classifyVacancy(index, slot, version);
   }
 
   private long classifyVacancy(int index, @Nullable Slot slot, JobVersion version) {

@@ -7,7 +7,9 @@ import dev.tiller.core.decision.JobQueue;
 import dev.tiller.core.decision.Tip;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobVersion;
+import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.placement.Moves;
@@ -28,6 +30,10 @@ import java.util.stream.Collectors;
 final class SlotDecisions {
   /** By this time a vacancy has a worker, or its job is blocked. */
   private static final int PLANNING_MILLIS = 100;
+
+  /** With one of these, a slot has yet to show whether its task becomes healthy. */
+  private static final long UNSETTLED_FLAGS =
+      SlotFlag.createMask(SlotFlag.STARTING, SlotFlag.BACKING_OFF, SlotFlag.LOCAL_VACANCY);
 
   private final Tip tip;
   private final JobQueue queue;
@@ -111,7 +117,52 @@ final class SlotDecisions {
     }
     boolean overdue = isOverdue(tracked.misplacement, misplaced);
     forEachSlot(SlotFlag.MISPLACED, budget, () -> overdue || budget.allowsMove(), moveTask);
-    forEachSlot(SlotFlag.UNBALANCED, budget, budget::allowsMove, moveTask);
+    if (tracked.destinations != null
+        && table.getCount(SlotFlag.UNBALANCED) > 0
+        && budget.allowsMove()) {
+      rebalanceTasks(budget, tracked.destinations);
+    }
+  }
+
+  /** Stops only as many tasks as their destinations can take now. */
+  private void rebalanceTasks(AvailabilityBudget budget, MoveDestinations destinations) {
+    int movingCount = table.getCount(SlotFlag.MOVING);
+    int limit =
+        Math.max(goal.getSpec().getMaxUnavailable(), goal.getSpec().getUpdate().getMaxSurge());
+    int placeableCount =
+        destinations.countPlaceableMoves(tip, goal, Math.min(limit, JobEdit.MAX_SLOT_COUNT));
+    int maxWrittenCount = edit.getWrittenSlots().size() + placeableCount - movingCount;
+    forEachSlot(
+        SlotFlag.UNBALANCED,
+        budget,
+        () ->
+            budget.allowsMove()
+                && (placeableCount == JobEdit.MAX_SLOT_COUNT
+                    || edit.getWrittenSlots().size() < maxWrittenCount),
+        slot -> evictTask(slot, budget));
+    if (placeableCount > 0 || movingCount > 0) {
+      return;
+    }
+    if (destinations.hasRemainingMoves(tip, goal)) {
+      queue.markDirtyAfter(goal.job().name(), MoveDestinations.POLL_INTERVAL_MILLIS);
+    } else {
+      queue.markDirty(goal.job().name());
+    }
+    int extraIndex =
+        table
+            .streamIndexes(SlotFlag.EXTRA_AVAILABLE)
+            .filter(index -> destinations.containsWorker(getSlot(index).getTask().getWorkerId()))
+            .findFirst()
+            .orElse(-1);
+    if (destinations.hasDisconnectedWorker(tip.getState())) {
+      return;
+    } else if (extraIndex < 0) {
+      tracked.hasStaleMoves = true;
+    } else if (table.getCount(SlotFlag.UNAVAILABLE) == 0 && !edit.hasEdits()) {
+      // It starts again on another worker, such as one that an earlier move has left.
+      edit.stopTask(getSlot(extraIndex), StopReason.SCALED_DOWN);
+      budget.recordStop();
+    }
   }
 
   /** Gives the target version to the slots that may have it. {@code moves} leave their workers. */
@@ -125,12 +176,56 @@ final class SlotDecisions {
           }
         };
     forEachSlot(SlotFlag.OBSOLETE, updateTask);
+    boolean defers = table.getCount(SlotFlag.UPDATED) == 0 && hasUndeferredUpdate();
+    Consumer<Slot> updateUnlessDeferred =
+        slot -> {
+          if (!(defers && table.hasFlag(slot.getIndex(), SlotFlag.UPDATE_DEFERRED))) {
+            updateTask.accept(slot);
+          }
+        };
     forEachSlot(
         SlotFlag.OUTDATED_UNAVAILABLE,
         Integer.MAX_VALUE,
         () -> budget.getRolloutAllowance() > 0,
-        updateTask);
-    forEachSlot(SlotFlag.OUTDATED, budget, budget::allowsUpdate, updateTask);
+        updateUnlessDeferred);
+    forEachSlot(SlotFlag.OUTDATED, budget, budget::allowsUpdate, updateUnlessDeferred);
+    if (table.getCount(SlotFlag.ON_OTHER_WORKER) > 0 && !edit.hasEdits()) {
+      stopBlockingTask();
+    }
+  }
+
+  /** Returns whether the target revision can be tried first in a slot that is not deferred. */
+  private boolean hasUndeferredUpdate() {
+    boolean updatesAllAtOnce = goal.getSpec().getUpdate().getMaxParallel() == 0 && !goal.isHeld();
+    return !updatesAllAtOnce
+        && table.getCount(SlotFlag.UPDATE_DEFERRED) > 0
+        && table
+            .streamIndexes(SlotFlag.AWAITED)
+            .anyMatch(index -> !table.hasFlag(index, SlotFlag.UPDATE_DEFERRED));
+  }
+
+  /**
+   * After a change from a service, a system task may fit only once another slot's old task has left
+   * its worker. Stops one such task beyond the budget, if nothing else can advance the rollout.
+   */
+  private void stopBlockingTask() {
+    Rollout rollout = goal.job().job().getRollout();
+    if (table.hasAny(UNSETTLED_FLAGS)
+        || table.getCount(SlotFlag.TARGET_VACANCY) == 0
+        || rollout.getStatus() != Rollout.Status.RUNNING
+        || (table.getCount(SlotFlag.UNAVAILABLE)
+                > Math.max(1, goal.getSpec().getUpdate().getMaxParallel())
+            && table.getCount(SlotFlag.OUTDATED) > 0)) {
+      return;
+    }
+    tip.addWork(table.getCount(SlotFlag.ON_OTHER_WORKER) / 4);
+    table
+        .streamIndexes(SlotFlag.ON_OTHER_WORKER)
+        .mapToObj(this::getSlot)
+        .filter(slot -> table.hasFlag(slot.getTask().getWorkerId(), SlotFlag.TARGET_VACANCY))
+        .findFirst()
+        .filter(slot -> !Slots.isStopping(slot.getTask()))
+        .ifPresent(slot -> edit.stopTask(slot, StopReason.UPDATED));
   }
 
   /**
@@ -196,6 +291,7 @@ final class SlotDecisions {
       }
       boolean needsWorker =
           table.hasFlag(index, flag)
+              && !edit.hasEdited(index)
               && !(table.hasFlag(index, SlotFlag.LOCAL_VACANCY) && startOnOwnWorker(index));
       if (needsWorker && goal.isPinned(slot)) {
         needsWorker = false;
@@ -207,12 +303,26 @@ final class SlotDecisions {
         needsWorker = fillsLastAttempts.getAsBoolean();
       }
       while (needsWorker && !offered.isEmpty()) {
-        needsWorker = !edit.startTask(index, getVacancyVersion(index), offered.remove());
+        int workerId = offered.remove();
+        needsWorker =
+            startPinnedVacancy(classifier, workerId)
+                || !edit.startTask(index, getVacancyVersion(index), workerId);
       }
     }
     if (needsPass) {
       queue.markDirty(goal.job().name());
     }
+  }
+
+  /** Returns whether a vacancy whose volume is on the worker has started. */
+  private boolean startPinnedVacancy(SlotClassifier classifier, int workerId) {
+    for (int index : new SlotReservations(tip, goal, tracked).listPinnedVacancies(workerId)) {
+      if (!edit.hasEdited(index)) {
+        table.refreshSlot(classifier, index);
+        return table.hasFlag(index, SlotFlag.LOCAL_VACANCY) && startOnOwnWorker(index);
+      }
+    }
+    return false;
   }
 
   private Multiset<String> collectWorkerNames(Collection<Integer> workerIds) {
@@ -225,7 +335,7 @@ final class SlotDecisions {
 
   /** Otherwise the offered workers were chosen without regard to where a slot has failed. */
   private boolean requestsLastAttempts() {
-    WorkerRequest request = WorkerRequests.createRequest(tip, goal, table);
+    WorkerRequest request = WorkerRequests.createRequest(tip, goal, tracked);
     return request != null && !request.failedWorkerIds().isEmpty();
   }
 
@@ -241,7 +351,7 @@ final class SlotDecisions {
   }
 
   private JobVersion getVacancyVersion(int index) {
-    return table.hasFlag(index, SlotFlag.STABLE_VACANCY) ? goal.fallback() : goal.target();
+    return table.hasFlag(index, SlotFlag.STABLE_VACANCY) ? goal.stable() : goal.target();
   }
 
   private void evictTask(Slot slot, AvailabilityBudget budget) {

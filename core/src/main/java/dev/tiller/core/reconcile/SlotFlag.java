@@ -17,7 +17,7 @@ enum SlotFlag {
   UNAVAILABLE,
   /** Its task is starting, or is stopping and will get a successor. */
   STARTING,
-  /** It has given up its old task for the target revision. */
+  /** It has given up its old task for the target revision. Any slot with a canary has it too. */
   UPDATE_BEGUN,
   /** It is available with the target revision. */
   UPDATED,
@@ -28,12 +28,32 @@ enum SlotFlag {
   COMPLETED,
   /** It has used up its restart attempts. */
   ABANDONED,
+  /** It is empty and outside the canaries. See {@link CanarySlots}. */
+  CANARY_CANDIDATE,
+  /** The same, and a rollout has stopped its last task. */
+  VACATED_CANDIDATE,
+  /** It is empty, and was selected as a canary. */
+  SELECTED_CANARY,
+  /** It failed with the target revision, perhaps because of its worker, and runs the stable one. */
+  RESTORED,
+  /** It is updated only once the target revision is healthy in another slot. */
+  UPDATE_DEFERRED,
+  /** A rebalance has stopped its task, and it has no new one yet. */
+  MOVING,
+
+  // Slots of system jobs.
+  /** Only an earlier version matches its worker. It keeps that until the rollout succeeds. */
+  RETAINED,
+  /** It would be regular if its worker took tasks. */
+  UNPLACEABLE,
+  /** Its task is from before a change of the job's type, and is on another slot's worker. */
+  ON_OTHER_WORKER,
 
   // Slots from count up.
   EXTRA_AVAILABLE,
   EXTRA_UPDATED,
   EXTRA_SILENT,
-  /** It is an extra slot whose task was started for a regular one, before a scale-down. */
+  /** {@code Task.extra} is wrong, because a scaling has made the slot extra or regular. */
   EXTRA_UNMARKED,
   /** Its task is to stop, or its record is to be deleted. */
   SURPLUS,
@@ -61,6 +81,8 @@ enum SlotFlag {
   // Other regular and extra slots.
   /** Its worker does not renew, so an order to stop would have no effect. */
   UNREACHABLE,
+  /** A rebalance moves it once it is reachable. */
+  UNBALANCED_UNREACHABLE,
   /** Its task is stopping, and a successor on the same worker has not been tried. */
   REPLACEABLE,
   BACKING_OFF,

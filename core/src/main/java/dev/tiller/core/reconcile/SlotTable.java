@@ -20,6 +20,8 @@ final class SlotTable {
 
   private static final long[] NO_FLAGS = {};
 
+  final CanarySlots canaries = new CanarySlots(this);
+
   private final int[] counts = new int[SlotFlag.COUNT];
   private @Nullable BitSet @Nullable [] indexesByFlag;
   private final BitSet staleIndexes = new BitSet();
@@ -31,6 +33,7 @@ final class SlotTable {
   private SlotClassifier.@Nullable Inputs seenInputs;
   private int regularCount;
   private int extraCount;
+  private long newestUpdatedTaskId;
 
   int getCount(SlotFlag flag) {
     return counts[flag.bitIndex];
@@ -90,9 +93,15 @@ final class SlotTable {
     return getCount(SlotFlag.TARGET_VACANCY) + getCount(SlotFlag.STABLE_VACANCY);
   }
 
-  /** The stable version's vacancies are filled first. */
+  /** Returns the highest id of a task that has made its slot {@link SlotFlag#UPDATED}. */
+  long getNewestUpdatedTaskId() {
+    return newestUpdatedTaskId;
+  }
+
+  /** Returns the kind of vacancy for which the job asks for workers now. */
   SlotFlag getFirstVacancyFlag() {
     return getCount(SlotFlag.STABLE_VACANCY) > 0
+            && !(canaries.isTargetPreferred() && getCount(SlotFlag.TARGET_VACANCY) > 0)
         ? SlotFlag.STABLE_VACANCY
         : SlotFlag.TARGET_VACANCY;
   }
@@ -154,8 +163,17 @@ final class SlotTable {
 
   /** Classifies one slot. {@link #refreshSlots} must have seen {@code classifier}. */
   void refreshSlot(SlotClassifier classifier, int index) {
+    refreshSlot(classifier, index, hasFlag(index, SlotFlag.SELECTED_CANARY));
+  }
+
+  /** The same, and sets whether the slot is a canary for as long as it stays a candidate. */
+  void refreshSlot(SlotClassifier classifier, int index, boolean selected) {
     staleIndexes.clear(index);
-    setFlags(index, classifier.classifySlot(index, extraCount));
+    setFlags(index, classifier.classifySlot(index, extraCount, selected));
+    Slot updated = hasFlag(index, SlotFlag.UPDATED) ? classifier.getSlots().get(index) : null;
+    if (updated != null) {
+      newestUpdatedTaskId = Math.max(newestUpdatedTaskId, updated.getTask().getId());
+    }
     long delayMillis = classifier.getDelayMillis();
     if (delayMillis != Long.MAX_VALUE) {
       timers = timers == null ? new TimerSet<>() : timers;

@@ -4,9 +4,11 @@ import dev.tiller.core.decision.Tip;
 import dev.tiller.core.decision.Work;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.SlotOrBuilder;
 import dev.tiller.core.model.Volumes;
 import dev.tiller.core.state.IntTrie;
 import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.SlotVolumes;
 import dev.tiller.core.state.WorkerState;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -49,8 +51,13 @@ final class SystemVolumes {
     return movedCount > 0;
   }
 
+  /** Returns whether a new volume would neither replace that of {@code slot} nor duplicate one. */
+  static boolean mayCreateVolume(JobState job, SlotOrBuilder slot, WorkerState worker) {
+    return !slot.hasVolume() && SlotVolumes.streamSlots(job, worker).findAny().isEmpty();
+  }
+
   private static boolean hasVolumePerWorker(JobGoal goal) {
-    return goal.strategy().hasSlotPerWorker() && Volumes.hasSlotVolume(goal.getSpec());
+    return goal.strategy().hasSlotPerWorker() && goal.usesVolumes();
   }
 
   private boolean moveOwnVolume(int workerId) {
@@ -69,14 +76,16 @@ final class SystemVolumes {
 
   private boolean moveVolume(int index) {
     Slot source = getSlots().get(index);
-    if (source == null || source.hasTask() || !source.hasVolume() || hasOwnVolume(index)) {
+    if (source == null || !source.hasVolume() || hasOwnVolume(index)) {
       return false;
     }
     WorkerState owner = tip.getState().findWorker(source.getVolume().getWorkerName());
-    if (owner != null && !hasOwnVolume(owner.id()) && !getSlot(owner.id()).hasTask()) {
+    if (owner != null && source.hasTask() && source.getTask().getWorkerId() == owner.id()) {
+      return false;
+    } else if (owner != null && !hasOwnVolume(owner.id()) && !getSlot(owner.id()).hasTask()) {
       swapVolumes(source, getSlot(owner.id()));
       return true;
-    } else if (tip.getState().findWorker(index) == null) {
+    } else if (source.hasTask() || tip.getState().findWorker(index) == null) {
       return false;
     }
     while (getSlots().get(freeIndex) != null || tip.getState().findWorker(freeIndex) != null) {

@@ -29,11 +29,15 @@ final class TrackedJob {
 
   final SlotTable table = new SlotTable();
 
-  /** Since the rollout of {@link #progressVersion} reached {@link #progressCount} healthy tasks. */
+  /**
+   * Since the rollout of {@link #progressVersion} reached {@link #progressCount} healthy tasks, or
+   * the task {@link #progressTaskId} became healthy.
+   */
   final Deadline progress = new Deadline();
 
   long progressVersion;
   int progressCount;
+  long progressTaskId;
 
   /** Since a scale-down has kept available tasks. */
   final Deadline scaleDown = new Deadline();
@@ -47,8 +51,17 @@ final class TrackedJob {
   /** Whether the placer may hold moves for the job. */
   boolean hasMoves;
 
+  /** Whether the remaining moves fit nowhere, so that the rebalance needs a new search. */
+  boolean hasStaleMoves;
+
+  /** How often the rebalance has searched again after its last move. */
+  int finalSearchCount;
+
   /** The moves of the job's rebalance, once they are known. */
   @Nullable Moves rebalanceMoves;
+
+  /** Set together with {@link #rebalanceMoves}. */
+  @Nullable MoveDestinations destinations;
 
   /** The result of {@link WorkerWatcher#getChangeCount} when the table was created. */
   final long workerChangeCount;

@@ -18,7 +18,8 @@ final class WorkerRequests {
    * waits; until then they take those of the offered workers that are theirs. Slots on their last
    * attempt come before those, but after the others, which need not avoid their workers.
    */
-  static @Nullable WorkerRequest createRequest(Tip tip, JobGoal goal, SlotTable table) {
+  static @Nullable WorkerRequest createRequest(Tip tip, JobGoal goal, TrackedJob tracked) {
+    SlotTable table = tracked.table;
     if (table.countVacancies() == 0) {
       return null;
     }
@@ -47,6 +48,7 @@ final class WorkerRequests {
       taskCount -= failedWorkerIds.size();
       failedWorkerIds.clear();
     }
+    var reservations = new SlotReservations(tip, goal, tracked);
     return new WorkerRequest(
         goal.job().name(),
         isPinned ? constrainToWorkers(spec, pinnedWorkerNames) : spec,
@@ -54,7 +56,10 @@ final class WorkerRequests {
         avoidedWorkerIds,
         failedWorkerIds,
         isPinned,
-        goal.strategy().hasSlotPerWorker() ? workerId -> table.hasFlag(workerId, flag) : _ -> true);
+        goal.strategy().hasSlotPerWorker()
+            ? workerId -> table.hasFlag(workerId, flag)
+            : workerId -> isPinned || reservations.acceptsWorker(workerId, spec),
+        isPinned ? "" : reservations.describeReservations());
   }
 
   private static JobSpec constrainToWorkers(JobSpec spec, List<String> workerNames) {

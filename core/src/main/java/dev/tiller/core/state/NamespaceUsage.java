@@ -90,7 +90,9 @@ public record NamespaceUsage(
     }
     long cpuMillis = spec.getTask().getResources().getCpuMillis();
     long memoryMib = spec.getTask().getResources().getMemoryMib();
-    if (record.hasRollout() && record.getRollout().getStatus() != Rollout.Status.SUCCEEDED) {
+    if (record.hasRollout()
+        && (record.getRollout().getStatus() != Rollout.Status.SUCCEEDED
+            || record.getStableVersion() != record.getVersion())) {
       // Any slot may still run an earlier version of this run, or be reverted to it.
       for (JobVersion version : job.versions()) {
         Resources earlier = version.getSpec().getTask().getResources();

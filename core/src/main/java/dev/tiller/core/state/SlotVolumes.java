@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the slots that have their volumes on one worker, in one state. */
@@ -80,14 +81,15 @@ public final class SlotVolumes {
     JobState job = state.findJob(jobName);
     return job == null
         ? List.of()
-        : slotsByJob.computeIfAbsent(
-            jobName,
-            _ ->
-                job.volumes()
-                    .streamSlotIndexes(worker.info().getName())
-                    .mapToObj(index -> Objects.requireNonNull(job.slots().get(index)))
-                    .filter(slot -> Volumes.isOnWorker(slot, worker.info()))
-                    .toList());
+        : slotsByJob.computeIfAbsent(jobName, _ -> streamSlots(job, worker).toList());
+  }
+
+  /** Returns the slots of {@code job} whose volumes are on {@code worker}, in ascending order. */
+  public static Stream<Slot> streamSlots(JobState job, WorkerState worker) {
+    return job.volumes()
+        .streamSlotIndexes(worker.info().getName())
+        .mapToObj(index -> Objects.requireNonNull(job.slots().get(index)))
+        .filter(slot -> Volumes.isOnWorker(slot, worker.info()));
   }
 
   private boolean hasVolume(Slot slot, long volumeId) {

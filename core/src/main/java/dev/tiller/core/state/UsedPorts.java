@@ -36,6 +36,20 @@ final class UsedPorts {
     return Arrays.binarySearch(ports, (char) port) >= 0;
   }
 
+  /** Returns whether {@code ports} has every port of {@code others}. */
+  static boolean containsAllPorts(char[] ports, char[] others) {
+    int position = 0;
+    for (char other : others) {
+      while (position < ports.length && ports[position] < other) {
+        position++;
+      }
+      if (position == ports.length || ports[position] != other) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Returns {@code ports} after {@code oldSlot} became {@code newSlot} on {@code workerId}. */
   static char[] replaceSlot(
       char[] ports, int workerId, @Nullable Slot oldSlot, @Nullable Slot newSlot) {

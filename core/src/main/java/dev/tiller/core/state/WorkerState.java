@@ -238,6 +238,11 @@ public final class WorkerState {
     return UsedPorts.containsPort(ports, port);
   }
 
+  /** Returns whether a port is free that is in use in {@code old}. */
+  public boolean hasFreedPort(WorkerState old) {
+    return !Arrays.equals(ports, old.ports) && !UsedPorts.containsAllPorts(ports, old.ports);
+  }
+
   public String datacenter() {
     return datacenter;
   }

@@ -171,7 +171,7 @@ class ExtraSlotTest {
     spec.setCount(2);
 
     finishWithin(1, 2);
-    assertThat(fleet.getTask("job", 1)).isEqualTo(extraTask);
+    assertThat(fleet.getTask("job", 1)).isEqualTo(extraTask.toBuilder().clearExtra().build());
   }
 
   @Test

@@ -1,0 +1,95 @@
+package dev.tiller.core.reconcile;
+
+import dev.tiller.core.decision.Tip;
+import dev.tiller.core.model.Worker;
+import dev.tiller.core.placement.Moves;
+import dev.tiller.core.planner.Fit;
+import dev.tiller.core.state.AssignedSlot;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.WorkerState;
+import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.IntIterator;
+
+/** The workers to which a rebalance has yet to move tasks. */
+final class MoveDestinations {
+  /** No change of a destination wakes the job, which has no task there yet. */
+  static final int POLL_INTERVAL_MILLIS = 1_000;
+
+  /** Beyond this many workers without room, the remaining ones are assumed to have it. */
+  private static final int MAX_FULL_WORKER_COUNT = 64;
+
+  private final Int2IntMap plannedCounts = new Int2IntLinkedOpenHashMap();
+  private final long precedingTaskId;
+  private final boolean isUnknown;
+
+  /** A task counts as moved if its id is above {@code precedingTaskId}. */
+  MoveDestinations(Moves moves, long precedingTaskId) {
+    moves
+        .workerIds()
+        .forEach(workerId -> plannedCounts.mergeInt((int) workerId, 1, Math::addExact));
+    this.precedingTaskId = precedingTaskId;
+    this.isUnknown = moves.workerIds().isEmpty();
+  }
+
+  /** Returns how many of the remaining moves could be placed now, at most {@code limit}. */
+  int countPlaceableMoves(Tip tip, JobGoal goal, int limit) {
+    int placeableCount = 0;
+    int fullCount = 0;
+    for (IntIterator workerIds = plannedCounts.keySet().iterator(); workerIds.hasNext(); ) {
+      WorkerState worker = tip.getState().findWorker(workerIds.nextInt());
+      int remainingCount = worker == null ? 0 : countRemainingMoves(tip, goal, worker);
+      int count =
+          worker != null && remainingCount > 0 && Fit.isPlaceable(worker)
+              ? Math.min(remainingCount, SlotReservations.countFits(worker, goal.getSpec()))
+              : 0;
+      if (remainingCount <= 0) {
+        workerIds.remove();
+      }
+      placeableCount += count;
+      fullCount += count == 0 ? 1 : 0;
+      if (placeableCount >= limit || fullCount > MAX_FULL_WORKER_COUNT) {
+        return limit;
+      }
+    }
+    return isUnknown ? limit : placeableCount;
+  }
+
+  /** Returns false if an extra slot on {@code worker} would leave room for no move. */
+  boolean admitsExtraTask(Tip tip, JobGoal goal, WorkerState worker) {
+    return !containsWorker(worker.id())
+        || SlotReservations.countFits(worker, goal.getSpec()) > 1
+        || countPlaceableMoves(tip, goal, 2) > 1;
+  }
+
+  /** Returns whether a destination has fewer moved tasks than were planned for it. */
+  boolean hasRemainingMoves(Tip tip, JobGoal goal) {
+    return !isUnknown && (countPlaceableMoves(tip, goal, 1) > 0 || !plannedCounts.isEmpty());
+  }
+
+  boolean containsWorker(int workerId) {
+    return plannedCounts.containsKey(workerId);
+  }
+
+  /** Such a worker is soon either ready or down. */
+  boolean hasDisconnectedWorker(ClusterState state) {
+    return plannedCounts
+        .keySet()
+        .intStream()
+        .mapToObj(state::findWorker)
+        .anyMatch(worker -> worker != null && worker.status() == Worker.Status.DISCONNECTED);
+  }
+
+  private int countRemainingMoves(Tip tip, JobGoal goal, WorkerState worker) {
+    tip.addWork(1 + worker.getSlotCount() / 4);
+    int remainingCount = plannedCounts.get(worker.id());
+    for (AssignedSlot assigned : worker.slots()) {
+      if (assigned.jobName().equals(goal.job().name())
+          && assigned.slot().getTask().getId() > precedingTaskId
+          && !goal.isExtra(assigned.slot().getIndex())) {
+        remainingCount--;
+      }
+    }
+    return remainingCount;
+  }
+}

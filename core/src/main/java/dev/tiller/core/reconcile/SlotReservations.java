@@ -1,0 +1,128 @@
+package dev.tiller.core.reconcile;
+
+import dev.tiller.core.decision.Tip;
+import dev.tiller.core.decision.Work;
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.Resources;
+import dev.tiller.core.model.Slot;
+import dev.tiller.core.planner.Fit;
+import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.SlotVolumes;
+import dev.tiller.core.state.WorkerState;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a slot that can run anywhere from taking the capacity that another slot of its job needs on
+ * one worker: an empty slot whose volume is there, or one that a rebalance is to move there.
+ */
+final class SlotReservations {
+  /** An extra slot that also serves one of these does not wait for a rebalance. */
+  private static final long OTHER_SURGE_FLAGS =
+      SlotFlag.createMask(SlotFlag.DRAINING, SlotFlag.MISPLACED);
+
+  private final Tip tip;
+  private final JobGoal goal;
+  private final SlotTable table;
+  private final @Nullable MoveDestinations destinations;
+
+  SlotReservations(Tip tip, JobGoal goal, TrackedJob tracked) {
+    this.tip = tip;
+    this.goal = goal;
+    this.table = tracked.table;
+    boolean surgesForRebalance =
+        table.getCount(SlotFlag.UNBALANCED) > 0
+            && table.getCount(SlotFlag.UNAVAILABLE) == 0
+            && !table.hasAny(OTHER_SURGE_FLAGS);
+    this.destinations = surgesForRebalance ? tracked.destinations : null;
+  }
+
+  /**
+   * Returns whether a slot without a volume on {@code worker} may start {@code spec} there.
+   *
+   * @param isPlaced accepts the indexes of the slots that need no room, although they are empty in
+   *     the state
+   */
+  boolean admitsTask(WorkerState worker, JobSpec spec, IntPredicate isPlaced) {
+    if (destinations != null && !destinations.admitsExtraTask(tip, goal, worker)) {
+      return false;
+    }
+    long reservedCount =
+        mayHaveWaitingSlots()
+            ? listWaitingSlots(worker).stream()
+                .filter(slot -> !isPlaced.test(slot.getIndex()))
+                .count()
+            : 0;
+    return reservedCount == 0 || countFits(worker, spec) > reservedCount;
+  }
+
+  /** Returns whether a vacancy may start on the worker: a pinned one, or any of {@code spec}. */
+  boolean acceptsWorker(int workerId, JobSpec spec) {
+    WorkerState worker = tip.getState().findWorker(workerId);
+    return worker != null
+        && (admitsTask(worker, spec, _ -> false) || !listPinnedVacancies(workerId).isEmpty());
+  }
+
+  /** Returns the indexes of the vacancies whose volumes are on the worker. */
+  List<Integer> listPinnedVacancies(int workerId) {
+    WorkerState worker = mayHaveWaitingSlots() ? tip.getState().findWorker(workerId) : null;
+    return worker == null
+        ? List.of()
+        : listWaitingSlots(worker).stream()
+            .map(Slot::getIndex)
+            .filter(index ->
+                table.hasFlag(index, SlotFlag.TARGET_VACANCY)
+                    || table.hasFlag(index, SlotFlag.STABLE_VACANCY))
+            .toList();
+  }
+
+  /** Returns a suffix for the job's blocked reason, which is empty if nothing is reserved. */
+  String describeReservations() {
+    if (destinations != null) {
+      return "; the extra slot must leave room for the task that the rebalance moves, so add capacity or set max_surge to 0";
+    }
+    return mayHaveWaitingSlots()
+        ? "; a worker is also held for the empty slots whose volumes it has"
+        : "";
+  }
+
+  /** Returns how many more tasks of {@code spec} the worker's capacity and ports allow. */
+  static int countFits(WorkerState worker, JobSpec spec) {
+    Resources resources = spec.getTask().getResources();
+    int fitCount = Fit.countFits(Fit.getFreeResources(worker), Fit.getDemand(resources));
+    if (!Fit.isOnePerWorker(spec.getPlacement(), resources)) {
+      return fitCount;
+    }
+    return Fit.hasOtherSlot(worker, spec.getName(), -1)
+            || resources.getStaticPortsList().stream().anyMatch(worker::usesPort)
+        ? 0
+        : Math.min(1, fitCount);
+  }
+
+  private boolean mayHaveWaitingSlots() {
+    JobState job = goal.job();
+    return goal.usesVolumes()
+        && !goal.strategy().hasSlotPerWorker()
+        && job.getSummary().getLiveSlotCount() != job.slots().size();
+  }
+
+  /** A service's slot that was given up runs again with the next version, so it is included. */
+  private List<Slot> listWaitingSlots(WorkerState worker) {
+
+    List<Slot> slots = SlotVolumes.streamSlots(goal.job(), worker).toList();
+    tip.addWork(Work.WORKER_LOOKUP_BY_NAME + slots.size());
+    return slots.stream()
+        .filter(slot ->
+            !slot.hasTask()
+                && slot.getIndex() < goal.getSpec().getCount()
+                && goal.isPinned(slot)
+                && !hasEnded(slot.getIndex()))
+        .toList();
+  }
+
+  private boolean hasEnded(int index) {
+    return goal.strategy().runsToCompletion()
+        && (table.hasFlag(index, SlotFlag.COMPLETED) || table.hasFlag(index, SlotFlag.ABANDONED));
+  }
+}

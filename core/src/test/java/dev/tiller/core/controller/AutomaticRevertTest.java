@@ -1,0 +1,151 @@
+package dev.tiller.core.controller;
+
+import static dev.tiller.core.controller.ControllerFixture.createSpec;
+import static dev.tiller.core.controller.RolloutFixture.DEADLINE_MILLIS;
+import static dev.tiller.core.controller.RolloutFixture.NAME;
+import static dev.tiller.core.model.Rollout.Status.FAILED;
+import static dev.tiller.core.model.Rollout.Status.SUCCEEDED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.core.model.Command;
+import dev.tiller.core.model.CommandResult.Code;
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.Namespace;
+import dev.tiller.core.model.RestartJob;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An automatic revert undoes only the failed change, within the namespace's limits. */
+class AutomaticRevertTest {
+  private final RolloutFixture job = new RolloutFixture();
+  private final Fleet fleet = job.fleet;
+  private final ControllerFixture fixture = job.fixture;
+  private final JobSpec.Builder spec = job.spec;
+
+  @BeforeEach
+  void runFirstRelease() {
+    fleet.addWorkers(2, 10_000, "dc1");
+    job.runRelease("v1");
+  }
+
+  private JobSpec failRollout() {
+    fixture.advanceBy(DEADLINE_MILLIS);
+    assertThat(job.getJob().getSpec().getTask().getCommand(0)).isEqualTo("v1");
+    return job.getJob().getSpec();
+  }
+
+  private void setLimits(Namespace.Builder limits) {
+    job.runCommand(Command.newBuilder().setPutNamespace(limits.setName("default")));
+  }
+
+  private long getCpuUsage() {
+    return fixture.getState().getNamespaces().getUsage("default").getTotalCpuMillis(2);
+  }
+
+  @Test
+  void countOfTheFailedDefinitionIsUndone() {
+    spec.setCount(1);
+    job.submitRelease("v2");
+
+    assertThat(failRollout().getCount()).isEqualTo(3);
+  }
+
+  @Test
+  void scalingBeforeTheFailedVersionIsKept() {
+    job.submitRelease("v2");
+    fleet.scaleJob(NAME, 5);
+    spec.setCount(5);
+    job.submitRelease("v3");
+
+    assertThat(failRollout().getCount()).isEqualTo(5);
+  }
+
+  @Test
+  void scalingThatHasLeftTheHistoryIsKept() {
+    job.submitRelease("v2");
+    fleet.scaleJob(NAME, 5);
+    spec.setCount(5);
+    for (int number = 3; number < 12; number++) {
+      job.submitRelease("v" + number);
+    }
+
+    assertThat(failRollout().getCount()).isEqualTo(5);
+  }
+
+  @Test
+  void scalingThatBeganTheRolloutIsKept() {
+    job.scaleJob(0);
+    spec.setCount(0);
+    job.runRelease("v2");
+    fleet.scaleJob(NAME, 4);
+
+    assertThat(failRollout().getCount()).isEqualTo(4);
+  }
+
+  @Test
+  void scalingToTheCountOfTheFailingVersionIsKept() {
+    spec.setCount(5);
+    job.submitRelease("v2");
+    fleet.scaleJob(NAME, 5);
+    fleet.scaleJob(NAME, 5);
+
+    assertThat(job.getJob().job().getVersion()).isEqualTo(3);
+    assertThat(failRollout().getCount()).isEqualTo(5);
+  }
+
+  @Test
+  void laterChangesThatReplaceNoTaskAreKept() {
+    job.submitRelease("v2");
+    spec.setPriority(70)
+        .setMaxUnavailable(2)
+        .setShutdownDelayMs(5)
+        .getRestartBuilder()
+        .setMaxAttempts(9);
+    job.submitRelease("v2");
+
+    spec.getTaskBuilder().setCommand(0, "v1");
+    assertThat(failRollout()).isEqualTo(spec.build());
+  }
+
+  @Test
+  void unfinishedRestartContinuesAfterTheRevertOfALaterVersion() {
+    long lastTaskId = fixture.getState().getLastTaskId();
+    fixture.decideCommand(
+        Command.newBuilder().setRestartJob(RestartJob.newBuilder().setName(NAME)));
+    job.submitRelease("v2");
+    failRollout();
+    fleet.reportUntilSettled();
+
+    assertThat(fixture.getTasks(NAME)).hasSize(3).allMatch(task -> task.getId() > lastTaskId);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SERVICE, 4, 0, 100", "SERVICE, 1, 3, 100", "SYSTEM, 0, 0, 200"})
+  void revertStaysWithinTheQuota(JobType type, int count, int maxSurge, int cpuMillis) {
+    spec.setType(type).setCount(count).getUpdateBuilder().setMaxSurge(maxSurge);
+    spec.getTaskBuilder().getResourcesBuilder().setCpuMillis(cpuMillis);
+    job.runRelease("v1");
+    setLimits(Namespace.newBuilder().setQuotaCpuMillis(400));
+    spec.setType(JobType.SERVICE).setCount(1).getUpdateBuilder().setMaxSurge(0);
+    job.submitRelease("bad");
+    job.runSeconds(3);
+    assertThat(fixture.putJob(createSpec("other", 1, 200)).getCode()).isEqualTo(Code.APPLIED);
+    job.runSeconds(10);
+
+    assertThat(getCpuUsage()).isLessThanOrEqualTo(400);
+    assertThat(job.getRollout().getDetail()).contains("quota");
+    assertThat(job.getStatus()).isEqualTo(type == JobType.SYSTEM ? FAILED : SUCCEEDED);
+  }
+
+  @Test
+  void revertDoesNotRaiseThePriorityAboveTheLimit() {
+    setLimits(Namespace.newBuilder().setMaxPriority(30));
+    spec.setPriority(20);
+    job.submitRelease("v2");
+
+    assertThat(failRollout().getPriority()).isEqualTo(30);
+  }
+}

@@ -1,0 +1,223 @@
+package dev.tiller.core.controller;
+
+import static dev.tiller.core.controller.RolloutFixture.DEADLINE_MILLIS;
+import static dev.tiller.core.controller.RolloutFixture.NAME;
+import static dev.tiller.core.model.Rollout.Status.AWAITING_PROMOTION;
+import static dev.tiller.core.model.Rollout.Status.FAILED;
+import static dev.tiller.core.model.Rollout.Status.SUCCEEDED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.core.model.CommandResult.Code;
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.StopReason;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Only a promotion lets a version go beyond its canaries. */
+class CanaryTest {
+  private final RolloutFixture job = new RolloutFixture();
+  private final Fleet fleet = job.fleet;
+  private final ControllerFixture fixture = job.fixture;
+  private final JobSpec.Builder spec = job.spec;
+
+  @BeforeEach
+  void addWorkers() {
+    fleet.addWorkers(3, 1000, "dc1");
+    job.setDatacenter("dc1");
+    spec.getUpdateBuilder().setCanary(1);
+  }
+
+  private void runCanary() {
+    job.runRelease("v1");
+    job.runRelease("v2");
+    assertOneCanaryWaits();
+  }
+
+  private void assertOneCanaryWaits() {
+    job.runSeconds(10);
+    assertThat(job.listCommands()).containsExactlyInAnyOrder("v2", "v1", "v1");
+    assertThat(job.getStatus()).isEqualTo(AWAITING_PROMOTION);
+  }
+
+  private void loseAllTasks() {
+    List.of(0, 1, 2).forEach(fleet::disconnectWorker);
+    fleet.reportEnds(fixture.findTasks(_ -> true), StopReason.LEASE_EXPIRED);
+  }
+
+  @Test
+  void systemCanaryOutlastsAnOutageOfAllWorkers() {
+    job.makeSystemJob();
+    runCanary();
+    loseAllTasks();
+    List.of(0, 1, 2).forEach(fleet::renewWorker);
+
+    assertOneCanaryWaits();
+  }
+
+  @Test
+  void failedSystemRolloutOutlastsAnOutageOfAllWorkers() {
+    job.makeSystemJob();
+    spec.getUpdateBuilder().setCanary(0).setAutoRevert(false);
+    job.runRelease("v1");
+    job.submitRelease("v2");
+    fixture.advanceBy(DEADLINE_MILLIS);
+    loseAllTasks();
+    List.of(0, 1, 2).forEach(fleet::renewWorker);
+
+    assertThat(job.getStatus()).isEqualTo(FAILED);
+    assertThat(job.listCommands()).containsExactly("v1", "v1", "v1");
+  }
+
+  @Test
+  void systemCanaryWaitsWhileTheOtherAgentsRestart() {
+    job.makeSystemJob();
+    runCanary();
+    List.of(1, 2).forEach(fleet::disconnectWorker);
+    List.of(1, 2).forEach(fleet::renewWorker);
+
+    assertOneCanaryWaits();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SERVICE, 3", "SYSTEM, 0"})
+  void canaryStartsAlthoughTheStableVersionFitsNowhere(JobType type, int count) {
+    spec.setType(type).setCount(count);
+    job.runRelease("v1");
+    loseAllTasks();
+    fleet.addWorkers(3, 1000, "dc2");
+    job.setDatacenter("dc2");
+    job.submitRelease("v2");
+    job.runSeconds(10);
+
+    assertThat(job.listCommands()).containsExactly("v2");
+    assertThat(job.promoteJob()).isEqualTo(Code.APPLIED);
+    assertThat(job.listCommands()).containsExactly("v2", "v2", "v2");
+  }
+
+  @Test
+  void slotThatWasGivenUpBecomesTheCanary() {
+    spec.getRestartBuilder().setMaxAttempts(1);
+    job.runRelease("v1");
+    fleet.reportEnds(fixture.getTasks(NAME), StopReason.FAILED);
+    job.submitRelease("v2");
+    job.runSeconds(10);
+
+    assertThat(job.listCommands()).containsExactly("v2");
+    assertThat(job.getStatus()).isEqualTo(AWAITING_PROMOTION);
+  }
+
+  @Test
+  void blockedStableSlotDoesNotHoldUpTheCanary() {
+    job.requireDistinctHosts();
+    spec.getUpdateBuilder().setMaxParallel(2);
+    job.runRelease("v1");
+    fleet.runJob(spec.setCount(5));
+    fleet.addWorkers(1, 1000, "dc2");
+    job.setDatacenter("dc2");
+    job.submitRelease("v2");
+    job.runSeconds(10);
+
+    assertThat(job.listCommands()).containsExactlyInAnyOrder("v2", "v1", "v1", "v1");
+  }
+
+  @Test
+  void revertOfAScalingDoesNotPromote() {
+    runCanary();
+    job.scaleJob(4);
+    job.revertJob(2);
+
+    assertOneCanaryWaits();
+  }
+
+  @Test
+  void revertToAVersionThatWasNeverPromotedHasCanaries() {
+    runCanary();
+    job.revertJob(1);
+    assertThat(job.listCommands()).containsOnly("v1");
+    job.revertJob(2);
+    assertOneCanaryWaits();
+
+    job.promoteJob();
+    job.revertJob(1);
+    job.revertJob(2);
+    assertThat(job.listCommands()).containsOnly("v2");
+  }
+
+  @Test
+  void submissionOfTheStableVersionRemovesTheCanary() {
+    runCanary();
+    job.runRelease("v1");
+
+    assertThat(job.listCommands()).containsExactly("v1", "v1", "v1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "1, true", "0, false", "1, false"})
+  void scalingDownAndUpDoesNotPromote(int count, boolean isCanaryHealthy) {
+    job.runRelease("v1");
+    job.submitRelease("v2");
+    job.runSeconds(isCanaryHealthy ? 3 : 0);
+    job.scaleJob(count);
+    job.scaleJob(3);
+
+    assertOneCanaryWaits();
+  }
+
+  @Test
+  void versionWithNoMoreSlotsThanCanariesNeedsNoPromotion() {
+    spec.setCount(1);
+    job.runRelease("v1");
+    job.runRelease("v2");
+
+    assertThat(job.getStatus()).isEqualTo(SUCCEEDED);
+  }
+
+  @Test
+  void stoppedCanaryRemainsTheOnlyOne() {
+    spec.getUpdateBuilder().setMaxParallel(2);
+    runCanary();
+    job.stopTask(0);
+
+    assertOneCanaryWaits();
+  }
+
+  @Test
+  void extraSlotRunsTheStableVersion() {
+    spec.getUpdateBuilder().setMaxSurge(1);
+    job.runRelease("v1");
+    job.submitRelease("v2");
+
+    fleet.reportHealth(job.getTask(3), false);
+    assertThat(job.listCommands()).containsExactly("v1", "v1", "v1", "v1");
+    assertThat(job.runSeconds(10)).isEqualTo(3);
+    assertOneCanaryWaits();
+  }
+
+  @Test
+  void slotsThatAnEarlierRolloutStoppedAreNotAllCanaries() {
+    fleet.addWorkers(3, 1000, "dc2");
+    job.runRelease("v1");
+    job.setDatacenter("dc2");
+    spec.getUpdateBuilder().setCanary(0).setMaxParallel(0);
+    job.submitRelease("superseded");
+    spec.getUpdateBuilder().setCanary(1);
+    job.submitRelease("v2");
+
+    assertOneCanaryWaits();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "0, false"})
+  void changeOfThePolicyPromotesAWaitingCanary(int canaryCount, boolean autoPromote) {
+    runCanary();
+    spec.getUpdateBuilder().setCanary(canaryCount).setAutoPromote(autoPromote);
+    job.runRelease("v2");
+
+    assertThat(job.listCommands()).containsExactly("v2", "v2", "v2");
+    assertThat(job.getStatus()).isEqualTo(SUCCEEDED);
+  }
+}

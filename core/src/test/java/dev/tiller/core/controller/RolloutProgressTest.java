@@ -1,0 +1,134 @@
+package dev.tiller.core.controller;
+
+import static dev.tiller.core.controller.RolloutFixture.DEADLINE_MILLIS;
+import static dev.tiller.core.controller.RolloutFixture.HOUR_MILLIS;
+import static dev.tiller.core.controller.RolloutFixture.NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.core.model.Command;
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.RebalanceJob;
+import dev.tiller.core.model.StopReason;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rollouts and rebalances that overlap with other changes. */
+class RolloutProgressTest {
+  private final RolloutFixture job = new RolloutFixture();
+  private final Fleet fleet = job.fleet;
+  private final ControllerFixture fixture = job.fixture;
+  private final JobSpec.Builder spec = job.spec;
+
+  private void rebalanceJob() {
+    fixture.decideCommand(
+        Command.newBuilder().setRebalanceJob(RebalanceJob.newBuilder().setName(NAME)));
+  }
+
+  @Test
+  void failingVersionThatLowersTheCountKeepsAHealthyTask() {
+    fleet.addWorkers(1, 1000, "dc1");
+    spec.setCount(2).getUpdateBuilder().setMaxSurge(1);
+    job.runRelease("v1");
+    spec.setCount(1);
+    job.submitRelease("bad");
+
+    assertThat(job.runSeconds(20)).isEqualTo(1);
+    assertThat(job.getRollout().getFailedVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void scaleDownEndsAnExtraSlotThatAScaleUpHadAdopted() {
+    fleet.addWorkers(1, 1000, "dc1");
+    spec.setCount(1).getUpdateBuilder().setMaxSurge(1);
+    job.runRelease("v1");
+    job.submitRelease("v2");
+    job.scaleJob(2);
+    fleet.reportHealth(job.getTask(0), false);
+    fleet.scaleJob(NAME, 1);
+    fixture.advanceBy(DEADLINE_MILLIS);
+
+    assertThat(job.getTask(1).getStopReason()).isEqualTo(StopReason.SCALED_DOWN);
+  }
+
+  @Test
+  void drainOfUpdatedTasksCountsAsProgress() {
+    fleet.addWorkers(1, 1000, "dc1");
+    spec.setCount(9).getUpdateBuilder().setProgressDeadlineMs(5_000);
+    job.runRelease("v1");
+    fleet.addWorkers(1, 1000, "dc1");
+    job.submitRelease("v2");
+    while (Collections.frequency(job.listCommands(), "v2") < 8) {
+      fleet.reportChanges();
+    }
+    fleet.drainWorker(0, HOUR_MILLIS);
+    while (fleet.reportChanges()) {
+      fixture.advanceBy(1_000);
+    }
+
+    assertThat(job.listCommands()).hasSize(9).containsOnly("v2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void rebalanceOutlastsTheRestartOfAnAgent(int workerId) {
+    fleet.addWorkers(1, 1000, "dc1");
+    fleet.runJob(spec.setCount(8));
+    fleet.addWorkers(1, 1000, "dc1");
+    rebalanceJob();
+    fleet.reportChanges();
+    fleet.reportChanges();
+    fleet.disconnectWorker(workerId);
+    job.runSeconds(3);
+    fleet.renewWorker(workerId);
+    job.runSeconds(20);
+
+    assertThat(Collections.frequency(job.listWorkerIds(), 1)).isEqualTo(4);
+    assertThat(job.getJob().job().getRebalanceSequence()).isZero();
+  }
+
+  private void rebalanceWithSurge(int oldWorkerCount) {
+    fleet.addWorkers(oldWorkerCount, 1000, "dc1");
+    job.requireDistinctHosts();
+    spec.setCount(2).getUpdateBuilder().setMaxSurge(1);
+    spec.getPlacementBuilder().setSpread("datacenter");
+    job.runRelease("v1");
+    fleet.addWorkers(1, 1000, "dc2");
+    rebalanceJob();
+  }
+
+  @Test
+  void extraSlotLeavesTheOnlyDestinationToTheMovedSlot() {
+    rebalanceWithSurge(3);
+
+    assertThat(job.runSeconds(20)).isEqualTo(2);
+    assertThat(job.listWorkerIds()).hasSize(2).contains(3);
+    assertThat(job.getJob().job().getRebalanceSequence()).isZero();
+  }
+
+  @Test
+  void rebalanceWithoutRoomForItsExtraSlotWaitsAndRestartsNothing() {
+    rebalanceWithSurge(2);
+    job.runSeconds(20);
+
+    assertThat(fixture.getState().getLastTaskId()).isEqualTo(2);
+    assertThat(job.getJob().job().getRebalanceSequence()).isNotZero();
+    assertThat(job.getJob().job().getBlockedReason()).contains("max_surge");
+
+    spec.getUpdateBuilder().setMaxSurge(0);
+    job.runRelease("v1");
+    assertThat(job.listWorkerIds()).hasSize(2).contains(2);
+  }
+
+  @Test
+  void serviceTaskThatExitsDuringItsShutdownDelayUsesNoAttempt() {
+    fleet.addWorkers(1, 1000, "dc1");
+    fleet.runJob(spec.setShutdownDelayMs(5_000));
+    job.stopTask(0);
+    fleet.reportEnds(List.of(job.getTask(0)), StopReason.COMPLETED);
+
+    assertThat(fleet.getSlot(NAME, 0).getFailureCount()).isZero();
+  }
+}

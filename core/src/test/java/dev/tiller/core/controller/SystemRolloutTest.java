@@ -1,0 +1,157 @@
+package dev.tiller.core.controller;
+
+import static dev.tiller.core.controller.ControllerFixture.createSpec;
+import static dev.tiller.core.controller.RolloutFixture.HOUR_MILLIS;
+import static dev.tiller.core.controller.RolloutFixture.NAME;
+import static dev.tiller.core.model.Rollout.Status.RUNNING;
+import static dev.tiller.core.model.Rollout.Status.SUCCEEDED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.Slots;
+import dev.tiller.core.model.StopReason;
+import dev.tiller.core.reconcile.WaitReasons;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rollouts that change on which workers a system job runs, or that meet failing workers. */
+class SystemRolloutTest {
+  private final RolloutFixture job = new RolloutFixture();
+  private final Fleet fleet = job.fleet;
+  private final ControllerFixture fixture = job.fixture;
+  private final JobSpec.Builder spec = job.spec;
+
+  @BeforeEach
+  void addWorkers() {
+    fleet.addWorkers(4, 1000, "dc1");
+    job.makeSystemJob();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void versionThatMatchesNoWorkerStopsNoTaskAndIsReverted(int canaryCount) {
+    spec.getUpdateBuilder().setCanary(canaryCount);
+    job.runRelease("v1");
+    job.setDatacenter("misspelled");
+    job.submitRelease("v2");
+
+    assertThat(job.runSeconds(5)).isEqualTo(4);
+    assertThat(WaitReasons.explainRollout(fixture.getState(), job.getJob()))
+        .contains("no ready worker");
+    fleet.reportEnds(List.of(job.getTask(2)), StopReason.FAILED);
+    job.runSeconds(5);
+    assertThat(job.listCommands()).hasSize(4).containsOnly("v1");
+    assertThat(job.runSeconds(60)).isEqualTo(4);
+    assertThat(job.getRollout().getFailedVersion()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"v2, v2, 2", "bad, v1, 4"})
+  void excludedWorkersKeepTheirTasksUntilTheRolloutSucceeds(
+      String command, String expectedCommand, int expectedCount) {
+    job.setDatacenter("dc1");
+    job.runRelease("v1");
+    fleet.addWorkers(2, 1000, "dc2");
+    job.setDatacenter("dc2");
+    job.submitRelease(command);
+
+    assertThat(job.runSeconds(20)).isEqualTo(expectedCount);
+    assertThat(job.listCommands()).hasSize(expectedCount).containsOnly(expectedCommand);
+    assertThat(job.getStatus()).isEqualTo(SUCCEEDED);
+  }
+
+  @Test
+  void planCountsTheTasksOfExcludedWorkersAsStopped() {
+    job.runRelease("v1");
+    job.setDatacenter("misspelled");
+
+    assertThat(JobPreview.previewJob(fixture.getState(), spec.build(), 0).stoppedCount())
+        .isEqualTo(4);
+  }
+
+  /** No slot of the service is on the worker whose id is its index. */
+  private void runServiceOnOtherWorkers(int cpuMillis) {
+    spec.setType(JobType.SERVICE).getTaskBuilder().getResourcesBuilder().setCpuMillis(cpuMillis);
+    job.requireDistinctHosts();
+    List.of(0, 1, 2, 3).forEach(fleet::disconnectWorker);
+    for (int count = 1; count <= 4; count++) {
+      fleet.renewWorker(count % 4);
+      fleet.runJob(spec.setCount(count));
+    }
+    spec.clearPlacement();
+    job.makeSystemJob();
+  }
+
+  /** With 600m, a worker has room for its system task only after the service's task has left. */
+  @ParameterizedTest
+  @CsvSource({"100, v2, v2, 3", "100, bad, v1, 2", "600, v2, v2, 2", "600, bad, v1, 2"})
+  void changeFromAServiceReplacesTasksInTurn(
+      int cpuMillis, String command, String expectedCommand, int minHealthyCount) {
+    runServiceOnOtherWorkers(cpuMillis);
+    job.submitRelease(command);
+
+    assertThat(job.runSeconds(100)).isGreaterThanOrEqualTo(minHealthyCount);
+    assertThat(job.listCommands()).hasSize(4).containsOnly(expectedCommand);
+    assertThat(job.getStatus()).isEqualTo(SUCCEEDED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void badVersionTakesOneSlotAtATime(int canaryCount) {
+    spec.getUpdateBuilder().setCanary(canaryCount);
+    job.runRelease("v1");
+    job.submitRelease("bad");
+
+    for (int second = 0; second < 30; second++) {
+      assertThat(job.runSeconds(1)).isGreaterThanOrEqualTo(3);
+      fixture.changeLeader();
+    }
+    assertThat(job.getRollout().getFailedVersion()).isEqualTo(2);
+    assertThat(job.listCommands()).hasSize(4).containsOnly("v1");
+  }
+
+  @Test
+  void rolloutPassesAWorkerOnWhichEveryVersionFails() {
+    job.runRelease("v1");
+    job.submitRelease("v2");
+
+    for (int second = 0; second < 30; second++) {
+      fleet.reportEnds(Slots.getLiveTasks(fleet.getSlot(NAME, 0)), StopReason.START_FAILED);
+      fleet.reportEnds(Slots.getLiveTasks(fleet.getSlot(NAME, 0)), StopReason.START_FAILED);
+      job.runSeconds(1);
+    }
+    assertThat(job.getJob().job().getStableVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void rolloutWaitsForAnAgentThatRestartsDuringIt() {
+    job.runRelease("v1");
+    job.submitRelease("v2");
+    fleet.disconnectWorker(3);
+    job.runSeconds(10);
+    assertThat(job.getStatus()).isEqualTo(RUNNING);
+
+    fleet.renewWorker(3);
+    job.runSeconds(10);
+    assertThat(job.getStatus()).isEqualTo(SUCCEEDED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"v2, 2", "bad, 1"})
+  void taskOnADrainingWorkerGetsOnlyAVersionThatIsHealthyElsewhere(
+      String command, long expectedVersion) {
+    fleet.runJob(createSpec("batch", 4, 600).setType(JobType.BATCH));
+    job.runRelease("v1");
+    fleet.drainWorker(0, HOUR_MILLIS);
+    job.submitRelease(command);
+    job.runSeconds(30);
+
+    assertThat(job.getStatus()).isEqualTo(SUCCEEDED);
+    assertThat(job.getTask(0).getJobVersion()).isEqualTo(expectedVersion);
+  }
+}
