@@ -45,6 +45,7 @@ for image; do
   case $image in
     tools) options+=(--config.entrypoint=cat --config.cmd=/etc/image) ;;
     app) options+=(--config.user=app --config.workingdir=/srv) ;;
+    no-shell) rm "$root/bin/sh" ;;
     # These behave like the public images of the same names.
     nginx*)
       copy_programs "$root" "$(command -v nginx)"

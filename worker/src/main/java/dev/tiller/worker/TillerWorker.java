@@ -15,6 +15,7 @@ import dev.tiller.worker.exec.ExecDriver;
 import dev.tiller.worker.exec.FileLogReader;
 import dev.tiller.worker.network.ExecutorEventLoop;
 import dev.tiller.worker.network.TlsConnector;
+import dev.tiller.worker.supervisor.DiskMonitor;
 import dev.tiller.worker.supervisor.Linux;
 import dev.tiller.worker.supervisor.WorkerDirectory;
 import dev.tiller.worker.volumes.DiskVolumeStore;
@@ -26,7 +27,6 @@ import java.nio.channels.FileChannel;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -36,14 +36,14 @@ import org.slf4j.LoggerFactory;
 
 /** A running worker: an agent with the {@code exec} driver, for each supervisor in turn. */
 public final class TillerWorker implements AutoCloseable {
-  private record Attachment(ExecDriver driver, Agent agent, boolean diskPressure) {}
+  private record Attachment(ExecDriver driver, Agent agent) {}
 
   private static final Logger logger = LoggerFactory.getLogger(TillerWorker.class);
   private static final Duration ATTACH_RETRY_DELAY = Duration.ofSeconds(1);
-  private static final Duration DISK_CHECK_INTERVAL = Duration.ofSeconds(1);
 
   private final WorkerConfig config;
   private final WorkerDirectory directory;
+  private final DiskMonitor diskMonitor;
   private final Closer resources;
   private final ExecSettings settings;
   private final HistoryFile historyFile;
@@ -54,8 +54,6 @@ public final class TillerWorker implements AutoCloseable {
   // Guarded by this.
   private @Nullable Attachment attachment;
   private boolean closing;
-  private volatile boolean diskPressure;
-  private volatile boolean reregistering;
 
   private TillerWorker(WorkerConfig config, boolean resetsHistory, Closer resources)
       throws IOException, InterruptedException {
@@ -67,6 +65,7 @@ public final class TillerWorker implements AutoCloseable {
       throw new IOException("another worker uses the data directory " + directory.root());
     }
     resources.register(lock);
+    diskMonitor = new DiskMonitor(directory);
     settings = MachineDetector.detectSettings(config);
     var transport = new Transport("worker", 1);
     resources.register(transport::close);
@@ -144,40 +143,12 @@ public final class TillerWorker implements AutoCloseable {
   }
 
   private void watchDisk() {
-    try {
-      while (true) {
-        Thread.sleep(DISK_CHECK_INTERVAL);
-        boolean pressure = updateDiskPressure();
-        loop.execute(() -> reregisterIfChanged(pressure));
-      }
-    } catch (InterruptedException | RejectedExecutionException e) {
-      logger.debug("the disk watcher ended", e);
-    }
+    diskMonitor.watchDisk(pressure -> loop.execute(() -> updateDiskPressure(pressure)));
   }
 
-  private boolean updateDiskPressure() {
-    try {
-      diskPressure = directory.readDiskSpace().isUnderPressure(diskPressure);
-    } catch (IOException e) {
-      logger.debug("cannot read the free disk space", e);
-    }
-    return diskPressure;
-  }
-
-  /**
-   * A registration is constant for an agent, so a new agent takes over. That waits until this one
-   * has a grant and a gateway, so that no change of the disk keeps leases from being renewed.
-   */
-  private synchronized void reregisterIfChanged(boolean pressure) {
-    if (attachment != null
-        && !closing
-        && !reregistering
-        && attachment.diskPressure() != pressure
-        && attachment.agent().hasJoined()
-        && attachment.agent().getPrimaryServerId() != 0) {
-      logger.warn("registering again with disk_pressure={} for {}", pressure, directory.root());
-      reregistering = true;
-      attachment.driver().close();
+  private synchronized void updateDiskPressure(boolean pressure) {
+    if (attachment != null) {
+      attachment.agent().updateDiskPressure(pressure);
     }
   }
 
@@ -185,10 +156,7 @@ public final class TillerWorker implements AutoCloseable {
     ExecDriver driver = firstDriver;
     try {
       while (runAgent(driver)) {
-        if (!reregistering) {
-          logger.error("lost the supervisor, whose log is {}", directory.getSupervisorLog());
-        }
-        reregistering = false;
+        logger.error("lost the supervisor, whose log is {}", directory.getSupervisorLog());
         driver = reattachDriver();
       }
     } catch (InterruptedException e) {
@@ -198,8 +166,7 @@ public final class TillerWorker implements AutoCloseable {
 
   /** Blocks until the driver's connection closes, and returns false if the worker is closing. */
   private boolean runAgent(ExecDriver driver) {
-    boolean registeredPressure = updateDiskPressure();
-    WorkerInfo info = MachineDetector.describeWorker(config, driver, registeredPressure);
+    WorkerInfo info = MachineDetector.describeWorker(config, driver, diskMonitor.isUnderPressure());
     var volumes = new DiskVolumeStore(directory, loop, driver::deleteVolumes);
     var agent =
         new Agent(
@@ -220,7 +187,7 @@ public final class TillerWorker implements AutoCloseable {
         info.getAddress());
     loop.execute(agent::start);
     synchronized (this) {
-      attachment = new Attachment(driver, agent, registeredPressure);
+      attachment = new Attachment(driver, agent);
       if (closing) {
         endAttachment(attachment);
       }

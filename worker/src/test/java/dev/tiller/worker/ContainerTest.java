@@ -50,6 +50,7 @@ import org.junit.jupiter.params.AfterParameterizedClassInvocation;
 import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs images from a registry on loopback, which requires a password. */
 @ParameterizedClass
@@ -76,6 +77,7 @@ record ContainerTest(User user) {
                 "" + registryDirectory,
                 "" + registryPort,
                 "tools",
+                "no-shell",
                 "app")
             .redirectErrorStream(true)
             .start();
@@ -248,15 +250,36 @@ record ContainerTest(User user) {
 
   @Test
   void checkThatTimesOutLeavesNoZombie() throws Exception {
-    launchCheckedTask("[ -e /hung ] || while touch /hung || :; do sleep 1000 | cat; done", 1500);
+    assertLeavesNoZombie("[ -e /hung ] || while touch /hung || :; do sleep 1000 | cat; done");
+  }
 
-    String script = "ps -o ppid,stat,comm";
-    assertThat(gateway.runExec(lastTaskId, script)).isZero();
+  @Test
+  @ExpectedToFail("W17: without /bin/sh in the image, runc waits for the background process")
+  void backgroundProcessWithholdsNoResultInAnImageWithoutAShell() throws Exception {
+    TaskLaunch.Builder launch = createTask("no-shell", "sleep", "1000");
+    launch
+        .getTemplateBuilder()
+        .setStopTimeoutMs(0)
+        .setHealthCheck(
+            createCheck(HealthCheck.Kind.COMMAND)
+                .setStartPeriodMs(0)
+                .setFailureThreshold(1)
+                .addAllCommand(List.of("ash", "-c", "sleep 1000 & exit 0")));
+    gateway.launchTask(launch);
 
-    String processes = gateway.pollExec(lastTaskId, script).getStdout().toStringUtf8();
+    TaskReport report =
+        gateway.waitForReport(
+            lastTaskId, latest -> latest.getHealthy() || latest.getStopReason() != StopReason.NONE);
+
     gateway.stopTask(lastTaskId);
     gateway.waitForEnd(lastTaskId);
-    assertThat(processes).contains("sleep").doesNotContain(" 1 Z");
+    assertThat(report.getHealthy()).as(report.getDetail()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("K36: the container's PID 1 inherits a child that the check never waits for")
+  void checkThatTimesOutWithABackgroundProcessLeavesNoZombie() throws Exception {
+    assertLeavesNoZombie("[ -e /hung ] || { sleep 1000 & touch /hung; exec sleep 1000; }");
   }
 
   /** A full disk would fail a check that did. */
@@ -386,6 +409,18 @@ record ContainerTest(User user) {
     assertThat(Files.readString(Path.of("/proc/self/mountinfo"))).doesNotContain("/sandboxes/");
     assertThat(getTaskDirectory().resolve("sandboxes/main-command/bundle/state"))
         .isEmptyDirectory();
+  }
+
+  private static void assertLeavesNoZombie(String checkScript) throws Exception {
+    launchCheckedTask(checkScript, 1500);
+
+    String script = "ps -o ppid,stat,comm";
+    assertThat(gateway.runExec(lastTaskId, script)).isZero();
+
+    String processes = gateway.pollExec(lastTaskId, script).getStdout().toStringUtf8();
+    gateway.stopTask(lastTaskId);
+    gateway.waitForEnd(lastTaskId);
+    assertThat(processes).contains("sleep").doesNotContain(" 1 Z");
   }
 
   /** Returns once the task is healthy. */

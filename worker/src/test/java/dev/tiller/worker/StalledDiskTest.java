@@ -57,7 +57,7 @@ final class StalledDiskTest {
   }
 
   @Test
-  void stopEndsARunningTaskAndOneWhoseSetupIsBlocked() throws Exception {
+  void workerEndsStoppedTasksAndRegistersDiskPressure() throws Exception {
     worker.gateway.launchTask(createLaunch(2, "echo", "started"));
     worker.gateway.waitForRenewal();
 
@@ -66,11 +66,18 @@ final class StalledDiskTest {
 
     assertThat(worker.gateway.waitForEnd(1).getExitCode()).isEqualTo(143);
     assertThat(worker.gateway.waitForEnd(2).getStopReason()).isEqualTo(StopReason.JOB_STOPPED);
+    waitUntil("the pressure", this::hasDiskPressure);
     disk.resumeWrites();
+    waitUntil("the end of the pressure", () -> !hasDiskPressure());
     worker.gateway.enableLogRequestResend();
     assertThat(worker.gateway.runTask(createLaunch(3, "true")).getStopReason())
         .isEqualTo(StopReason.COMPLETED);
     waitUntil("the cleanup", () -> worker.getSupervisor().children().findAny().isEmpty());
     assertThat(worker.gateway.readStdout(2)).isEmpty();
+  }
+
+  private boolean hasDiskPressure() {
+    return worker.gateway.getRegistration().getInfo().getAttributesList().stream()
+        .anyMatch(attribute -> attribute.getName().equals("disk_pressure"));
   }
 }

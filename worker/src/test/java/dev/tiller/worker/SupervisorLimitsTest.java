@@ -78,7 +78,7 @@ final class SupervisorLimitsTest {
           createLaunch(1, "prlimit", "--nproc", "--raw", "--noheadings", "--output=HARD");
       launch.getTemplateBuilder().getResourcesBuilder().setProcessCount(1_000_000);
       worker.getAgent().destroyForcibly().waitFor();
-      worker.getSupervisor().destroyForcibly();
+      worker.killSupervisor();
       worker.agentWrapper.addAll(List.of("prlimit", "--nproc=8000"));
       worker.startAgent(false);
 

@@ -21,6 +21,7 @@ import dev.tiller.protocol.wire.GatewayStatus;
 import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.LogChunk;
 import dev.tiller.protocol.wire.LogRequest;
+import dev.tiller.protocol.wire.ReportsApplied;
 import dev.tiller.protocol.wire.TaskInputs;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.protocol.wire.WorkerMessage;
@@ -51,6 +52,8 @@ public final class TestGateway implements AutoCloseable {
   private volatile Registration registration;
   private volatile long lastRenewalNanos;
   private volatile boolean resendsLogRequests;
+  private volatile int protocolLevel;
+  private volatile boolean confirmsReports;
   private GatewayMessage pendingLogRequest;
 
   public TestGateway() throws IOException {
@@ -91,6 +94,14 @@ public final class TestGateway implements AutoCloseable {
   /** Repeats an unanswered log request if a new agent connects, as after disk pressure. */
   public void enableLogRequestResend() {
     resendsLogRequests = true;
+  }
+
+  public void setProtocolLevel(int protocolLevel) {
+    this.protocolLevel = protocolLevel;
+  }
+
+  public void enableReportConfirmation() {
+    confirmsReports = true;
   }
 
   public synchronized void launchTask(TaskLaunch.Builder launch) {
@@ -196,7 +207,11 @@ public final class TestGateway implements AutoCloseable {
         registration = message.getRegistration();
         sender.sendMessage(
             GatewayMessage.newBuilder()
-                .setStatus(GatewayStatus.newBuilder().setServerId(1).setServing(true))
+                .setStatus(
+                    GatewayStatus.newBuilder()
+                        .setServerId(1)
+                        .setServing(true)
+                        .setProtocolLevel(protocolLevel))
                 .build());
       }
       case RENEW -> {
@@ -214,8 +229,14 @@ public final class TestGateway implements AutoCloseable {
                         .setAssignmentVersion(assignment.getVersion()))
                 .build());
       }
-      case REPORTS ->
-          message.getReports().getReportsList().forEach(r -> reports.put(r.getTaskId(), r));
+      case REPORTS -> {
+        message.getReports().getReportsList().forEach(r -> reports.put(r.getTaskId(), r));
+        if (confirmsReports) {
+          var applied =
+              ReportsApplied.newBuilder().setRequestId(message.getReports().getRequestId());
+          sender.sendMessage(GatewayMessage.newBuilder().setReportsApplied(applied).build());
+        }
+      }
       case LOG_CHUNK -> {
         pendingLogRequest = null;
         logChunks.add(message.getLogChunk());

@@ -32,10 +32,11 @@ final class TestWorker implements AutoCloseable {
   private static final String NOBODY_ID = "65534";
 
   final TestGateway gateway;
-  final Path dataDirectory;
+  Path dataDirectory;
   final Path tokenFile;
   final Map<String, String> agentEnvironment = new HashMap<>();
   final List<String> agentWrapper = new ArrayList<>();
+  String agentJava = getJava();
   private final Path agentLog;
   private final List<String> commandPrefix;
   private final String classPath;
@@ -112,7 +113,7 @@ final class TestWorker implements AutoCloseable {
     command.addAll(agentWrapper);
     command.add("env");
     agentEnvironment.forEach((name, value) -> command.add(name + "=" + value));
-    Collections.addAll(command, getJava(), "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC");
+    Collections.addAll(command, agentJava, "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC");
     Collections.addAll(
         command, "--enable-native-access=ALL-UNNAMED", "-XX:-UsePerfData", "-Xmx512m");
     Collections.addAll(command, "-cp", classPath, WorkerMain.class.getName(), "" + dataDirectory);
@@ -152,6 +153,13 @@ final class TestWorker implements AutoCloseable {
         .filter(p -> isRunningProgram(p, "java"))
         .findAny()
         .orElseThrow();
+  }
+
+  /** Returns once its lock and its socket are closed. */
+  void killSupervisor() {
+    ProcessHandle init = getSupervisorInit();
+    getSupervisor().destroyForcibly();
+    waitUntil("the supervisor's exit", () -> !isRunning(init));
   }
 
   List<ProcessHandle> listSleepProcesses() {

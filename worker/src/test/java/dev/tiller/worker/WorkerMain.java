@@ -25,7 +25,8 @@ public final class WorkerMain {
                 null,
                 Path.of(arguments[0]),
                 Map.of("rack", "r1"),
-                WorkerConfig.Capacity.DEFAULT,
+                new WorkerConfig.Capacity(
+                    null, null, System.getenv("TEST_WORKER_ADDRESS"), 20_000, 10_000),
                 new WorkerConfig.Isolation(
                     null,
                     List.of(tokenFile),

@@ -12,8 +12,11 @@ public final class Capabilities {
   public static final String ATTRIBUTE_PREFIX = "capability.";
   public static final String ATTRIBUTE_VALUE = "true";
 
-  /** The attribute of a worker that takes no tasks because its disk is nearly full. */
+  /** The attribute of a worker that takes no tasks because its disk is nearly full or stalled. */
   public static final String DISK_PRESSURE_ATTRIBUTE = "disk_pressure";
+
+  /** The attribute of a worker that takes no tasks because it is stopping them all to exit. */
+  public static final String EXITING_ATTRIBUTE = "exiting";
 
   public static final String SUPERVISOR_VERSION_ATTRIBUTE = "supervisor_version";
 

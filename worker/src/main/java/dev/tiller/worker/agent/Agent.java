@@ -3,6 +3,7 @@ package dev.tiller.worker.agent;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.tiller.core.model.Capabilities;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskReport;
@@ -40,6 +41,9 @@ public final class Agent {
   private static final int MAX_GRANT_TIMEOUT_FACTOR = 3;
   private static final int MIN_WAITS_PER_HEADROOM = 4;
 
+  /** A shutdown that takes longer is announced. Its last reports wait as long for a connection. */
+  private static final long SHUTDOWN_DELAY_NANOS = SECONDS.toNanos(1);
+
   private final String workerName;
   private final EventLoop loop;
   private final RandomGenerator random;
@@ -47,6 +51,7 @@ public final class Agent {
   private final LogReader logReader;
   private final GatewayLinks links;
   private final RequestHedger hedger;
+  private final EarlierResults earlierResults;
   private final LaunchFetcher fetcher;
   private final AssignmentReceiver assignments;
   private final RenewalLog renewals;
@@ -77,6 +82,10 @@ public final class Agent {
   private boolean reconciling;
 
   private @Nullable Runnable shutdownCallback;
+
+  /** The registration has the attribute that keeps new tasks away. */
+  private boolean exiting;
+
   private boolean closed;
 
   public Agent(
@@ -101,6 +110,7 @@ public final class Agent {
     this.links =
         new GatewayLinks(config, historyStore, loop, random, connector, new LinkListener());
     this.hedger = new RequestHedger(loop, links, inputs::isAwaitingInputs);
+    this.earlierResults = new EarlierResults(driver, hedger);
     this.history = new FollowedHistory(historyStore, links::updateStandbys);
     this.fetcher = new LaunchFetcher(loop, random, links, hedger, tasks, history);
     this.assignments =
@@ -126,6 +136,16 @@ public final class Agent {
   public void shutDown(Runnable callback) {
     shutdownCallback = callback;
     reconcileTasks();
+    if (!closed) {
+      loop.scheduleAction(SHUTDOWN_DELAY_NANOS, this::announceExit);
+    }
+  }
+
+  /** Call it repeatedly: it waits for a grant and a gateway, so that it delays no renewal. */
+  public void updateDiskPressure(boolean pressure) {
+    if (hasJoined() && links.getPrimaryServerId() != 0 && shutdownCallback == null) {
+      links.setFlagAttribute(Capabilities.DISK_PRESSURE_ATTRIBUTE, pressure);
+    }
   }
 
   /** Returns whether this agent has honored a grant. */
@@ -201,6 +221,12 @@ public final class Agent {
     leaseStartNanos = renewals.getSentNanos(requestId);
     driver.extendLeases(leaseStartNanos);
     tasks.queueReportsSentBefore(requestId);
+    if (exiting) {
+      sendReports();
+    }
+    if (links.doesPrimarySupportRedundancy()) {
+      earlierResults.sendResults(history.getPosition());
+    }
     inputs.requestUnconfirmedInputs();
     lastRefusal = "";
     if (probeTimer != null) {
@@ -245,12 +271,33 @@ public final class Agent {
     }
   }
 
-  /** Reports are held until the end, or the controller would place replacements here. */
+  private void announceExit() {
+    if (!closed) {
+      exiting = true;
+      links.setFlagAttribute(Capabilities.EXITING_ATTRIBUTE, true);
+    }
+  }
+
+  /** Reports wait for the end or a grant while exiting, or replacements would be placed here. */
   private void continueShutdown(Runnable callback) {
     reconciling = true;
     tasks.stopAllTasks();
     reconciling = false;
-    if (!tasks.hasStartedTasks()) {
+    if (tasks.hasStartedTasks()) {
+      return;
+    }
+    if (exiting && links.getPrimaryServerId() == 0) {
+      loop.scheduleAction(SHUTDOWN_DELAY_NANOS, () -> finishShutdown(callback));
+    } else if (exiting) {
+      // The caller may be in the middle of a change of connections.
+      loop.scheduleAction(0, () -> finishShutdown(callback));
+    } else {
+      finishShutdown(callback);
+    }
+  }
+
+  private void finishShutdown(Runnable callback) {
+    if (!closed) {
       sendReports();
       links.sendOnPrimary(WorkerMessage.newBuilder().setLeave(Leave.getDefaultInstance()).build());
       close();
@@ -411,8 +458,10 @@ public final class Agent {
         case ASSIGNMENT -> assignments.recordAssignment(link, message.getAssignment());
         case LAUNCHES -> assignments.recordLaunches(link, message.getLaunches());
         case GRANT -> recordGrant(link, message.getGrant());
-        case REPORTS_APPLIED ->
-            hedger.recordReportsApplied(link, message.getReportsApplied().getRequestId());
+        case REPORTS_APPLIED -> {
+          earlierResults.recordReportsApplied(message.getReportsApplied().getRequestId());
+          hedger.recordReportsApplied(link, message.getReportsApplied().getRequestId());
+        }
         case REFUSAL -> recordRefusal(message.getRefusal());
         case TASK_INPUTS -> recordInputs(link, message.getTaskInputs());
         case VOLUME_MANIFESTS -> volumes.writeManifests(message.getVolumeManifests());

@@ -3,8 +3,11 @@ package dev.tiller.worker.agent;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
+import dev.tiller.core.model.Capabilities;
 import dev.tiller.core.model.Registration;
+import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.protocol.wire.GatewayMessage;
 import dev.tiller.protocol.wire.GatewayStatus;
 import dev.tiller.protocol.wire.Renew;
@@ -57,10 +60,10 @@ final class GatewayLinks {
   private final GatewayDirectory directory;
   private final Events events = new Events();
   private final ConnectAttempts attempts;
-  private final WorkerMessage registration;
 
   private final Standbys standbys;
 
+  private WorkerMessage registration;
   private @Nullable GatewayLink primary;
   private int maxStandbyCount;
   private int overdueGrantCount;
@@ -103,6 +106,25 @@ final class GatewayLinks {
     attempts.close();
     ImmutableList.copyOf(standbys).forEach(this::closeLink);
     closeLink(primary);
+  }
+
+  /** A registration is constant for a connection, so a change replaces every connection. */
+  void setFlagAttribute(String name, boolean isSet) {
+    WorkerMessage.Builder changed = registration.toBuilder();
+    WorkerInfo.Builder info = changed.getRegistrationBuilder().getInfoBuilder();
+    int index =
+        Iterables.indexOf(info.getAttributesList(), attribute -> attribute.getName().equals(name));
+    if (isSet == (index >= 0)) {
+      return;
+    } else if (isSet) {
+      info.addAttributesBuilder().setName(name).setValue(Capabilities.ATTRIBUTE_VALUE);
+    } else {
+      info.removeAttributes(index);
+    }
+    logger.info("worker {} registers again with {}={}", info.getName(), name, isSet);
+    registration = changed.build();
+    close();
+    open();
   }
 
   /** Drops the message if there is no primary; onPrimaryChanged follows later. */

@@ -28,7 +28,7 @@ final class TaskTable {
   /** A task starts only with this much of its lease left, or half if that is less. */
   private static final long SUFFICIENT_LEASE_NANOS = SECONDS.toNanos(5);
 
-  private static final int MAX_REPORTS_PER_MESSAGE = 1000;
+  static final int MAX_REPORTS_PER_MESSAGE = 1000;
 
   /** What the latest assignment says of a task. */
   private enum Listing {
@@ -60,6 +60,9 @@ final class TaskTable {
     long listedVersion = -1;
     @Nullable TaskReport report;
     boolean queued;
+
+    /** The servers mean another task by this id, so this one's health and result are not theirs. */
+    boolean superseded;
 
     /** The index in {@code tasks}. */
     int position;
@@ -154,6 +157,7 @@ final class TaskTable {
         addWithheldLaunch(launch);
       } else if (known.launch.hasTemplate() && !known.isLaunchedBy(launch)) {
         // A history that this worker has left gave the same id to another task.
+        known.superseded = true;
         stopTask(known, StopReason.WORKER_STOPPED);
       }
       recordListing(launch.getTaskId(), Listing.LAUNCH, version);
@@ -282,7 +286,11 @@ final class TaskTable {
     for (TrackedTask task : batch) {
       task.queued = false;
       task.precedingRequestId = lastRequestId;
-      builder.addReports(requireNonNull(task.report));
+      if (!task.superseded) {
+        builder.addReports(requireNonNull(task.report));
+      } else if (task.phase == Phase.ENDED) {
+        builder.addReportsBuilder().setTaskId(task.id).setStopReason(StopReason.WORKER_STOPPED);
+      }
     }
     batch.clear();
     return builder;

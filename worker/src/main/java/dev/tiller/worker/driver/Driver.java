@@ -53,6 +53,14 @@ public interface Driver {
    */
   default void addSecretValues(long taskId, List<String> values) {}
 
+  /** Returns the unreleased final reports of earlier incarnations, each with its incarnation. */
+  default List<TaskReport> listEarlierResults() {
+    return List.of();
+  }
+
+  /** Forgets the first {@code count} of {@link #listEarlierResults}. */
+  default void releaseEarlierResults(int count) {}
+
   /** Forgets a task that has ended. */
   void releaseTask(long taskId);
 }

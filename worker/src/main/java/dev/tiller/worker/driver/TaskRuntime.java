@@ -2,6 +2,7 @@ package dev.tiller.worker.driver;
 
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.StopReason;
+import dev.tiller.core.model.TaskReport;
 import dev.tiller.protocol.wire.TaskLaunch;
 import java.util.List;
 
@@ -58,6 +59,11 @@ public interface TaskRuntime {
   }
 
   TaskProcess createProcess(TaskLaunch launch, ProcessListener listener);
+
+  /** Keeps a task's final report beyond the end of the supervisor. Does not block. */
+  default void storeResult(TaskReport result) {}
+
+  default void deleteResult(long taskId) {}
 
   /** Kills every task at {@code deadlineNanos}, even if the supervisor does not run by then. */
   void armWatchdog(long deadlineNanos);

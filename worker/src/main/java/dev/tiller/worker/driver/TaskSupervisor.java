@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Maps;
 import dev.tiller.core.model.InlineFile;
+import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskReport;
 import dev.tiller.protocol.wire.TaskLaunch;
@@ -146,6 +147,7 @@ public final class TaskSupervisor implements Driver {
     SupervisedTask task = tasks.get(taskId);
     if (task != null && task.process == null) {
       tasks.remove(taskId);
+      runtime.deleteResult(taskId);
     }
   }
 
@@ -213,6 +215,7 @@ public final class TaskSupervisor implements Driver {
     /** The task had its result before it was stopped. */
     private boolean keepsResult;
 
+    private boolean resultStored;
     private boolean live;
     private boolean started;
 
@@ -320,6 +323,12 @@ public final class TaskSupervisor implements Driver {
 
     @Override
     public void onResult(StopReason reason, int exitCode, String detail) {
+      // Any other result would let the slot's next task start, so it waits for all exits.
+      if (reason == StopReason.COMPLETED
+          && launch.getJobType() == JobType.BATCH
+          && isOwnResult(reason)) {
+        storeResult(createResult(reason, exitCode, detail));
+      }
       if (stopReason == StopReason.NONE) {
         cancelTimers();
         scheduleEndingReport();
@@ -338,13 +347,26 @@ public final class TaskSupervisor implements Driver {
       process = null;
       cancelTimers();
       setLive(false);
+      TaskReport.Builder result = createResult(reason, exitCode, detail);
+      storeResult(result);
+      publishReport(result);
+    }
+
+    private TaskReport.Builder createResult(StopReason reason, int exitCode, String detail) {
       boolean stopped = !isOwnResult(reason);
-      publishReport(
-          TaskReport.newBuilder()
-              .setStopReason(stopped ? stopReason : reason)
-              .setStarted(started)
-              .setExitCode(exitCode)
-              .setDetail(stopped ? stopDetail : detail));
+      return TaskReport.newBuilder()
+          .setTaskId(launch.getTaskId())
+          .setStopReason(stopped ? stopReason : reason)
+          .setStarted(started)
+          .setExitCode(exitCode)
+          .setDetail(stopped ? stopDetail : detail);
+    }
+
+    private void storeResult(TaskReport.Builder result) {
+      if (!resultStored) {
+        resultStored = true;
+        runtime.storeResult(result.build());
+      }
     }
 
     private boolean isOwnResult(StopReason reason) {

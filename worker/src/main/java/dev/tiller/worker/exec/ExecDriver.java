@@ -13,6 +13,7 @@ import dev.tiller.worker.agent.LogReader;
 import dev.tiller.worker.driver.Driver;
 import dev.tiller.worker.supervisor.AttachedTasks;
 import dev.tiller.worker.supervisor.MessageChannel;
+import dev.tiller.worker.supervisor.StoredResults;
 import dev.tiller.worker.supervisor.SupervisorProcess;
 import dev.tiller.worker.supervisor.WorkerDirectory;
 import dev.tiller.worker.wire.Attached;
@@ -25,7 +26,10 @@ import dev.tiller.worker.wire.SupervisorEvent;
 import dev.tiller.worker.wire.SupervisorRequest;
 import dev.tiller.worker.wire.UpdateFiles;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -49,6 +53,8 @@ public final class ExecDriver implements Driver, AutoCloseable {
   private final MessageChannel<SupervisorEvent> channel;
   private final Attached attached;
   private final ExecSettings settings;
+  private final StoredResults storedResults;
+  private final List<TaskReport> earlierResults;
   private final AtomicInteger unansweredExtensionCount = new AtomicInteger();
   private final Map<Long, Consumer<LogChunk>> execCallbacks = new ConcurrentHashMap<>();
   private final Map<Long, TaskReport> rejectionsByTask = new ConcurrentHashMap<>();
@@ -59,7 +65,13 @@ public final class ExecDriver implements Driver, AutoCloseable {
   /** Null if the supervisor masks its reports itself. */
   private final @Nullable ReportMask mask;
 
-  ExecDriver(MessageChannel<SupervisorEvent> channel, Attached attached, ExecSettings settings) {
+  ExecDriver(
+      MessageChannel<SupervisorEvent> channel,
+      Attached attached,
+      ExecSettings settings,
+      StoredResults storedResults) {
+    this.storedResults = storedResults;
+    this.earlierResults = storedResults.readEarlierResults(attached.getIncarnation());
     this.channel = channel;
     this.retainedTasks = AttachedTasks.decodeTasks(attached);
     this.attached = attached.toBuilder().clearTasks().clearTemplates().clearTexts().build();
@@ -68,21 +80,55 @@ public final class ExecDriver implements Driver, AutoCloseable {
   }
 
   /**
-   * Starts a supervisor if none runs, or if that of another release has no task. Blocks until it
-   * answers or the thread is interrupted.
+   * Starts a supervisor if none runs, or if that of another release, Java runtime or data directory
+   * runs no task. Blocks until it answers or the thread is interrupted.
    */
   public static ExecDriver attachToSupervisor(WorkerDirectory directory, ExecSettings settings)
       throws IOException, InterruptedException {
     ExecDriver driver = openDriver(directory, settings);
-    if (!driver.retainedTasks.isEmpty()
-        || driver.getSupervisorVersion().equals(SupervisorProcess.VERSION)) {
-      return driver;
+    try {
+      ProcessHandle supervisor = directory.findSupervisor();
+      if (!driver.needsReplacement(supervisor, directory)) {
+        return driver;
+      }
+      for (RetainedTask task : driver.attachListener(_ -> {})) {
+        driver.storedResults.writeResult(
+            task.report().toBuilder().setIncarnation(driver.getIncarnation()).build());
+      }
+      driver.exitSupervisor();
+      supervisor.onExit().join();
+    } catch (IOException e) {
+      driver.close();
+      throw e;
     }
-    ProcessHandle supervisor = directory.findSupervisor();
-    driver.exitSupervisor();
-    supervisor.onExit().join();
     driver.close();
     return openDriver(directory, settings);
+  }
+
+  private boolean needsReplacement(ProcessHandle supervisor, WorkerDirectory directory)
+      throws IOException {
+    boolean isIdle =
+        retainedTasks.stream().allMatch(task -> task.report().getStopReason() != StopReason.NONE);
+    Path formerRoot = SupervisorLauncher.readDataDirectory(supervisor);
+    boolean hasMoved = !isSameFile(formerRoot, directory.root());
+    if (hasMoved && !isIdle) {
+      throw new IOException(
+          "the data directory was moved from %s to %s while tasks run; move it back, or wait for the end of their leases"
+              .formatted(formerRoot, directory.root()));
+    }
+    return isIdle
+        && (!formerRoot.equals(directory.root())
+            || !getSupervisorVersion().equals(SupervisorProcess.VERSION)
+            || !isSameFile(
+                Path.of("/proc/" + supervisor.pid() + "/exe"), Path.of("/proc/self/exe")));
+  }
+
+  private static boolean isSameFile(Path first, Path second) {
+    try {
+      return Files.isSameFile(first, second);
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   private static ExecDriver openDriver(WorkerDirectory directory, ExecSettings baseSettings)
@@ -116,7 +162,7 @@ public final class ExecDriver implements Driver, AutoCloseable {
           "the running supervisor has protocol version %s, expected %s; drain the worker and end that process"
               .formatted(version, SupervisorProcess.PROTOCOL_VERSION));
     }
-    return new ExecDriver(channel, event.getAttached(), settings);
+    return new ExecDriver(channel, event.getAttached(), settings, new StoredResults(directory));
   }
 
   /** Workers that share a cgroup get different prefixes. */
@@ -290,6 +336,19 @@ public final class ExecDriver implements Driver, AutoCloseable {
       mask.removeTask(taskId);
     }
     sendRequest(SupervisorRequest.newBuilder().setReleaseTaskId(taskId));
+  }
+
+  @Override
+  public List<TaskReport> listEarlierResults() {
+    return Collections.unmodifiableList(earlierResults);
+  }
+
+  @Override
+  public void releaseEarlierResults(int count) {
+    List<TaskReport> released = earlierResults.subList(0, count);
+    released.forEach(
+        result -> storedResults.deleteResultLater(result.getIncarnation(), result.getTaskId()));
+    released.clear();
   }
 
   /** Leaves the supervisor and its tasks running. */

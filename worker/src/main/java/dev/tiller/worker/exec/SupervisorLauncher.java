@@ -1,5 +1,6 @@
 package dev.tiller.worker.exec;
 
+import com.google.common.base.Splitter;
 import dev.tiller.worker.supervisor.Linux;
 import dev.tiller.worker.supervisor.Programs;
 import dev.tiller.worker.supervisor.SupervisorProcess;
@@ -36,6 +37,8 @@ final class SupervisorLauncher {
           "-XX:+ExitOnOutOfMemoryError",
           // The file would be named after a PID that every supervisor has in its namespace.
           "-XX:-UsePerfData",
+          // The default runs a program of the Java directory, which an upgrade may delete.
+          "-Djdk.lang.Process.launchMechanism=VFORK",
           "-Xms16m",
           "-Xmx1g");
 
@@ -61,6 +64,12 @@ final class SupervisorLauncher {
                     process.exitValue(), Files.readString(directory.getSupervisorLog()).strip()));
       }
     }
+  }
+
+  /** Returns the data directory with which {@code supervisor} was started. */
+  static Path readDataDirectory(ProcessHandle supervisor) throws IOException {
+    String commandLine = Files.readString(Path.of("/proc/" + supervisor.pid() + "/cmdline"));
+    return Path.of(Splitter.on('\0').omitEmptyStrings().splitToList(commandLine).getLast());
   }
 
   private static @Nullable SocketChannel tryConnect(WorkerDirectory directory) throws IOException {

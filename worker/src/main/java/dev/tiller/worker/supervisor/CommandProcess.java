@@ -46,8 +46,8 @@ final class CommandProcess {
 
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(200);
 
-  /** Bounds the wait for a disk that does not take the last output. */
-  private static final int MAX_DRAIN_POLL_COUNT = 50;
+  /** Bounds the wait for a disk that does not take the last output. A StderrGate waits less. */
+  private static final int MAX_DRAIN_POLL_COUNT = 75;
 
   /**
    * Forks a command and waits for it. "unshare --fork" of util-linux 2.38 prints an error and exits

@@ -37,16 +37,20 @@ final class HealthProbe {
   private final TaskContext task;
   private final TaskEntrance entrance;
   private final TaskSecrets secrets;
+  private final WorkerAddress workerAddress;
+  private final ListenerProbe listenerProbe;
 
   /**
    * Held until the check's process has exited, which a throttled one does long after its timeout.
    */
   private final Semaphore commandPermit = new Semaphore(1);
 
-  HealthProbe(TaskContext task, TaskEntrance entrance, TaskSecrets secrets) {
+  HealthProbe(TaskContext task, TaskEntrance entrance, TaskServices services) {
     this.task = task;
     this.entrance = entrance;
-    this.secrets = secrets;
+    this.secrets = services.secrets();
+    this.workerAddress = services.workerAddress();
+    this.listenerProbe = new ListenerProbe(task.settings(), entrance.main().process().getInitPid());
   }
 
   /** Runs the check once, and returns why it failed or null. Blocks for at most its timeout. */
@@ -88,12 +92,19 @@ final class HealthProbe {
   private void checkTcp(HealthCheck check) throws IOException {
     int index = getPortIndex(check);
     // pasta accepts a connection before it tries the task.
-    if (task.hasOwnNetwork()
-        && !TaskNetwork.isListening(
-            entrance.main().process().getInitPid(), task.getListeningPort(index))) {
-      throw new IOException("nothing listens on port " + task.getListeningPort(index));
+    if (task.hasOwnNetwork() && !isListening(task.getListeningPort(index))) {
+      throw new IOException(
+          "nothing listens on port " + task.getListeningPort(index) + " of 0.0.0.0");
     }
-    new Socket(task.settings().getWorkerAddress(), task.launch().getPorts(index)).close();
+    new Socket(workerAddress.getAddress(), task.launch().getPorts(index)).close();
+  }
+
+  private boolean isListening(int port) throws NotStartedException {
+    try {
+      return listenerProbe.isListening(port);
+    } catch (IOException e) {
+      throw new NotStartedException(e);
+    }
   }
 
   private void checkHttp(HealthCheck check) throws IOException {
@@ -103,7 +114,7 @@ final class HealthProbe {
         URI.create(
             "http://"
                 + HostAndPort.fromParts(
-                    task.settings().getWorkerAddress(), task.launch().getPorts(getPortIndex(check)))
+                    workerAddress.getAddress(), task.launch().getPorts(getPortIndex(check)))
                 + path);
     var connection =
         (HttpURLConnection) URI.create(uri.toASCIIString()).toURL().openConnection(Proxy.NO_PROXY);

@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tiller.core.model.Capabilities;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.StopReason;
+import dev.tiller.core.model.TaskReport;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.driver.Driver.RetainedTask;
 import dev.tiller.worker.driver.SharedContent;
@@ -18,18 +19,25 @@ import dev.tiller.worker.wire.SupervisorRequest;
 import dev.tiller.worker.wire.UpdateFiles;
 import io.netty.util.concurrent.DefaultEventExecutor;
 import java.io.IOException;
+import java.net.Proxy;
+import java.net.Socket;
 import java.net.StandardProtocolFamily;
+import java.net.URI;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.FileChannel;
 import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneId;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TimeZone;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
@@ -52,10 +60,12 @@ public final class SupervisorProcess implements TaskRuntime {
   private static final Duration IDLE_CHECK_INTERVAL = Duration.ofSeconds(15);
   private static final Duration COLLECTION_INTERVAL = Duration.ofSeconds(30);
   private static final Duration DISK_CHECK_INTERVAL = Duration.ofMillis(250);
+  private static final Duration ACCEPT_RETRY_DELAY = Duration.ofSeconds(1);
   private static final int MAX_QUEUED_REQUESTS = 32;
 
   private final WorkerDirectory directory;
   private final TaskServices services;
+  private final StoredResults storedResults;
   private final long incarnation = new SecureRandom().nextLong() | 1;
   private final Linux.KillTimer killTimer = new Linux.KillTimer();
   private final ExecutorEventLoop loop =
@@ -72,6 +82,7 @@ public final class SupervisorProcess implements TaskRuntime {
 
   private SupervisorProcess(WorkerDirectory directory) {
     this.directory = directory;
+    this.storedResults = new StoredResults(directory);
     this.services = TaskServices.create(loop, directory);
   }
 
@@ -79,6 +90,7 @@ public final class SupervisorProcess implements TaskRuntime {
   public static void main(String[] arguments) throws IOException {
     // A failed lookup opens every jar, which keeps them readable after an upgrade replaces them.
     var _ = ClassLoader.getSystemResource("dev/tiller/worker/absent");
+    loadRuntimeFiles();
     // The loss of any thread could leave a task without supervision.
     Thread.setDefaultUncaughtExceptionHandler((thread, error) -> {
       try {
@@ -96,6 +108,16 @@ public final class SupervisorProcess implements TaskRuntime {
     }
   }
 
+  /** An upgrade of Java may delete the libraries and tables that these load at their first use. */
+  private static void loadRuntimeFiles() throws IOException {
+    var _ = ZoneId.getAvailableZoneIds();
+    var _ = TimeZone.getDefault();
+    var _ = URI.create("http://localhost").toURL().openConnection(Proxy.NO_PROXY);
+    try (var socket = new Socket()) {
+      var _ = socket.supportedOptions();
+    }
+  }
+
   @Override
   public TaskProcess createProcess(TaskLaunch launch, ProcessListener listener) {
     return new TaskExecution(new TaskContext(launch, settings, directory), services, listener);
@@ -104,6 +126,16 @@ public final class SupervisorProcess implements TaskRuntime {
   private void deleteVolumes(List<Long> volumeIds) {
     volumeIdsToDelete.addAll(volumeIds);
     collectionRequests.release();
+  }
+
+  @Override
+  public void storeResult(TaskReport result) {
+    storedResults.writeResultLater(result.toBuilder().setIncarnation(incarnation).build());
+  }
+
+  @Override
+  public void deleteResult(long taskId) {
+    storedResults.deleteResultLater(incarnation, taskId);
   }
 
   @Override
@@ -128,10 +160,22 @@ public final class SupervisorProcess implements TaskRuntime {
       // Only one agent holds the directory's lock. Reading its connection to the end first orders
       // all of its requests before the next agent's.
       while (true) {
-        try (var channel = new MessageChannel<>(server.accept(), SupervisorRequest.parser())) {
+        try (var channel = new MessageChannel<>(acceptAgent(server), SupervisorRequest.parser())) {
           readRequests(channel);
         }
         loop.execute(() -> agent = null);
+      }
+    }
+  }
+
+  /** Waits for a free descriptor, whose lack must not end the tasks. */
+  private static SocketChannel acceptAgent(ServerSocketChannel server) {
+    while (true) {
+      try {
+        return server.accept();
+      } catch (IOException e) {
+        logger.warn("cannot accept an agent; retrying: {}", e.toString());
+        Uninterruptibles.sleepUninterruptibly(ACCEPT_RETRY_DELAY);
       }
     }
   }
@@ -222,6 +266,10 @@ public final class SupervisorProcess implements TaskRuntime {
       TaskCgroup.deleteAll(newSettings.getCgroups());
     }
     settings = newSettings;
+    services
+        .workerAddress()
+        .setAddress(
+            settings.getWorkerAddress(), ports -> loop.execute(() -> stopTasksWithPorts(ports)));
     agent = channel;
     idleAtLastCheck = false;
     List<RetainedTask> retainedTasks =
@@ -233,6 +281,14 @@ public final class SupervisorProcess implements TaskRuntime {
             .setVersion(VERSION)
             .addAllFeatures(Capabilities.FEATURES);
     sendEvent(SupervisorEvent.newBuilder().setAttached(attached));
+  }
+
+  private void stopTasksWithPorts(Set<Integer> ports) {
+    for (RetainedTask task : tasks.listTasks()) {
+      if (!Collections.disjoint(ports, task.launch().getPortsList())) {
+        tasks.stopTask(task.launch().getTaskId(), StopReason.WORKER_STOPPED);
+      }
+    }
   }
 
   private void sendEvent(SupervisorEvent.Builder event) {

@@ -194,7 +194,7 @@ final class TaskExecution implements TaskProcess {
     services.hostVolumeProbes().waitForVolumes(task, progress, cancellation);
     Prepared prepared = waitForSetup(commands);
     memoryMonitor.startPolling(services.blockingExecutor());
-    healthProbe = new HealthProbe(task, prepared.entrance(), services.secrets());
+    healthProbe = new HealthProbe(task, prepared.entrance(), services);
     diskLimit.startMeasuring();
     var _ =
         diskLimit

@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * The network namespace of a task that listens on fixed ports. pasta connects it to the worker's
@@ -49,23 +48,5 @@ public final class TaskNetwork {
     return file.endsWith("resolv.conf") && Files.exists(UPSTREAM_RESOLVERS)
         ? UPSTREAM_RESOLVERS
         : file;
-  }
-
-  /**
-   * Returns whether a TCP socket listens on {@code port} in the namespace of {@code pid}, at an
-   * IPv4 address that the worker can reach.
-   */
-  static boolean isListening(long pid, int port) throws IOException {
-    // The wildcard address, or 169.254.77.2 in little-endian hexadecimal.
-    String pattern = "\\s*\\d+: (0+|(0{16}FFFF0000)?024DFEA9):%04X \\w+:0000 0A .*".formatted(port);
-    for (String name : List.of("tcp", "tcp6")) {
-      Path table = Path.of("/proc", "" + pid, "net", name);
-      try (Stream<String> lines = Files.exists(table) ? Files.lines(table) : Stream.empty()) {
-        if (lines.anyMatch(line -> line.matches(pattern))) {
-          return true;
-        }
-      }
-    }
-    return false;
   }
 }

@@ -112,6 +112,21 @@ final class AgentTest {
     assertThat(listReports(getPrimary())).containsOnly(List.of("1 START_FAILED"));
   }
 
+  @Test
+  void resultIsNotReportedForAnotherTaskWithTheSameId() {
+    sendAssignment(
+        createAssignment(1).addLaunches(addVariable(createLaunch(1), SimulatedRuntime.RUN_MS, 10)));
+    loop.advanceMillis(10);
+    gateways.grantVersion = 2;
+    restartAgent();
+
+    sendAssignment(createAssignment(2).addLaunches(createLaunch(1).setJobName("other")));
+    getPrimary().received.clear();
+    loop.advanceMillis(3000);
+
+    assertThat(listReports(getPrimary())).containsOnly(List.of("1 WORKER_STOPPED"));
+  }
+
   /** https://github.com/hashicorp/nomad/issues/18267 */
   @Test
   void olderEmptyAssignmentIsIgnored() {
@@ -254,6 +269,26 @@ final class AgentTest {
     assertThat(listReports(session))
         .containsExactly(List.of("1 WORKER_STOPPED", "2 WORKER_STOPPED"));
     assertThat(gateways.sessions).isEmpty();
+  }
+
+  @Test
+  void slowShutdownRegistersAsExitingAndReportsTheTasksThatHaveEnded() {
+    sendAssignment(
+        createAssignment(1)
+            .addLaunches(createLaunch(1))
+            .addLaunches(addVariable(createLaunch(2), SimulatedRuntime.STOP_MS, 9000)));
+    var finished = new AtomicBoolean();
+
+    agent.shutDown(() -> finished.set(true));
+    loop.advanceMillis(1500);
+
+    Session session = getPrimary();
+    assertThat(session.received.getFirst().getRegistration().getInfo().getAttributesList())
+        .anyMatch(attribute -> attribute.getName().equals("exiting"));
+    assertThat(listReports(session).getFirst()).contains("1 WORKER_STOPPED");
+    loop.advanceMillis(7500);
+    assertThat(finished).isTrue();
+    assertThat(listReports(session).getLast()).contains("2 WORKER_STOPPED");
   }
 
   @Test

@@ -9,6 +9,8 @@ import dev.tiller.core.model.SecretVariable;
 import dev.tiller.core.model.TaskReport;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.supervisor.MessageChannel;
+import dev.tiller.worker.supervisor.StoredResults;
+import dev.tiller.worker.supervisor.WorkerDirectory;
 import dev.tiller.worker.wire.Attached;
 import dev.tiller.worker.wire.ExecSettings;
 import dev.tiller.worker.wire.SupervisorEvent;
@@ -44,7 +46,8 @@ final class ReportMaskTest {
             new ExecDriver(
                 new MessageChannel<>(SocketChannel.open(address), SupervisorEvent.parser()),
                 attached.build(),
-                ExecSettings.getDefaultInstance());
+                ExecSettings.getDefaultInstance(),
+                new StoredResults(new WorkerDirectory(directory)));
         var supervisor = new MessageChannel<>(server.accept(), SupervisorRequest.parser())) {
       assertThat(driver.attachListener(report -> details.add(report.getDetail())))
           .extracting(task -> task.report().getDetail())
