@@ -213,7 +213,7 @@ public final class Controller {
       case DELETE_SECRET -> SecretCommands.deleteSecret(tip, command.getDeleteSecret());
       case RELEASE_HOLD -> Epochs.releaseHold(tip);
       case ENROL_WORKER -> workerCommands.enrolWorker(command.getEnrolWorker());
-      case WORKER_BATCH -> recordBatch(command.getWorkerBatch());
+      case WORKER_BATCH -> recordBatchOrItsParts(command.getWorkerBatch());
       case REVOKE_WORKER -> workerCommands.revokeWorker(command.getRevokeWorker());
       case PUT_TOKEN -> TokenCommands.putToken(tip, command.getPutToken());
       case REVOKE_TOKEN -> TokenCommands.revokeToken(tip, command.getRevokeToken());
@@ -242,6 +242,18 @@ public final class Controller {
       volumeCommands.recordRemoval(command);
     }
     return result;
+  }
+
+  /** Every leader would fail the same item, and with it the renewals of the whole batch. */
+  private CommandResult recordBatchOrItsParts(WorkerBatch batch) {
+    CommandResult result = runGuarded("command:WORKER_BATCH", () -> recordBatch(batch));
+    if (result.getCode() != Code.INTERNAL_ERROR) {
+      return result;
+    }
+    for (WorkerBatch part : BatchParts.splitBatch(batch)) {
+      var _ = steps.tryDecision(() -> recordBatch(part));
+    }
+    return Results.APPLIED;
   }
 
   private CommandResult recordBatch(WorkerBatch batch) {

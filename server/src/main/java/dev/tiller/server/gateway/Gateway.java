@@ -149,8 +149,8 @@ public final class Gateway {
   }
 
   /** A new leader does not answer for the renewals that its predecessor ignored. */
-  public void forgetIgnoredRenewals() {
-    ignoredRenewals.clear();
+  public void forgetIgnoredRenewals(int newLeaderId) {
+    ignoredRenewals.clear(newLeaderId);
   }
 
   private void handleMessage(WorkerConnection connection, WorkerMessage message) {
@@ -317,7 +317,7 @@ public final class Gateway {
       } else if (worker == null) {
         sendRefusal(session.connection, describeRefusal(session));
       } else {
-        ignoredRenewals.recordIgnoredRenewal(nowNanos);
+        ignoredRenewals.recordDeclinedRenewal(state, worker.id(), nowNanos);
         if (session.queuedRenewal == null) {
           session.queuedRenewal = renewal;
         }

@@ -1,5 +1,12 @@
 package dev.tiller.server.gateway;
 
+import dev.tiller.core.model.Members;
+import dev.tiller.core.state.ClusterState;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+
 /**
  * Measures for how long the leader has been confirming batches without applying their renewals.
  * {@link #getUngrantedNanos} and {@link #clear} are thread-safe.
@@ -10,6 +17,11 @@ final class IgnoredRenewals {
 
   private static final long GRANTED_MEMORY_NANOS = 500_000_000;
 
+  /** The leaders that have declined a worker since its renewal at {@code renewalSequence}. */
+  private record Declines(long renewalSequence, IntSet leaderIds) {}
+
+  private final Int2ObjectMap<Declines> declinesByWorkerId = new Int2ObjectOpenHashMap<>();
+  private volatile int leaderId;
   private volatile boolean ignoring;
   private volatile long firstIgnoredNanos;
   private long lastIgnoredNanos;
@@ -19,12 +31,31 @@ final class IgnoredRenewals {
     return ignoring ? nowNanos - firstIgnoredNanos : 0;
   }
 
-  void clear() {
+  void clear(int newLeaderId) {
+    leaderId = newLeaderId;
     ignoring = false;
   }
 
   void recordGrant() {
     grantedSinceIgnored = true;
+  }
+
+  /**
+   * Counts against the leader unless a majority of the voters has declined this worker as leaders.
+   * One of those is healthy, so another election would not help.
+   */
+  void recordDeclinedRenewal(ClusterState state, int workerId, long nowNanos) {
+    long renewalSequence = state.getRenewalSequence(workerId);
+    Declines declines = declinesByWorkerId.get(workerId);
+    if (declines == null || declines.renewalSequence() != renewalSequence) {
+      declines = new Declines(renewalSequence, new IntArraySet());
+      declinesByWorkerId.put(workerId, declines);
+    }
+    IntSet leaderIds = declines.leaderIds();
+    leaderIds.add(leaderId);
+    if (!Members.isVoterMajority(state.getClusterInfo().getMembersList(), leaderIds::contains)) {
+      recordIgnoredRenewal(nowNanos);
+    }
   }
 
   void recordIgnoredRenewal(long nowNanos) {

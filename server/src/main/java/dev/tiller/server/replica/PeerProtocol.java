@@ -235,7 +235,7 @@ final class PeerProtocol {
     // The forwarder acknowledges a transfer now, and a read that follows must see the new leader.
     nodeStatus = nodeStatus.withLeader(leaderId, term);
     forwarder.setLeader(leaderId, term);
-    gateway.forgetIgnoredRenewals();
+    gateway.forgetIgnoredRenewals(leaderId);
     monitor.suspendAttestations(context.readNanos());
   }
 
