@@ -86,12 +86,19 @@ public final class TaskReports {
           starts.add(
               WorkerReports.newBuilder()
                   .setSession(reports.getSession())
-                  .addReports(TaskReport.newBuilder().setTaskId(report.getTaskId()))
+                  .addReports(
+                      TaskReport.newBuilder()
+                          .setTaskId(report.getTaskId())
+                          .setIncarnation(report.getIncarnation()))
                   .build());
         }
       }
     }
     return starts;
+  }
+
+  private static long getIncarnation(WorkerSession session, TaskReport report) {
+    return report.getIncarnation() == 0 ? session.getIncarnation() : report.getIncarnation();
   }
 
   private boolean isAwaitingStart(WorkerSession session, long taskId) {
@@ -124,7 +131,7 @@ public final class TaskReports {
         Task task = Slots.findTask(slot, report.getTaskId());
         if (task != null
             && task.getWorkerId() == worker.id()
-            && task.getIncarnation() == reports.getSession().getIncarnation()) {
+            && task.getIncarnation() == getIncarnation(reports.getSession(), report)) {
           if (!Slots.isInDoubt(task, tip.getState().getClusterInfo())) {
             recordReport(changes, slot, task, report);
           } else if (report.getStopReason() != StopReason.NONE) {

@@ -23,6 +23,7 @@ public final class Fit {
   public static boolean isPlaceable(WorkerState worker) {
     return worker.status() == Worker.Status.READY
         && !worker.isDraining()
+        && !worker.isExiting()
         && !worker.hasDiskPressure();
   }
 

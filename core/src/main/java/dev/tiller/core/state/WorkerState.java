@@ -44,6 +44,7 @@ public final class WorkerState {
   private final boolean draining;
   private final boolean revoked;
   private final boolean diskPressure;
+  private final boolean exiting;
   private final boolean hasFault;
   private final boolean hasHold;
   private final boolean declaredOff;
@@ -87,6 +88,7 @@ public final class WorkerState {
         attributes[2 * index] = info.getAttributes(index).getName().intern();
         attributes[2 * index + 1] = info.getAttributes(index).getValue().intern();
       }
+      this.exiting = findAttribute(Capabilities.EXITING_ATTRIBUTE) != null;
       this.diskPressure = findAttribute(Capabilities.DISK_PRESSURE_ATTRIBUTE) != null;
       this.cpuCapacity = info.getCpuMillis();
       this.memoryCapacity = info.getMemoryMib();
@@ -103,6 +105,7 @@ public final class WorkerState {
       this.info = sameRecord.info;
       this.datacenter = sameRecord.datacenter;
       this.attributes = sameRecord.attributes;
+      this.exiting = sameRecord.exiting;
       this.diskPressure = sameRecord.diskPressure;
       this.cpuCapacity = sameRecord.cpuCapacity;
       this.memoryCapacity = sameRecord.memoryCapacity;
@@ -280,6 +283,10 @@ public final class WorkerState {
 
   public boolean isRevoked() {
     return revoked;
+  }
+
+  public boolean isExiting() {
+    return exiting;
   }
 
   public boolean hasDiskPressure() {
