@@ -91,6 +91,13 @@ public final class VolumeCommands {
     return Results.APPLIED;
   }
 
+  /** Keeps the deletions that {@code worker} has not confirmed, before its record is deleted. */
+  public static void deferDeletions(Tip tip, JobQueue queue, WorkerState worker) {
+    var edit = new VolumeEdit(tip, queue);
+    edit.deferDeletions(worker.info().getName(), worker.worker().getDeletedVolumeIdsList());
+    edit.commitWorkers();
+  }
+
   /** Another machine may take the name, so each volume is missing until a worker reports it. */
   public void recordRemoval(RemoveWorker command) {
     if (!FeatureLevels.hasLevel3(tip.getState())) {
@@ -134,6 +141,17 @@ public final class VolumeCommands {
           hasLevel3
               ? "delete all but %d first".formatted(MAX_RELEASED_COUNT)
               : "delete them first, or upgrade every server to 0.3.0");
+    }
+    for (JobState job : owners) {
+      for (int index : job.volumes().streamSlotIndexes().toArray()) {
+        if (Objects.requireNonNull(job.slots().get(index)).hasTask()) {
+          return Results.createError(
+              Code.CONFLICT,
+              "slot=%d of the purged job=%s has a volume and a live task; wait until it has exited",
+              index,
+              job.name());
+        }
+      }
     }
     var edit = new VolumeEdit(tip, queue);
     for (JobState job : owners) {

@@ -10,14 +10,19 @@ import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.VolumeManifest;
 import dev.tiller.core.model.Volumes;
 import dev.tiller.core.model.Worker;
+import dev.tiller.core.state.DeferredDeletions;
+import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.ForgottenVolumes;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.SlotVolumes;
 import dev.tiller.core.state.WorkerState;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,12 +30,13 @@ import org.jspecify.annotations.Nullable;
  * by {@link #commitWorkers}.
  */
 final class VolumeEdit {
-  /** A worker that misses more deletions than this reports the oldest as unclaimed. */
+  /** Further deletions become {@link DeferredDeletions}. */
   private static final int MAX_DELETED_COUNT = 256;
 
   private final Tip tip;
   private final JobQueue queue;
   private final Map<String, Worker.Builder> workersByName = new LinkedHashMap<>();
+  private final Map<String, Set<Long>> deferredIdsByWorker = new LinkedHashMap<>();
 
   VolumeEdit(Tip tip, JobQueue queue) {
     this.tip = tip;
@@ -69,14 +75,42 @@ final class VolumeEdit {
   void assignVolume(String jobName, int index, String workerName, long volumeId) {
     JobState job = tip.getState().findJob(jobName);
     Slot slot = findSlot(jobName, index);
+    WorkerState worker = tip.getState().findWorker(workerName);
+    VolumeManifest listed =
+        worker == null ? null : Volumes.findUnclaimed(worker.worker(), volumeId);
+    // Another cluster may have released the directory, at any sequence.
+    long sequence = Math.max(tip.getSequence(), listed == null ? 0 : listed.getReleaseSequence());
     removeUnclaimed(workerName, volumeId);
+    reserveId(volumeId);
     if (job != null && slot != null && slot.hasVolume()) {
       releaseVolume(job, slot);
     }
     putSlot(
         jobName,
         (slot == null ? Slot.newBuilder().setIndex(index) : slot.toBuilder())
-            .setVolume(SlotVolume.newBuilder().setId(volumeId).setWorkerName(workerName)));
+            .setVolume(
+                SlotVolume.newBuilder()
+                    .setId(volumeId)
+                    .setWorkerName(workerName)
+                    .setAdoptionSequence(sequence)));
+  }
+
+  /** A directory from another cluster can have an id that this one has yet to issue. */
+  private void reserveId(long volumeId) {
+    ClusterInfo info = tip.getState().getClusterInfo();
+    long lastTaskId = tip.getState().getLastTaskId();
+    if (volumeId > Math.max(lastTaskId, info.getEpochSequence())) {
+      List<Long> ids =
+          Stream.concat(info.getReservedVolumeIdsList().stream(), Stream.of(volumeId))
+              .filter(id -> id > lastTaskId)
+              .distinct()
+              .toList();
+      tip.commitTransaction(
+          createTransaction()
+              .setClusterInfo(
+                  info.toBuilder().clearReservedVolumeIds().addAllReservedVolumeIds(ids))
+              .build());
+    }
   }
 
   /** A volume beyond the limit is listed later, since its worker keeps reporting it. */
@@ -94,14 +128,18 @@ final class VolumeEdit {
   /** Tells the worker to delete the directory, and keeps it from returning to a slot. */
   void deleteDirectory(String workerName, long volumeId) {
     forgetDirectory(workerName, volumeId);
+    if (tip.getState().findWorker(workerName) == null) {
+      deferDeletions(workerName, List.of(volumeId));
+    }
     editWorker(
         workerName,
         worker -> {
           List<Long> ids = worker.addDeletedVolumeIds(volumeId).getDeletedVolumeIdsList();
+          int excessCount = Math.max(0, ids.size() - MAX_DELETED_COUNT);
+          deferDeletions(workerName, ids.subList(0, excessCount));
           worker
               .clearDeletedVolumeIds()
-              .addAllDeletedVolumeIds(
-                  ids.subList(Math.max(0, ids.size() - MAX_DELETED_COUNT), ids.size()));
+              .addAllDeletedVolumeIds(ids.subList(excessCount, ids.size()));
         });
     ClusterInfo info = tip.getState().getClusterInfo();
     if (ForgottenVolumes.containsId(info, volumeId)) {
@@ -112,8 +150,25 @@ final class VolumeEdit {
     }
   }
 
+  void deferDeletions(String workerName, List<Long> volumeIds) {
+    getDeferredIds(workerName).addAll(volumeIds);
+  }
+
+  boolean isDeletionDeferred(String workerName, long volumeId) {
+    return getDeferredIds(workerName).contains(volumeId);
+  }
+
+  private Set<Long> getDeferredIds(String workerName) {
+    return deferredIdsByWorker.computeIfAbsent(
+        workerName,
+        _ ->
+            new LinkedHashSet<>(
+                DeferredDeletions.listIds(tip.getState().getClusterInfo(), workerName)));
+  }
+
   /** Removes the volume from the worker's unclaimed and deleted ones. */
   void forgetDirectory(String workerName, long volumeId) {
+    getDeferredIds(workerName).remove(volumeId);
     removeUnclaimed(workerName, volumeId);
     editWorker(
         workerName,
@@ -132,7 +187,16 @@ final class VolumeEdit {
         transaction.addPutWorkers(builder);
       }
     });
-    if (transaction.getPutWorkersCount() > 0) {
+    ClusterInfo info = tip.getState().getClusterInfo();
+    for (Map.Entry<String, Set<Long>> entry : deferredIdsByWorker.entrySet()) {
+      List<Long> ids = List.copyOf(entry.getValue());
+      if (FeatureLevels.hasLevel3(tip.getState())
+          && !ids.equals(DeferredDeletions.listIds(info, entry.getKey()))) {
+        info = DeferredDeletions.replaceIds(info, entry.getKey(), ids);
+        transaction.setClusterInfo(info);
+      }
+    }
+    if (transaction.getPutWorkersCount() > 0 || transaction.hasClusterInfo()) {
       tip.commitTransaction(transaction.build());
     }
   }

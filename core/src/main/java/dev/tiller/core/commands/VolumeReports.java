@@ -53,6 +53,8 @@ public final class VolumeReports {
     Slot slot = slotVolumes.findSlot(manifest);
     if (slot != null) {
       confirmVolume(held, slot.getIndex());
+    } else if (edit.isDeletionDeferred(worker.info().getName(), manifest.getId())) {
+      edit.deleteDirectory(worker.info().getName(), manifest.getId());
     } else if (!Volumes.isListed(worker.worker(), manifest.getId())
         && !StateBudget.isExhausted(state)
         && !(ForgottenVolumes.isRecoverable(state, manifest) && tryRecoverVolume(manifest))) {
@@ -67,7 +69,10 @@ public final class VolumeReports {
         && slot.getVolume().getId() == manifest.getId()
         && Volumes.awaitsReport(slot.getVolume(), held)) {
       Slot.Builder confirmed = slot.toBuilder();
-      confirmed.getVolumeBuilder().clearCreationPending().clearMissing();
+      confirmed
+          .getVolumeBuilder()
+          .clearCreationPending()
+          .setMissing(Volumes.isReleased(slot.getVolume(), manifest));
       edit.putSlot(manifest.getJobName(), confirmed);
     }
   }
@@ -76,7 +81,7 @@ public final class VolumeReports {
     String jobName = manifest.getJobName();
     int index = slotVolumes.selectSlotIndex(manifest);
     Slot slot = edit.findSlot(jobName, index);
-    if (slot != null && (slot.hasTask() || (slot.hasVolume() && !isSupersededBy(slot, manifest)))) {
+    if (slot != null && slot.hasVolume() && (slot.hasTask() || !isSupersededBy(slot, manifest))) {
       return false;
     }
     edit.assignVolume(jobName, index, worker.info().getName(), manifest.getId());

@@ -45,6 +45,7 @@ import dev.tiller.core.placement.PlannerPool;
 import dev.tiller.core.reconcile.JobRepair;
 import dev.tiller.core.state.Digests;
 import dev.tiller.core.state.FeatureLevels;
+import dev.tiller.core.state.ForgottenVolumes;
 import dev.tiller.core.state.JobState;
 import java.util.List;
 import java.util.function.Supplier;
@@ -354,7 +355,9 @@ public final class Controller {
     int featureLevel =
         Ints.max(FeatureLevels.MIN_WRITTEN, info.getFeatureLevel(), commonFeatureLevel);
     boolean sameMembers = info.getMembersList().equals(members);
-    if (sameMembers && info.getFeatureLevel() == featureLevel) {
+    if (featureLevel >= 3 && info.getClusterId() == 0) {
+      info = ForgottenVolumes.assignClusterId(tip.getState(), termMarkId);
+    } else if (sameMembers && info.getFeatureLevel() == featureLevel) {
       return;
     }
     tip.commitTransaction(

@@ -1,5 +1,6 @@
 package dev.tiller.core.leases;
 
+import dev.tiller.core.commands.VolumeCommands;
 import dev.tiller.core.commands.WorkerCommands;
 import dev.tiller.core.decision.ControllerCounters;
 import dev.tiller.core.decision.JobQueue;
@@ -264,6 +265,7 @@ public final class LeaseMonitor {
     }
     slots.forEach(assigned -> expireTasks(worker, assigned, transaction, proof, deadlines));
     if (worker.isDeclaredOff() && transaction.getJobWritesCount() == worker.getSlotCount()) {
+      VolumeCommands.deferDeletions(tip, queue, worker);
       transaction.addDeletedWorkerIds(worker.id());
     } else if (transaction.getPutWorkersCount() + transaction.getJobWritesCount() == 0) {
       return;

@@ -33,7 +33,14 @@ public final class Volumes {
 
   /** Returns whether {@code held}, which is the directory of {@code volume}, changes its record. */
   public static boolean awaitsReport(SlotVolume volume, HeldVolume held) {
-    return (volume.getCreationPending() || volume.getMissing()) && !held.getIncomplete();
+    return isReleased(volume, held.getManifest())
+        ? !volume.getMissing()
+        : (volume.getCreationPending() || volume.getMissing()) && !held.getIncomplete();
+  }
+
+  /** Returns whether entries that a restore has dropped took the directory from its slot. */
+  public static boolean isReleased(SlotVolume volume, VolumeManifest manifest) {
+    return manifest.getReleaseSequence() > volume.getAdoptionSequence();
   }
 
   public static @Nullable VolumeManifest findUnclaimed(WorkerOrBuilder worker, long volumeId) {

@@ -232,7 +232,8 @@ final class JobEdit {
     lastTaskId++;
     if (createsVolume) {
       // Another cluster may have left a volume with this id on the worker.
-      while (Volumes.isListed(worker.worker(), lastTaskId)) {
+      while (Volumes.isListed(worker.worker(), lastTaskId)
+          || tip.getState().getClusterInfo().getReservedVolumeIdsList().contains(lastTaskId)) {
         task.setId(++lastTaskId);
       }
       slot.setVolume(

@@ -40,7 +40,7 @@ public final class WaitReasons {
       return "";
     }
     Slot slot = Objects.requireNonNull(job.slots().get(table.findNext(SlotFlag.VOLUME_MISSING, 0)));
-    return ("volume %d of slot %d is missing on worker %s%s; put its directory back, or start"
+    return ("volume %d of slot %d is missing on worker %s%s; put its directory back, adopt a copy, or start"
             + " empty with `tiller volume delete --id %1$d`")
         .formatted(
             slot.getVolume().getId(),

@@ -21,9 +21,23 @@ public final class ForgottenVolumes {
 
   /** Returns whether the volume is forgotten, and its manifest names a slot that can exist. */
   public static boolean isRecoverable(ClusterState state, VolumeManifest manifest) {
+    ClusterInfo info = state.getClusterInfo();
     return manifest.hasSlotIndex()
-        && containsId(state.getClusterInfo(), manifest.getId())
+        && manifest.getReleaseSequence() == 0
+        && (manifest.getClusterId() == 0
+            || manifest.getClusterId() == info.getClusterId()
+            || manifest.getId() <= info.getLastUnidentifiedVolumeId())
+        && containsId(info, manifest.getId())
         && SlotVolumes.isInCurrentNamespace(state, manifest);
+  }
+
+  /** Returns the cluster's info with {@code clusterId}. */
+  public static ClusterInfo assignClusterId(ClusterState state, long clusterId) {
+    ClusterInfo info = state.getClusterInfo();
+    return info.toBuilder()
+        .setClusterId(clusterId)
+        .setLastUnidentifiedVolumeId(info.getEpochSequence())
+        .build();
   }
 
   public static boolean containsId(ClusterInfo info, long id) {

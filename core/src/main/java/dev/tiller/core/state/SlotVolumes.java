@@ -71,7 +71,7 @@ public final class SlotVolumes {
     // A removed worker's volume may occupy this worker's slot, until the reconciler moves it.
     for (int index = worker.id(); ; index++) {
       Slot slot = job.slots().get(index);
-      if (slot == null || !(slot.hasVolume() || slot.hasTask())) {
+      if (slot == null || !(slot.hasVolume() || (slot.hasTask() && index != worker.id()))) {
         return index;
       }
     }

@@ -30,12 +30,14 @@ import dev.tiller.core.model.WorkerReports;
 import dev.tiller.core.model.WorkerSession;
 import dev.tiller.core.reconcile.CrashLoops;
 import dev.tiller.core.state.SlotVolumes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What becomes of a volume when its worker, its namespace or the cluster's history changes. */
 class VolumeIdentityTest {
@@ -86,7 +88,7 @@ class VolumeIdentityTest {
 
     assertThat(adoptVolume("w0", volume.getId())).isEqualTo(Code.APPLIED);
     assertThat(fixture.getTasks("db")).hasSize(1);
-    assertThat(getVolume()).isEqualTo(volume);
+    assertThat(getVolume().toBuilder().clearAdoptionSequence().build()).isEqualTo(volume);
   }
 
   @Test
@@ -201,9 +203,8 @@ class VolumeIdentityTest {
     forceRecovery();
     reportVolumes("w0", createManifest(7));
     assertThat(deleteVolume(DeleteVolume.newBuilder())).isEqualTo(Code.APPLIED);
-    // The removal drops the worker's list of deleted volumes.
-    removeWorker("w0");
-    fixture.registerWorker("w0", 1000, 1);
+    // The worker deletes both, and an operator then restores them from a copy.
+    reportAbsentVolumes(List.of(deletedBefore.getId(), 7L));
 
     reportVolumes("w0", deletedBefore, createManifest(7));
     fleet.runJob(spec.setCount(1));
@@ -211,6 +212,161 @@ class VolumeIdentityTest {
     assertThat(getVolume().getId()).isGreaterThan(7);
     assertThat(getWorker("w0").getUnclaimedVolumesList())
         .containsExactlyInAnyOrder(deletedBefore, createManifest(7));
+  }
+
+  /** D15. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void removedWorkerThatReturnsDeletesItsDeletedVolume(boolean isRemovedFirst) {
+    fleet.runJob(spec);
+    VolumeManifest manifest = getManifest(0);
+    fleet.runJob(spec.setCount(0));
+    if (isRemovedFirst) {
+      removeWorker("w0", manifest);
+    }
+    assertThat(deleteVolume(DeleteVolume.newBuilder())).isEqualTo(Code.APPLIED);
+    if (!isRemovedFirst) {
+      removeWorker("w0");
+    }
+
+    for (String name : List.of("other", "w0")) {
+      fixture.registerWorker(name, 1000, 1);
+      reportVolumes(name, manifest);
+    }
+
+    assertThat(getWorker("other").getUnclaimedVolumesList()).containsExactly(manifest);
+    assertThat(getWorker("other").getDeletedVolumeIdsList()).isEmpty();
+    assertThat(getWorker("w0").getUnclaimedVolumesList()).isEmpty();
+    assertThat(getWorker("w0").getDeletedVolumeIdsList()).containsExactly(manifest.getId());
+
+    reportAbsentVolumes(List.of(manifest.getId()));
+    reportVolumes("w0", manifest);
+    assertThat(getWorker("w0").getUnclaimedVolumesList()).containsExactly(manifest);
+  }
+
+  /** L20. */
+  @Test
+  void workerThatMissedHundredsOfDeletionsDeletesEveryVolume() {
+    spec.getTaskBuilder().getResourcesBuilder().setCpuMillis(1).setMemoryMib(1);
+    fleet.runJob(spec.setCount(300));
+    List<VolumeManifest> onDisk =
+        new ArrayList<>(IntStream.range(0, 300).mapToObj(this::getManifest).toList());
+    fleet.runJob(spec.setCount(0));
+    for (int index = 0; index < 300; index++) {
+      assertThat(deleteVolume(DeleteVolume.newBuilder().setSlotIndex(index)))
+          .isEqualTo(Code.APPLIED);
+    }
+
+    for (int round = 0; round < 2; round++) {
+      reportVolumes("w0", onDisk.toArray(VolumeManifest[]::new));
+      List<Long> deletedIds = getWorker("w0").getDeletedVolumeIdsList();
+      onDisk.removeIf(manifest -> deletedIds.contains(manifest.getId()));
+      reportAbsentVolumes(deletedIds);
+    }
+
+    assertThat(onDisk).isEmpty();
+  }
+
+  /** N2. */
+  @Test
+  void newVolumeAvoidsTheIdOfAnAdoptedOne() {
+    reportVolumes("w0", createManifest(4));
+    assertThat(adoptVolume("w0", 4)).isEqualTo(Code.APPLIED);
+
+    fleet.runJob(spec.setCount(6));
+
+    assertThat(IntStream.range(0, 6).mapToObj(index -> getManifest(index).getId()))
+        .doesNotHaveDuplicates();
+  }
+
+  /** N3: the adoption of another copy is in the lost part of the history. */
+  @Test
+  void releasedCopyOfAForgottenVolumeDoesNotReturn() {
+    fixture.registerWorker("w1", 1000, 1);
+    forceRecovery();
+
+    reportVolumes("w0", createManifest(7).toBuilder().setReleaseSequence(90).build());
+    reportVolumes("w1", createManifest(7));
+
+    assertThat(getVolume().getWorkerName()).isEqualTo("w1");
+  }
+
+  /** N3. */
+  @Test
+  void slotWhoseDirectoryWasReleasedInLostEntriesWaitsForAnAdoption() {
+    fleet.runJob(spec);
+    fleet.runJob(spec.setCount(0));
+    VolumeManifest released = getManifest(0).toBuilder().setReleaseSequence(90_000).build();
+    forceRecovery();
+
+    reportVolumes("w0", released, released);
+    fixture.putJob(spec.setCount(1));
+    assertThat(fixture.getTasks("db")).isEmpty();
+
+    assertThat(adoptVolume("w0", released.getId())).isEqualTo(Code.APPLIED);
+    reportVolumes("w0", released);
+    assertThat(getVolume().getMissing()).isFalse();
+    assertThat(fixture.getTasks("db")).hasSize(1);
+  }
+
+  /** N4. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void forgottenIdReturnsOnlyFromThisCluster(boolean isOwn) {
+    fixture.controller.recordHistory(0, 20_000);
+    fixture.runUntilSettled();
+    long clusterId = fixture.tip.getState().getClusterInfo().getClusterId();
+    forceRecovery();
+
+    reportVolumes(
+        "w0", createManifest(7).toBuilder().setClusterId(isOwn ? clusterId : ~clusterId).build());
+
+    assertThat(getWorker("w0").getUnclaimedVolumesList()).hasSize(isOwn ? 0 : 1);
+  }
+
+  /** N5. */
+  @ParameterizedTest
+  @EnumSource(names = {"SERVICE", "SYSTEM"})
+  void forgottenVolumeReturnsToASlotThatRunsWithoutOne(JobType type) {
+    spec.setType(type).setCount(type == JobType.SYSTEM ? 0 : 1);
+    JobSpec.Builder plain = spec.clone();
+    plain.getTaskBuilder().clearVolumes();
+    fleet.runJob(plain);
+    fixture.registerWorker("w1", 1000, 1);
+    fleet.reportUntilSettled();
+    forceRecovery();
+
+    reportVolumes("w1", createManifest(7).toBuilder().setPerWorker(type == JobType.SYSTEM).build());
+    fleet.runJob(spec);
+
+    Slot slot = fleet.getSlot("db", type == JobType.SYSTEM ? 1 : 0);
+    assertThat(slot.getVolume().getId()).isEqualTo(7);
+    assertThat(slot.getTask().getWorkerId()).isEqualTo(1);
+    assertThat(slot.getTask().getJobVersion()).isEqualTo(2);
+  }
+
+  /** N9. */
+  @Test
+  void namespaceIsNotDeletedWhileATaskUsesOneOfItsVolumes() {
+    putNamespace();
+    fleet.runJob(spec.setName("team/db"));
+    fixture.stopJob("team/db", true);
+    Command.Builder deletion =
+        Command.newBuilder().setDeleteNamespace(DeleteNamespace.newBuilder().setName("team"));
+
+    assertThat(fixture.decideCommand(deletion).getCode()).isEqualTo(Code.CONFLICT);
+    fleet.reportUntilSettled();
+    assertThat(fixture.decideCommand(deletion).getCode()).isEqualTo(Code.APPLIED);
+  }
+
+  private void reportAbsentVolumes(List<Long> ids) {
+    fixture.decideBatch(
+        WorkerBatch.newBuilder()
+            .addVolumeReports(
+                VolumeReport.newBuilder()
+                    .setWorkerName("w0")
+                    .setIncarnation(1)
+                    .addAllAbsentIds(ids)));
   }
 
   @Test

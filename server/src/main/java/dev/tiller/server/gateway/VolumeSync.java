@@ -99,6 +99,10 @@ public final class VolumeSync {
     for (HeldVolume held : volumes) {
       VolumeManifest manifest = held.getManifest();
       if (Volumes.isListed(worker.worker(), manifest.getId())) {
+        if (manifest.getReleaseSequence() == 0 && slotVolumes.findSlot(manifest) == null) {
+          corrections.addManifests(
+              manifest.toBuilder().setReleaseSequence(Math.max(1, state.getSequence())));
+        }
         continue;
       }
       Slot slot = slotVolumes.findSlot(manifest);
@@ -109,10 +113,17 @@ public final class VolumeSync {
                 || ForgottenVolumes.isRecoverable(state, manifest);
       } else {
         JobState job = Objects.requireNonNull(state.findJob(manifest.getJobName()));
-        VolumeManifest expected = SlotVolumes.createManifest(state, job, slot);
-        if (!manifest.hasSlotIndex()
-            || manifest.getSlotIndex() != expected.getSlotIndex()
-            || manifest.getNamespaceCreationId() != expected.getNamespaceCreationId()) {
+        VolumeManifest expected =
+            SlotVolumes.createManifest(state, job, slot).toBuilder()
+                .setClusterId(state.getClusterInfo().getClusterId())
+                .build();
+        boolean isOutdated =
+            !manifest.hasSlotIndex()
+                || manifest.getClusterId() != expected.getClusterId()
+                || manifest.getReleaseSequence() != 0
+                || manifest.getSlotIndex() != expected.getSlotIndex()
+                || manifest.getNamespaceCreationId() != expected.getNamespaceCreationId();
+        if (isOutdated && !Volumes.isReleased(slot.getVolume(), manifest)) {
           corrections.addManifests(expected);
         }
         differs = Volumes.awaitsReport(slot.getVolume(), held);

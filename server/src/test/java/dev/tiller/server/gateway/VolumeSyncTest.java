@@ -1,0 +1,72 @@
+package dev.tiller.server.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.core.model.ClusterInfo;
+import dev.tiller.core.model.HeldVolume;
+import dev.tiller.core.model.Job;
+import dev.tiller.core.model.JobWrite;
+import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.SlotVolume;
+import dev.tiller.core.model.Transaction;
+import dev.tiller.core.model.VolumeManifest;
+import dev.tiller.core.model.Worker;
+import dev.tiller.core.model.WorkerBatch;
+import dev.tiller.core.model.WorkerInfo;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.TransactionApplier;
+import dev.tiller.protocol.wire.VolumeInventory;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** N3 and N4: a manifest records what a restore would otherwise forget. */
+class VolumeSyncTest {
+  private static final VolumeManifest MANIFEST =
+      VolumeManifest.newBuilder().setId(7).setJobName("db").setSlotIndex(0).build();
+
+  private final Worker.Builder worker =
+      Worker.newBuilder().setInfo(WorkerInfo.newBuilder().setName("w"));
+  private final Transaction.Builder transaction =
+      Transaction.newBuilder()
+          .setRepair(true)
+          .setClusterInfo(ClusterInfo.newBuilder().setFeatureLevel(3).setClusterId(55));
+
+  @Test
+  void unclaimedDirectoryIsMarkedOnce() {
+    worker.addUnclaimedVolumes(MANIFEST);
+
+    List<VolumeManifest> corrections = listCorrections(MANIFEST);
+
+    assertThat(corrections).singleElement().matches(marked -> marked.getReleaseSequence() > 0);
+    assertThat(listCorrections(corrections.getFirst())).isEmpty();
+  }
+
+  @Test
+  void onlyALaterAdoptionReplacesTheMarkByTheClusterId() {
+    var volume = SlotVolume.newBuilder().setId(7).setWorkerName("w").setAdoptionSequence(10);
+    transaction.addJobWrites(
+        JobWrite.newBuilder()
+            .setName("db")
+            .setJob(Job.newBuilder().setPurged(true))
+            .addPutSlots(Slot.newBuilder().setVolume(volume)));
+
+    assertThat(listCorrections(MANIFEST.toBuilder().setReleaseSequence(11).build())).isEmpty();
+    assertThat(listCorrections(MANIFEST.toBuilder().setReleaseSequence(10).build()))
+        .containsExactly(MANIFEST.toBuilder().setClusterId(55).build());
+  }
+
+  private List<VolumeManifest> listCorrections(VolumeManifest held) {
+    ClusterState state =
+        TransactionApplier.applyTransaction(
+            ClusterState.EMPTY, transaction.clone().addPutWorkers(worker).build(), 20);
+    List<VolumeManifest> corrections = new ArrayList<>();
+    var sync =
+        new VolumeSync(
+            "w", 1, message -> corrections.addAll(message.getVolumeManifests().getManifestsList()));
+    sync.recordInventory(
+        VolumeInventory.newBuilder().addVolumes(HeldVolume.newBuilder().setManifest(held)).build());
+    sync.addDifferences(state, WorkerBatch.newBuilder());
+    return corrections;
+  }
+}
