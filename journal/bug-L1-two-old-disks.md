@@ -14,6 +14,10 @@ loss.
 That rule alone would make two rebooted servers wait for the uncommitted tail of a former leader, because they can no longer lower
 each other's floor. So a leader that has stepped down reports its last floor, not the end of its log.
 
+`RecoveryScheduleTest` then failed in 6 of 16 runs on a busy machine. Two rebooted servers had their floors, lost them with a failed
+write, and needed the dead leader again. A server now keeps its floor when it reopens files that have not regressed;
+`InterruptedRecoveryTest` shows that.
+
 With three voters, two old disks can hold the only copies, and look exactly like two reboots. No rule can detect that.
 
 **Test.** `RecoveryTest.rolledBackServerVouchesForNoOtherWhileTheLastHolderIsCutOff`. `RecoveryModel` was changed and run before

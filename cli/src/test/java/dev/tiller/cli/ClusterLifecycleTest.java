@@ -162,6 +162,32 @@ class ClusterLifecycleTest {
     assertThat(cli.readJson("task", "list")).isEmpty();
   }
 
+  @Test
+  void nonVoterIsAddedOnlyIfItRuns() throws Exception {
+    createCluster("init", getAddress(1));
+    startServers(1);
+    waitUntilServing(1);
+
+    Cli.Result absent =
+        cli.runCommand("cluster", "add-server", "--id=3", "--non-voter", getAddress(2));
+    assertThat(absent.exitCode()).isEqualTo(ExitCodes.FAILURE);
+    assertThat(absent.stderr()).contains("did not answer");
+
+    cli.runSuccessfully(
+        "cluster",
+        "init-server",
+        "--id=2",
+        "--non-voter",
+        "--cluster-dir",
+        clusterDirectory,
+        getAddress(2));
+    startServers(2);
+    waitUntil(() ->
+        cli.runCommand("cluster", "add-server", "--id=2", "--non-voter", getAddress(2)).exitCode()
+            == 0);
+    waitUntilServing(1, 2);
+  }
+
   private void selectCluster(String name) {
     clusterDirectory = directory.resolve(name);
     cli = new Cli(directory, clusterDirectory.resolve("env"));

@@ -21,6 +21,10 @@ final class Admission {
   private final ElectionTimer timer;
   private final List<Peer> contacts;
   private @Nullable Recovery recovery;
+
+  /** Outlasts its completion, because the write that records the completion may fail. */
+  private @Nullable Recovery lastRecovery;
+
   private boolean isVoteSpent;
 
   Admission(
@@ -80,6 +84,16 @@ final class Admission {
     startRecovery(recovery.getDiskStatus());
     addContact(message.getFrom());
     return true;
+  }
+
+  void resumeRecovery(Admission earlier) {
+    if (recovery != null
+        && earlier.lastRecovery != null
+        && earlier.node.getEpoch().equals(node.getEpoch())
+        && !node.isAwaitingSurvivors()) {
+      recovery.copyBounds(earlier.lastRecovery);
+      spendVote(recovery);
+    }
   }
 
   void handleAnswer(RaftMessage message) {
@@ -157,6 +171,7 @@ final class Admission {
   private void startRecovery(DiskStatus status) {
     isVoteSpent = false;
     recovery = new Recovery(node, status, contacts);
+    lastRecovery = recovery;
     recovery.evaluateAnswers();
     spendVote(recovery);
   }

@@ -11,17 +11,23 @@ final class JoiningVoter {
   private final Node node;
   private final Function<Peer, MembershipChange> createChange;
   private final Completion completion;
+  private final int minFeatureLevel;
   private final long startMillis;
   private Peer peer;
   private long roundStartMillis;
   private long roundIndex;
 
   JoiningVoter(
-      Node node, Peer peer, Function<Peer, MembershipChange> createChange, Completion completion) {
+      Node node,
+      Peer peer,
+      int minFeatureLevel,
+      Function<Peer, MembershipChange> createChange,
+      Completion completion) {
     this.node = node;
     this.peer = peer;
     this.createChange = createChange;
     this.completion = completion;
+    this.minFeatureLevel = minFeatureLevel;
     startMillis = node.getMillis();
     startRound();
   }
@@ -32,6 +38,10 @@ final class JoiningVoter {
 
   void setPeer(Peer peer) {
     this.peer = peer;
+  }
+
+  int getMinFeatureLevel() {
+    return minFeatureLevel;
   }
 
   Completion getCompletion() {

@@ -1,6 +1,7 @@
 package dev.tiller.raft;
 
 import dev.tiller.raft.model.Entry;
+import dev.tiller.raft.model.IdentityMismatch;
 import dev.tiller.raft.model.Membership;
 import dev.tiller.raft.model.Peer;
 import java.util.ArrayDeque;
@@ -63,7 +64,8 @@ final class MembershipChanges {
         Memberships.listServers(node.getMembership()).stream()
             .anyMatch(member -> member.getId() == add.serverId());
     if (add.isVoter() && !isMember) {
-      startCatchUp(peer, bound -> new MembershipChange.Add(bound, true), completion);
+      startCatchUp(
+          peer, add.minFeatureLevel(), bound -> new MembershipChange.Add(bound, true), completion);
     } else {
       enqueueChange(new MembershipChange.Add(peer, add.isVoter()), completion);
     }
@@ -78,13 +80,22 @@ final class MembershipChanges {
     enqueueChange(new MembershipChange.Remove(serverId), completion);
   }
 
-  /** Handles the news that {@code sender} runs where the leader expected {@code addressee}. */
-  void handleMismatch(Peer addressee, Peer sender) {
+  /** Handles the news that {@code sender} runs where the leader expected another incarnation. */
+  void handleMismatch(IdentityMismatch mismatch, Peer sender) {
+    Peer addressee = mismatch.getAddressee();
     if (!sender.getAddress().equals(addressee.getAddress())) {
       return;
     }
-    for (JoiningVoter joining : joiningVoters) {
-      if (joining.getPeer().equals(addressee)) {
+    for (JoiningVoter joining : List.copyOf(joiningVoters)) {
+      if (!joining.getPeer().equals(addressee)) {
+        continue;
+      }
+      if (mismatch.getFeatureLevel() < joining.getMinFeatureLevel()) {
+        refuseVoter(
+            joining,
+            "serverId=%d does not support the cluster's featureLevel=%d; upgrade it before adding it"
+                .formatted(sender.getId(), joining.getMinFeatureLevel()));
+      } else {
         joining.setPeer(sender);
         leader.invalidateReplications();
       }
@@ -94,7 +105,8 @@ final class MembershipChanges {
     }
     Membership membership = node.getMembership();
     if (membership.getVotersList().contains(addressee)) {
-      startCatchUp(sender, peer -> new MembershipChange.Replace(addressee, peer), Completion.NONE);
+      startCatchUp(
+          sender, 0, peer -> new MembershipChange.Replace(addressee, peer), Completion.NONE);
     } else if (membership.getNonVotersList().contains(addressee)) {
       enqueueChange(new MembershipChange.Replace(addressee, sender), Completion.NONE);
     }
@@ -141,9 +153,12 @@ final class MembershipChanges {
   }
 
   private void startCatchUp(
-      Peer peer, Function<Peer, MembershipChange> createChange, Completion completion) {
+      Peer peer,
+      int minFeatureLevel,
+      Function<Peer, MembershipChange> createChange,
+      Completion completion) {
     if (admitChange(completion)) {
-      joiningVoters.add(new JoiningVoter(node, peer, createChange, completion));
+      joiningVoters.add(new JoiningVoter(node, peer, minFeatureLevel, createChange, completion));
     }
   }
 

@@ -85,8 +85,7 @@ final class MessageRouter {
       case IDENTITY_MISMATCH -> {
         Leader leader = elections.getLeader();
         if (leader != null) {
-          Peer addressee = message.getIdentityMismatch().getAddressee();
-          leader.getChanges().handleMismatch(addressee, message.getFrom());
+          leader.getChanges().handleMismatch(message.getIdentityMismatch(), message.getFrom());
         }
       }
       case FORK_NOTICE -> {
@@ -141,7 +140,10 @@ final class MessageRouter {
     if (message.getAppendRequest().getIsHeartbeat() || message.hasSnapshotOffer()) {
       RaftMessage.Builder response =
           node.createMessage(message.getFrom())
-              .setIdentityMismatch(IdentityMismatch.newBuilder().setAddressee(message.getTo()));
+              .setIdentityMismatch(
+                  IdentityMismatch.newBuilder()
+                      .setAddressee(message.getTo())
+                      .setFeatureLevel(node.getFeatureLevel()));
       node.sendMessage(admission.isBlank() ? response.clearEpoch() : response);
     }
   }

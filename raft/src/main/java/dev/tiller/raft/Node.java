@@ -50,6 +50,10 @@ final class Node {
     return options.limits();
   }
 
+  int getFeatureLevel() {
+    return options.featureLevel();
+  }
+
   long getBootId() {
     return bootId;
   }

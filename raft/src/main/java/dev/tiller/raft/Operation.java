@@ -6,7 +6,13 @@ public sealed interface Operation {
    * Adds the server that runs at {@code address}, whose incarnation the leader learns from it. A
    * voter must first catch up; a non-voter need not be running.
    */
-  record AddServer(int serverId, String address, boolean isVoter) implements Operation {}
+  record AddServer(int serverId, String address, boolean isVoter, int minFeatureLevel)
+      implements Operation {
+    /** Accepts a server of any version. */
+    public AddServer(int serverId, String address, boolean isVoter) {
+      this(serverId, address, isVoter, 0);
+    }
+  }
 
   /** Removes a server. A leader that removes itself then transfers leadership. */
   record RemoveServer(int serverId) implements Operation {}

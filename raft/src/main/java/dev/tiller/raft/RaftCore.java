@@ -78,6 +78,14 @@ public final class RaftCore {
         .build();
   }
 
+  /**
+   * Adopts the bounds that the recovery of {@code earlier} has established. The disk must hold
+   * every write that it confirmed to that core.
+   */
+  public void resumeRecovery(RaftCore earlier) {
+    admission.resumeRecovery(earlier.admission);
+  }
+
   /** Runs the timers. A gap of more than two ticks is this server's pause, not a peer's silence. */
   public void advanceTime(long nowNanos) {
     long elapsedNanos = nowNanos - lastNanos;

@@ -8,8 +8,10 @@ import java.util.List;
  *
  * @param self this server, with an incarnation other than 0
  * @param contacts the servers that recovery queries first; their incarnations may be 0
+ * @param featureLevel the newest one that the state machine supports
  */
-public record RaftOptions(Peer self, List<Peer> contacts, Timing timing, Limits limits) {
+public record RaftOptions(
+    Peer self, List<Peer> contacts, Timing timing, Limits limits, int featureLevel) {
   public RaftOptions {
     if (self.getIncarnation() == 0) {
       throw new IllegalArgumentException("serverId=%d has incarnation 0".formatted(self.getId()));

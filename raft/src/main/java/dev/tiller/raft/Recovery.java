@@ -72,6 +72,13 @@ final class Recovery {
     return termBound;
   }
 
+  void copyBounds(Recovery earlier) {
+    if (floor == null && earlier.floor != null) {
+      termBound = earlier.termBound;
+      lowerFloor(earlier.floor, earlier.floorAnswers);
+    }
+  }
+
   /** Returns whether this server holds nothing of any history, so that it may join any epoch. */
   boolean isBlank() {
     return diskStatus != DiskStatus.UNVERIFIED && isPristine(node.getLog().getLastPosition());

@@ -218,6 +218,19 @@ class MembershipTest {
     cluster.commitValue("after");
   }
 
+  @Test
+  void serverOfAnEarlierFeatureLevelBecomesAVoterOnlyAfterItsUpgrade() {
+    TestCluster cluster = TestCluster.startCluster(1);
+    TestServer added = cluster.createServer(2, "s2").start();
+    var addition = new AddServer(2, "s2", true, 3);
+
+    assertRefused(cluster, addition, "upgrade it");
+
+    added.crash().featureLevel = 3;
+    added.start();
+    cluster.executeOperation(addition);
+  }
+
   private static void assertRefused(
       TestCluster cluster, Operation operation, String expectedDetail) {
     TestServer leader = cluster.awaitLeader();

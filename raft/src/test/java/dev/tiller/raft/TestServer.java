@@ -16,6 +16,7 @@ final class TestServer {
   TestDisk disk = new TestDisk();
   RaftCore core;
   long diskMillis = 1;
+  int featureLevel;
   long leadingTerm;
   long appliedIndex;
   String haltReason;
@@ -50,7 +51,8 @@ final class TestServer {
 
   TestServer start() {
     if (!isRunning()) {
-      var options = new RaftOptions(peer, contacts, RaftOptions.Timing.DEFAULT, cluster.limits);
+      var options =
+          new RaftOptions(peer, contacts, RaftOptions.Timing.DEFAULT, cluster.limits, featureLevel);
       core = new RaftCore(options, disk.openState(), cluster.random.split(), cluster.getNanos());
       appliedIndex = disk.snapshot.getPosition().getIndex();
       diskIdleMillis = 0;

@@ -68,7 +68,9 @@ import org.slf4j.LoggerFactory;
 
 /** One running server: a {@link ServerNode} with its threads, log, network and HTTP API. */
 public final class TillerServer implements AutoCloseable {
-  private static final Duration CERTIFICATE_CHECK_INTERVAL = Duration.ofHours(1);
+  /** Short, because a correction of the wall clock can invalidate the certificate. */
+  private static final Duration CERTIFICATE_CHECK_INTERVAL = Duration.ofSeconds(5);
+
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration WORKER_MOVE_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration TICK_INTERVAL = Duration.ofNanos(Timeouts.TICK_NANOS);

@@ -140,8 +140,13 @@ final class ClusterScript implements AutoCloseable {
   }
 
   void moveLeadership(int serverId) throws IOException {
-    execute(serverId, Api.transferLeader(serverId));
-    waitUntil("the transfer", () -> getStatus(serverId).leaderId() == serverId);
+    // On a busy machine, the new leader may be replaced before its status is read.
+    waitUntil(
+        "the transfer",
+        () -> {
+          execute(serverId, Api.transferLeader(serverId));
+          return getStatus(serverId).leaderId() == serverId;
+        });
   }
 
   /** Repeats a request that is refused until the leader has heard that the others serve. */

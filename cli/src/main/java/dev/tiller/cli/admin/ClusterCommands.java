@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Booleans;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tiller.cli.support.ClientOptions;
 import dev.tiller.cli.support.CommandException;
 import dev.tiller.cli.support.EnvironmentFile;
@@ -12,7 +13,9 @@ import dev.tiller.cli.support.Output;
 import dev.tiller.cli.support.ServerPorts;
 import dev.tiller.cli.support.Table;
 import dev.tiller.client.Api;
+import dev.tiller.client.model.Acknowledgement;
 import dev.tiller.client.model.AddServerRequest;
+import dev.tiller.client.model.ChangeOutcome;
 import dev.tiller.client.model.ClusterStatus;
 import dev.tiller.client.model.ServerRole;
 import dev.tiller.client.model.ServerStatus;
@@ -30,6 +33,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -50,6 +54,7 @@ import picocli.CommandLine.Parameters;
 public final class ClusterCommands {
   private static final String ADDRESS_DESCRIPTION =
       "HOST or HOST:PORT of a server. It uses 4 ports from PORT, by default 7400.";
+  private static final Duration REACHABLE_TIMEOUT = Duration.ofSeconds(10);
   private static final String DIRECTORY_DESCRIPTION = "The empty or absent directory to write to.";
 
   /** The arguments that {@code init} and {@code restore} share. */
@@ -314,8 +319,17 @@ public final class ClusterCommands {
             server.getWorkerPort(),
             server.getHttpPort(),
             !nonVoter);
-    output.printMessage(
-        client.execute(Api.addServer(request)), "Server %d is a member.".formatted(serverId));
+    Acknowledgement result = client.execute(Api.addServer(request));
+    // The leader itself waits only for a new voter.
+    if (nonVoter
+        && result.outcome() != ChangeOutcome.UNCHANGED
+        && !waitUntilReachable(client, serverId)) {
+      client.execute(Api.removeServer(serverId));
+      throw new CommandException(
+          "serverId=%d did not answer, and was removed again; start it, with the same address, before adding it"
+              .formatted(serverId));
+    }
+    output.printMessage(result, "Server %d is a member.".formatted(serverId));
   }
 
   @Command(name = "remove-server", description = "Remove a server from the cluster.")
@@ -355,6 +369,18 @@ public final class ClusterCommands {
           "after the transfer, the leader is " + requireNonNullElse(status.leaderId(), "unknown"));
     }
     output.printMessage(status, "Server %d is the leader.".formatted(status.leaderId()));
+  }
+
+  private static boolean waitUntilReachable(ClientOptions client, int serverId) {
+    long deadlineNanos = System.nanoTime() + REACHABLE_TIMEOUT.toNanos();
+    while (client.execute(Api.getCluster()).servers().stream()
+        .noneMatch(server -> server.id() == serverId && server.reachable())) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        return false;
+      }
+      Uninterruptibles.sleepUninterruptibly(REACHABLE_TIMEOUT.dividedBy(50));
+    }
+    return true;
   }
 
   private static Member toMember(ServerStatus server) {

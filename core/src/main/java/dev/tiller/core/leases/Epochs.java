@@ -18,6 +18,9 @@ import dev.tiller.core.state.Histories;
 public final class Epochs {
   private static final long MIN_EPOCH_STEP = 1L << 32;
 
+  /** In microseconds, less than a recovery takes, so that epochs do not get ahead of the clock. */
+  private static final long MIN_TIMED_EPOCH_STEP = 1L << 21;
+
   private Epochs() {}
 
   /** Brings the epoch, the length of its hold and the mark of this term up to date. */
@@ -49,10 +52,11 @@ public final class Epochs {
    */
   static ClusterInfo.Builder createEpochInfo(
       ClusterState state, long wallMillis, int maxLeaseMillis) {
+    long lastId = Math.max(state.getSequence(), state.getLastTaskId());
+    long wallMicros = wallMillis * 1000;
+    boolean isClockPlausible = lastId >= MIN_EPOCH_STEP && wallMicros > lastId;
     long sequence =
-        Math.max(
-            Math.max(state.getSequence(), state.getLastTaskId()) + MIN_EPOCH_STEP,
-            wallMillis * 1000);
+        Math.max(lastId + (isClockPlausible ? MIN_TIMED_EPOCH_STEP : MIN_EPOCH_STEP), wallMicros);
     // max_lease may have been lowered since a job was submitted, or since an unfinished hold began.
     int holdMillis =
         Ints.max(

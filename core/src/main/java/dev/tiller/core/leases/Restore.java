@@ -48,12 +48,12 @@ public final class Restore {
       }
     }
     for (WorkerState worker : state.getWorkers().toList()) {
-      transaction.addPutWorkers(
+      Worker.Builder record =
           worker.worker().toBuilder()
               .setStatus(Worker.Status.DOWN)
               .clearIncarnation()
-              .clearRetiredIncarnations()
-              .clearKeyHash());
+              .clearRetiredIncarnations();
+      transaction.addPutWorkers(worker.isRevoked() ? record : record.clearKeyHash());
     }
     for (JobState job : state.getJobs()) {
       transaction.addJobWrites(TaskEnds.endTasks(job, _ -> true, _ -> StopReason.LOST, wallMillis));

@@ -79,10 +79,14 @@ public final class WorkerCredentials implements AutoCloseable {
     }
     if (token != null
         && !(token.matchesCa(credentials.caCertificate()) && credentials.isIssuedByCa())) {
-      // A restored cluster has a new CA, and still binds the worker's name to the same key.
+      // A restored cluster has a new CA, and still refuses a revoked key.
       KeyPair keys = getKeys(credentials);
-      credentials = retryUntilAnswered(() -> client.enrolWorker(workerName, keys, token));
-      credentials.writeTo(directory);
+      try {
+        credentials = retryUntilAnswered(() -> client.enrolWorker(workerName, keys, token));
+        credentials.writeTo(directory);
+      } catch (CertificateRefusedException _) {
+        credentials = retryUntilAnswered(() -> enrolNewKeys(directory, workerName, client, token));
+      }
     }
     var opened =
         new WorkerCredentials(directory, workerName, client, isNew ? null : token, credentials);
@@ -122,15 +126,21 @@ public final class WorkerCredentials implements AutoCloseable {
       return client.renewCertificate(credentials);
     } catch (CertificateRefusedException e) {
       // The key may have been revoked because someone else has it.
-      Path nextDirectory = directory.resolve("next");
-      KeyPair keys = loadOrCreateKeys(nextDirectory);
-      Credentials enrolled = client.enrolWorker(workerName, keys, joinToken);
-      Pem.writePublicKey(directory.resolve(PUBLIC_KEY_FILE), keys.getPublic());
-      enrolled.writeTo(directory);
-      Files.delete(nextDirectory.resolve(PUBLIC_KEY_FILE));
-      Files.delete(nextDirectory.resolve(Credentials.PRIVATE_KEY_FILE));
-      return enrolled;
+      return enrolNewKeys(directory, workerName, client, joinToken);
     }
+  }
+
+  private static Credentials enrolNewKeys(
+      Path directory, String workerName, CertificateClient client, JoinToken joinToken)
+      throws IOException, InterruptedException {
+    Path nextDirectory = directory.resolve("next");
+    KeyPair keys = loadOrCreateKeys(nextDirectory);
+    Credentials enrolled = client.enrolWorker(workerName, keys, joinToken);
+    Pem.writePublicKey(directory.resolve(PUBLIC_KEY_FILE), keys.getPublic());
+    enrolled.writeTo(directory);
+    Files.delete(nextDirectory.resolve(PUBLIC_KEY_FILE));
+    Files.delete(nextDirectory.resolve(Credentials.PRIVATE_KEY_FILE));
+    return enrolled;
   }
 
   private static KeyPair getKeys(Credentials credentials) {

@@ -32,7 +32,8 @@ public final class CertificateAuthority {
 
   public static CertificateAuthority generateAuthority() {
     KeyPair keys = Keys.generateKeyPair();
-    return new CertificateAuthority(CertificateSigner.createCaCertificate(keys), keys.getPrivate());
+    return new CertificateAuthority(
+        CertificateSigner.createCaCertificate(keys, Instant.now()), keys.getPrivate());
   }
 
   public static CertificateAuthority readFrom(Path directory) throws IOException {

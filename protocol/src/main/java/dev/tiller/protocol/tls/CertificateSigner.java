@@ -1,5 +1,6 @@
 package dev.tiller.protocol.tls;
 
+import com.google.common.collect.Comparators;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -37,18 +38,19 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 final class CertificateSigner {
   private static final Duration CA_LIFETIME = Duration.ofDays(30 * 365);
 
-  /** A new certificate is accepted by peers whose wall clock is behind by up to this much. */
+  /** A new CA is accepted by peers whose wall clock is behind by up to this much. */
   private static final Duration MAX_CLOCK_SKEW = Duration.ofDays(1);
 
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private CertificateSigner() {}
 
-  static X509Certificate createCaCertificate(KeyPair keys) {
+  static X509Certificate createCaCertificate(KeyPair keys, Instant now) {
     var name = new X500Principal("CN=Tiller CA " + HexFormat.of().toHexDigits(RANDOM.nextLong()));
     try {
       X509v3CertificateBuilder builder =
-          createBuilder(name, name, keys.getPublic(), Instant.now().plus(CA_LIFETIME))
+          createBuilder(
+                  name, name, keys.getPublic(), now.minus(MAX_CLOCK_SKEW), now.plus(CA_LIFETIME))
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign))
               .addExtension(
@@ -75,6 +77,12 @@ final class CertificateSigner {
       boolean isAddress = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
       names.add(new GeneralName(isAddress ? GeneralName.iPAddress : GeneralName.dNSName, host));
     }
+    // This clock may be ahead: by less than a lifetime if this server accepts its peers'
+    // certificates.
+    Instant start =
+        Comparators.max(
+            caCertificate.getNotBefore().toInstant(),
+            Instant.now().minus(CertificateAuthority.CERTIFICATE_LIFETIME));
     boolean isServer = identity instanceof Identity.Server;
     KeyPurposeId[] purposes =
         isServer
@@ -82,7 +90,7 @@ final class CertificateSigner {
             : new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth};
     try {
       X509v3CertificateBuilder builder =
-          createBuilder(caCertificate.getSubjectX500Principal(), subject, key, expiry)
+          createBuilder(caCertificate.getSubjectX500Principal(), subject, key, start, expiry)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
               .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
               .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
@@ -102,14 +110,9 @@ final class CertificateSigner {
   }
 
   private static X509v3CertificateBuilder createBuilder(
-      X500Principal issuer, X500Principal subject, PublicKey key, Instant expiry) {
+      X500Principal issuer, X500Principal subject, PublicKey key, Instant start, Instant expiry) {
     return new JcaX509v3CertificateBuilder(
-        issuer,
-        new BigInteger(127, RANDOM),
-        Date.from(Instant.now().minus(MAX_CLOCK_SKEW)),
-        Date.from(expiry),
-        subject,
-        key);
+        issuer, new BigInteger(127, RANDOM), Date.from(start), Date.from(expiry), subject, key);
   }
 
   private static X509Certificate buildSignedCertificate(

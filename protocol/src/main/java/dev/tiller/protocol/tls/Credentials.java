@@ -1,5 +1,6 @@
 package dev.tiller.protocol.tls;
 
+import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,11 +48,19 @@ public record Credentials(
     return CertificateAuthority.isSignedBy(certificate, caCertificate);
   }
 
-  /** Returns true once half of the certificate's validity period has passed. */
+  /**
+   * Returns true once half of the certificate's lifetime has passed, or if its issuer's clock was
+   * so far ahead that it is not yet valid. If the CA is not valid either, {@code now} is wrong.
+   */
   public boolean isRenewalDue(Instant now) {
     Instant start = certificate.getNotBefore().toInstant();
-    Duration validity = Duration.between(start, certificate.getNotAfter().toInstant());
-    return !now.isBefore(start.plus(validity.dividedBy(2)));
+    if (now.isBefore(start)) {
+      return !now.isBefore(caCertificate.getNotBefore().toInstant());
+    }
+    Instant expiry = certificate.getNotAfter().toInstant();
+    Duration lifetime =
+        Comparators.min(Duration.between(start, expiry), CertificateAuthority.CERTIFICATE_LIFETIME);
+    return !now.isBefore(expiry.minus(lifetime.dividedBy(2)));
   }
 
   public Credentials withCertificate(X509Certificate renewedCertificate) {

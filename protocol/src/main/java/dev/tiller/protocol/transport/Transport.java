@@ -40,6 +40,9 @@ public final class Transport implements AutoCloseable {
   /** In a longer queue, a busy server would reach each connection only after its timeout. */
   private static final int ACCEPT_BACKLOG = 512;
 
+  /** An older connection is closed, or a busy server would run only handshakes that time out. */
+  static final int MAX_ACCEPT_DELAY_MILLIS = HANDSHAKE_TIMEOUT_MILLIS / 2;
+
   /** Without it, retransmission backoff keeps a connection silent long after a partition ends. */
   private static final int UNACKNOWLEDGED_DATA_TIMEOUT_MILLIS = 10_000;
 
@@ -92,6 +95,11 @@ public final class Transport implements AutoCloseable {
                 new ChannelInitializer<EpollSocketChannel>() {
                   @Override
                   protected void initChannel(EpollSocketChannel channel) {
+                    // Nothing has been sent yet, so this is the age of the connection.
+                    if (channel.tcpInfo().lastDataSent() > MAX_ACCEPT_DELAY_MILLIS) {
+                      var _ = channel.close();
+                      return;
+                    }
                     var adapter = new ChannelAdapter(dataLoops, limits, factory);
                     configureChannel(channel, tls, tls.getServerContext(), adapter);
                     var _ =

@@ -16,6 +16,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.security.KeyPair;
+import java.security.KeyStore;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,8 +24,10 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -241,6 +244,49 @@ class TransportTest {
 
     assertServerRefuses(
         new Credentials(CA.getCertificate(), foreign.certificate(), foreign.privateKey()));
+  }
+
+  @Test
+  void connectionThatHasWaitedForHalfItsTimeoutGetsNoHandshake() throws Exception {
+    var blocked = new CompletableFuture<Void>();
+    var released = new CompletableFuture<Void>();
+    var trustManagers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    var trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
+    trustStore.load(null, null);
+    trustStore.setCertificateEntry("ca", CA.getCertificate());
+    trustManagers.init(trustStore);
+    var anonymous = new TlsContext(trustManagers.getTrustManagers()[0]);
+    try (var busyTransport = new Transport("busy", 1)) {
+      // The factory of an anonymous connection runs on the only handshake loop.
+      int port =
+          busyTransport
+              .openListener(
+                  new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                  new TlsContext(CA.issueCredentials(SERVER, List.of())),
+                  LIMITS,
+                  _ -> {
+                    blocked.complete(null);
+                    released.join();
+                    return new Endpoint();
+                  })
+              .getPort();
+      Supplier<CompletableFuture<Connection>> connector =
+          () ->
+              clientTransport.openConnection(
+                  "127.0.0.1", port, anonymous, LIMITS, _ -> new Endpoint());
+      CompletableFuture<Connection> delayed;
+      try {
+        var _ = connector.get();
+        blocked.get(30, SECONDS);
+        delayed = connector.get();
+        Thread.sleep(Transport.MAX_ACCEPT_DELAY_MILLIS + 3_000);
+      } finally {
+        released.complete(null);
+      }
+
+      assertThatThrownBy(delayed::join).hasCauseInstanceOf(IOException.class);
+      assertThat(connector.get().join().getPeer()).isEqualTo(SERVER);
+    }
   }
 
   private void assertServerRefuses(Credentials credentials) throws Exception {

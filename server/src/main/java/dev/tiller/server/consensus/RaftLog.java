@@ -40,6 +40,7 @@ public final class RaftLog implements ReplicatedLog {
 
   // Confined to the consensus thread.
   private @Nullable RaftSession session;
+  private @Nullable RaftSession endedSession;
   private List<Integer> campaignOrder = List.of();
   private boolean isReopeningDue;
   private long failedNanos;
@@ -305,6 +306,10 @@ public final class RaftLog implements ReplicatedLog {
                   actionTask::scheduleRun,
                   this::handleFailure),
               options);
+      if (endedSession != null) {
+        session.resumeRecovery(endedSession);
+        endedSession = null;
+      }
       setCampaignOrder(campaignOrder);
       handleTick();
     }
@@ -328,6 +333,7 @@ public final class RaftLog implements ReplicatedLog {
   private void endSession(String reason) {
     if (session != null) {
       session.endSession(reason);
+      endedSession = session;
       session = null;
     }
     isReopeningDue = false;

@@ -2,6 +2,7 @@ package dev.tiller.server.consensus;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.raft.Action;
 import dev.tiller.raft.Action.OperationFinished;
 import dev.tiller.raft.Operation;
@@ -58,7 +59,11 @@ final class RaftSession {
     core =
         new RaftCore(
             new RaftOptions(
-                self, Peers.listPeers(options.contacts()), Timeouts.RAFT, options.limits()),
+                self,
+                Peers.listPeers(options.contacts()),
+                Timeouts.RAFT,
+                options.limits(),
+                FeatureLevels.SUPPORTED),
             stored,
             options.random(),
             startNanos);
@@ -84,6 +89,13 @@ final class RaftSession {
 
   RaftCore getCore() {
     return core;
+  }
+
+  /** Keeps the floor across a failed write, because the servers that gave it may be gone. */
+  void resumeRecovery(RaftSession earlier) {
+    if (context.storage.isContinuationOf(earlier.context.storage)) {
+      core.resumeRecovery(earlier.core);
+    }
   }
 
   void requestSnapshot() {
@@ -121,6 +133,8 @@ final class RaftSession {
       SnapshotRequest request = frame.getSnapshotRequest();
       if (!context.directory.sharesHistory(peer, frame.getEpoch())) {
         sender.refuseRequest(peer, request, "the two servers have different histories");
+      } else if (isRemoved(peer)) {
+        sender.refuseRequest(peer, request, "the requesting server has been removed");
       } else if (writer.getStallNanos(context.readNanos()) > Timeouts.DISK_STALL_NANOS) {
         sender.refuseRequest(peer, request, "its disk has stalled");
       } else {
@@ -183,6 +197,15 @@ final class RaftSession {
     installer.abandonFetch(reason);
     operations.forEach((id, result) ->
         result.complete(new OperationFinished(id, Operation.Outcome.NOT_LEADER, reason)));
+  }
+
+  /** This server may not know a new member yet, so only one that it has known counts as removed. */
+  private boolean isRemoved(Peer peer) {
+    RaftStatus current = core.getStatus();
+    return context.directory.isKnown(peer)
+        && Peers.listPeers(current.membership()).stream()
+            .noneMatch(member -> member.getId() == peer.getId())
+        && current.followers().stream().noneMatch(follower -> follower.peer().equals(peer));
   }
 
   private void executeAction(Action action) {

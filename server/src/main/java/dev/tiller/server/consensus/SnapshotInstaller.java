@@ -222,23 +222,23 @@ final class SnapshotInstaller {
     StoredSnapshot snapshot = store.getLatest();
     long startNanos = context.readNanos();
     SnapshotParser parser = context.feed.getListener().createSnapshotParser();
-    try {
-      long offset = 0;
-      ByteString bytes;
-      do {
-        if (cancellation.get()) {
-          return () -> {};
-        }
-        bytes = store.readBody(snapshot, offset);
+    long offset = 0;
+    while (!cancellation.get()) {
+      // A failed read ends the session, so that the files are verified and loaded again.
+      ByteString bytes = store.readBody(snapshot, offset);
+      offset += bytes.size();
+      try {
         parser.addBytes(bytes);
-        offset += bytes.size();
-      } while (!bytes.isEmpty());
-      Runnable installation = parser.finishSnapshot();
-      return () -> deliverSnapshot(snapshot.getIndex(), installation, cancellation, startNanos);
-    } catch (IOException e) {
-      logger.error("cannot load the snapshot at index={}", snapshot.getIndex(), e);
-      store.preserveLatest();
-      return () -> loadFailure = String.valueOf(e.getMessage());
+        if (bytes.isEmpty()) {
+          Runnable installation = parser.finishSnapshot();
+          return () -> deliverSnapshot(snapshot.getIndex(), installation, cancellation, startNanos);
+        }
+      } catch (IOException e) {
+        logger.error("cannot load the snapshot at index={}", snapshot.getIndex(), e);
+        store.preserveLatest();
+        return () -> loadFailure = String.valueOf(e.getMessage());
+      }
     }
+    return () -> {};
   }
 }

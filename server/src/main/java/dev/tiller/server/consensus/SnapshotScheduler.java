@@ -10,6 +10,8 @@ import dev.tiller.server.consensus.LogEnvironment.LogThread;
 import dev.tiller.server.consensus.storage.SnapshotContent;
 import dev.tiller.server.consensus.storage.StoredSnapshot;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +25,12 @@ final class SnapshotScheduler {
 
   private static final int MAX_CAUGHT_UP_BACKLOG = 500;
 
+  // The log covers two intervals between snapshots, so a slowly growing one needs them too.
+  private static final long MAX_INTERVAL_NANOS = MILLISECONDS.toNanos(30_000);
+  private static final long MIN_INTERVAL_LOG_BYTES = 3 << 19;
+
+  private record EarlierSnapshot(long index, long storedNanos) {}
+
   private final SessionContext context;
   private final RaftCore core;
   private final SnapshotSender sender;
@@ -35,9 +43,8 @@ final class SnapshotScheduler {
   private long lastSnapshotNanos;
   private long storedIndex;
 
-  // The earlier snapshot up to which the log is deleted next.
-  private long compactionIndex;
-  private long compactionNanos;
+  /** The replaced snapshots up to which the log has yet to be deleted, oldest first. */
+  private final Deque<EarlierSnapshot> earlierSnapshots = new ArrayDeque<>();
 
   SnapshotScheduler(
       SessionContext context, RaftCore core, SnapshotSender sender, RaftLogOptions options) {
@@ -53,9 +60,7 @@ final class SnapshotScheduler {
     lastSnapshotNanos =
         startNanos
             - MILLISECONDS.toNanos(Math.clamp(ageMillis, 0, policy.minInterval().toMillis()));
-    compactionIndex = context.storage.getSnapshots().getLatest().getIndex();
-    compactionNanos = lastSnapshotNanos;
-    storedIndex = compactionIndex;
+    storedIndex = context.storage.getSnapshots().getLatest().getIndex();
   }
 
   void requestSnapshot() {
@@ -64,6 +69,7 @@ final class SnapshotScheduler {
 
   /** The core and the listener must have applied the same entries. */
   void startSnapshotIfDue(long backlogEntryCount, long nowNanos) {
+    compactLogIfDue(nowNanos);
     StoredSnapshot latest = context.storage.getSnapshots().getLatest();
     long index = context.feed.getDeliveredIndex();
     if (isRunning || nowNanos - earliestStartNanos < 0 || index <= latest.getIndex()) {
@@ -76,7 +82,9 @@ final class SnapshotScheduler {
             && backlogEntryCount > MAX_CAUGHT_UP_BACKLOG;
     boolean isDue =
         (logBytes >= Math.max(policy.minLogBytes(), latest.ownBytes() / 2)
-                || index - latest.getIndex() >= MAX_REPLAY_ENTRY_COUNT)
+                || index - latest.getIndex() >= MAX_REPLAY_ENTRY_COUNT
+                || (logBytes >= MIN_INTERVAL_LOG_BYTES
+                    && nowNanos - lastSnapshotNanos >= MAX_INTERVAL_NANOS))
             && nowNanos - lastSnapshotNanos >= policy.minInterval().toNanos()
             && !isReplaying
             && isOwnSlot();
@@ -87,18 +95,24 @@ final class SnapshotScheduler {
     }
   }
 
-  /** Deletes the log up to an earlier snapshot, if that is older than the retention. */
   void onSnapshotStored(SnapshotInfo snapshot) {
+    earlierSnapshots.add(new EarlierSnapshot(storedIndex, lastSnapshotNanos));
     lastSnapshotNanos = context.readNanos();
     storedIndex = snapshot.getPosition().getIndex();
-    long index = compactionIndex;
-    if (lastSnapshotNanos - compactionNanos >= policy.getRetention().toNanos()
-        || context.storage.getLog().countBytesAfter(index) >= policy.maxLogBytes()) {
-      compactionIndex = storedIndex;
-      compactionNanos = lastSnapshotNanos;
-      compactLog(index);
-    }
+    compactLogIfDue(lastSnapshotNanos);
     sender.onSnapshotStored();
+  }
+
+  /** Deletes the log up to each earlier snapshot that is older than the retention. */
+  private void compactLogIfDue(long nowNanos) {
+    while (!earlierSnapshots.isEmpty()) {
+      EarlierSnapshot oldest = earlierSnapshots.getFirst();
+      if (nowNanos - oldest.storedNanos() < policy.getRetention().toNanos()
+          && context.storage.getLog().countBytesAfter(oldest.index()) < policy.maxLogBytes()) {
+        return;
+      }
+      compactLog(earlierSnapshots.removeFirst().index());
+    }
   }
 
   private void compactLog(long index) {

@@ -96,7 +96,7 @@ public final class Leadership {
     recordHistory();
     this.commandRounds =
         new CommandRounds(tip, controller, lateness, context.counters().shares, this::addDecision);
-    this.membershipChanges = new MembershipChanges(context, peers, lateness, term);
+    this.membershipChanges = new MembershipChanges(context, peers, lateness, tip, term);
     this.entryPacer = new TokenBucket(ENTRY_INTERVAL_NANOS, ENTRY_BURST_COUNT, context.readNanos());
     roundTask.scheduleRun();
   }

@@ -1,12 +1,14 @@
 package dev.tiller.server.leader;
 
 import dev.tiller.core.decision.Results;
+import dev.tiller.core.decision.Tip;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.IdempotencyKey;
 import dev.tiller.core.model.Member;
 import dev.tiller.core.model.Members;
+import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.protocol.wire.Decision;
 import dev.tiller.protocol.wire.Decisions;
 import dev.tiller.protocol.wire.ForwardedCommand;
@@ -35,6 +37,7 @@ public final class MembershipChanges {
   private final NodeContext context;
   private final PeerTable peers;
   private final LatenessCheck lateness;
+  private final Tip tip;
   private final long term;
 
   /** The latest copy of each command, in the order of the first copies. */
@@ -43,9 +46,14 @@ public final class MembershipChanges {
   /** A late copy of a command must not undo the commands that followed its first copy. */
   private final SequencedMap<IdempotencyKey, CommandResult> resultsByKey = new LinkedHashMap<>();
 
+  /** A refusal holds for the copies of its request, but the client may repeat the key. */
+  private final SequencedMap<Long, CommandResult> refusalsByRequestId = new LinkedHashMap<>();
+
   private boolean isBusy;
 
-  MembershipChanges(NodeContext context, PeerTable peers, LatenessCheck lateness, long term) {
+  MembershipChanges(
+      NodeContext context, PeerTable peers, LatenessCheck lateness, Tip tip, long term) {
+    this.tip = tip;
     this.lateness = lateness;
     this.term = term;
     this.context = context;
@@ -78,7 +86,9 @@ public final class MembershipChanges {
     while (!isBusy && !requestsById.isEmpty()) {
       ForwardedCommand message = getFirstMessage();
       Command command = message.getCommand();
-      CommandResult known = resultsByKey.get(command.getIdempotencyKey());
+      CommandResult known =
+          resultsByKey.getOrDefault(
+              command.getIdempotencyKey(), refusalsByRequestId.get(message.getRequestId()));
       CommandResult result = known == null ? checkCommand(message) : known;
       if (result != null) {
         finishCommand(result);
@@ -116,13 +126,20 @@ public final class MembershipChanges {
     if (result == null) {
       return;
     }
-    if (result.getCode() != Code.CONFLICT && result.getCode() != Code.OUTCOME_UNKNOWN) {
-      resultsByKey.put(request.message().getCommand().getIdempotencyKey(), result);
-      if (resultsByKey.size() > MAX_RESULT_COUNT) {
-        resultsByKey.pollFirstEntry();
-      }
+    if (result.getCode() == Code.CONFLICT) {
+      recordResult(refusalsByRequestId, request.message().getRequestId(), result);
+    } else if (result.getCode() != Code.OUTCOME_UNKNOWN) {
+      recordResult(resultsByKey, request.message().getCommand().getIdempotencyKey(), result);
     }
     sendResult(request, result);
+  }
+
+  private static <K> void recordResult(
+      SequencedMap<K, CommandResult> results, K key, CommandResult result) {
+    results.put(key, result);
+    if (results.size() > MAX_RESULT_COUNT) {
+      results.pollFirstEntry();
+    }
   }
 
   private void sendResult(Request request, CommandResult result) {
@@ -160,8 +177,11 @@ public final class MembershipChanges {
   private Operation toOperation(Command command) {
     if (command.hasAddServer()) {
       Member member = command.getAddServer().getMember();
+      // Version 0.2.0 reports no level.
+      int minFeatureLevel =
+          FeatureLevels.hasLevel3(tip.getState()) ? FeatureLevels.getLevel(tip.getState()) : 0;
       return new Operation.AddServer(
-          member.getId(), Peers.formatAddress(member), member.getVoter());
+          member.getId(), Peers.formatAddress(member), member.getVoter(), minFeatureLevel);
     }
     if (command.hasRemoveServer()) {
       return new Operation.RemoveServer(command.getRemoveServer().getServerId());

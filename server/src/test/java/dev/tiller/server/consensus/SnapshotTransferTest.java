@@ -2,9 +2,12 @@ package dev.tiller.server.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.raft.Operation;
 import dev.tiller.server.consensus.VirtualTimeCluster.Server;
+import dev.tiller.server.consensus.storage.DataDirectory;
 import dev.tiller.server.consensus.storage.DiskHook;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -101,6 +104,68 @@ class SnapshotTransferTest {
                   || follower.receivedChunkBytes >= 2L * SNAPSHOT_BYTES);
 
       assertThat(follower.receivedChunkBytes).isLessThan(2L * SNAPSHOT_BYTES);
+    }
+  }
+
+  @Test
+  void removedServerGetsNoSnapshot() throws IOException {
+    try (var cluster = new VirtualTimeCluster(directory, 3)) {
+      Server removed = cluster.getServer(3);
+      cluster.executeOperation(new Operation.RemoveServer(3));
+      long value = compactLogWithout(cluster, removed, 0);
+      removed.start();
+      cluster.runFor(Duration.ofSeconds(1));
+
+      var fetch = removed.log.fetchSnapshot(1, 1);
+      cluster.runFor(Duration.ofSeconds(5));
+      assertThat(fetch).isCompletedWithValue(true);
+      assertThat(removed.listener.getValues()).doesNotContain(value);
+
+      cluster.executeOperation(
+          new Operation.AddServer(3, Peers.formatAddress(removed.member), true));
+      assertThat(removed.listener.getValues()).contains(value);
+    }
+  }
+
+  /** Three segments, the spare one and two that are partly used, take the rest of the 16 MiB. */
+  @ParameterizedTest(name = "{0} KiB/s")
+  @ValueSource(ints = {100, 350})
+  void logStaysWithinTheDocumentedBound(int kibibytesPerSecond) throws IOException {
+    try (var cluster = new VirtualTimeCluster(directory, 1, CompactionPolicy.DEFAULT)) {
+      int entryBytes = kibibytesPerSecond << 10;
+      long maxLogBytes = 0;
+      for (int second = 0; second < 200; second++) {
+        cluster.commitValue(entryBytes);
+        cluster.runFor(Duration.ofSeconds(1));
+        long logBytes = 0;
+        for (Path segment : cluster.getServer(1).listFiles(".log")) {
+          logBytes += Files.size(segment);
+        }
+        maxLogBytes = Math.max(maxLogBytes, logBytes);
+      }
+
+      assertThat(maxLogBytes + 3L * DataDirectory.DEFAULT_SEGMENT_BYTES)
+          .isLessThan(80L * entryBytes + (16 << 20));
+    }
+  }
+
+  @Test
+  void snapshotIsLoadedAgainAfterAReadError() throws IOException {
+    try (var cluster = new VirtualTimeCluster(directory, 1)) {
+      Server server = cluster.getServer(1);
+      long value = cluster.commitValue();
+      server.takeSnapshot();
+      server.stop();
+      Path file = server.listFiles(".snapshot").getFirst();
+      byte[] content = Files.readAllBytes(file);
+
+      // The start has verified the file, and the load comes later.
+      server.start();
+      Files.write(file, new byte[0]);
+      cluster.runFor(Duration.ofMillis(100));
+      Files.write(file, content);
+
+      cluster.runUntil("the load", () -> server.listener.containsValue(value));
     }
   }
 

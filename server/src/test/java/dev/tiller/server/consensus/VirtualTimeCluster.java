@@ -44,7 +44,6 @@ final class VirtualTimeCluster implements AutoCloseable {
     DiskHook diskHook = DiskHook.NONE;
     long inboundBitsPerSecond = Long.MAX_VALUE;
     long receivedChunkBytes;
-    boolean isIsolated;
     String failure = "";
     RecordingListener listener;
     RaftLog log;
@@ -143,9 +142,6 @@ final class VirtualTimeCluster implements AutoCloseable {
     @Override
     public void sendFrame(Peer peer, PeerFrame frame) {
       Server receiver = getServer(peer.getId());
-      if (isIsolated != receiver.isIsolated) {
-        return;
-      }
       long sentNanos =
           Math.max(nowNanos, linkIdleNanos.getOrDefault(receiver, 0L))
               + frame.getSerializedSize() * 8_000_000_000L / receiver.inboundBitsPerSecond;

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * mark, and leaves a consistent log. No other instance may use the same {@link Disk} meanwhile.
  */
 public final class DataDirectory implements Closeable {
-  public static final int DEFAULT_SEGMENT_BYTES = 8 << 20;
+  public static final int DEFAULT_SEGMENT_BYTES = 4 << 20;
 
   private static final Logger logger = LoggerFactory.getLogger(DataDirectory.class);
 
@@ -148,6 +148,13 @@ public final class DataDirectory implements Closeable {
       return DiskStatus.FOUNDING;
     }
     return mark.isPresent() ? DiskStatus.INTACT : DiskStatus.UNVERIFIED;
+  }
+
+  /** Returns whether the files are undamaged, and no older than when {@code earlier} was closed. */
+  public boolean isContinuationOf(DataDirectory earlier) {
+    return getDamage().isEmpty()
+        && metadata.get().getSequence() >= earlier.metadata.get().getSequence()
+        && !Positions.isOlder(log.getLastPosition(), earlier.log.getLastPosition());
   }
 
   public StoredState readStoredState() {

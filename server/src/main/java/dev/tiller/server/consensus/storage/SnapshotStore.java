@@ -12,12 +12,15 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the latest snapshot, whose body is opaque. One thread writes and reads the files; any
  * thread may call {@link #getLatest}.
  */
 public final class SnapshotStore {
+  private static final Logger logger = LoggerFactory.getLogger(SnapshotStore.class);
   private static final int READ_BYTES = 256 << 10;
 
   private final DurableFiles directory;
@@ -167,9 +170,17 @@ public final class SnapshotStore {
     isClosed = true;
   }
 
-  /** A snapshot that reused a deleted part would be damaged from the start. */
-  private List<SnapshotPart> listReusableParts() throws IOException {
-    return disk.listFiles().containsAll(latest.listPartNames()) ? latest.parts() : List.of();
+  /** A snapshot that reused a deleted or damaged part would be damaged from the start. */
+  private List<SnapshotPart> listReusableParts() {
+    try {
+      for (SnapshotPart part : latest.parts()) {
+        StoredSnapshot.verifyPart(disk, part, latest.getName(), new CRC32C());
+      }
+      return latest.parts();
+    } catch (IOException e) {
+      logger.warn("the next snapshot reuses no part: {}", e.toString());
+      return List.of();
+    }
   }
 
   private synchronized void replaceLatest(StoredSnapshot snapshot, Publication publication)

@@ -106,8 +106,8 @@ public record StoredSnapshot(
         info, descriptor.getPartsList(), ownOffset, checksumOffset - ownOffset);
   }
 
-  private static void verifyPart(
-      Disk disk, SnapshotPart part, String snapshotName, CRC32C bodyChecksum) throws IOException {
+  static void verifyPart(Disk disk, SnapshotPart part, String snapshotName, CRC32C bodyChecksum)
+      throws IOException {
     String name = getPartName(part);
     try (Disk.File file = disk.openFile(name)) {
       if (file.getSize() != part.getByteCount()

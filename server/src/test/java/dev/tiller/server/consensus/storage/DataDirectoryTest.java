@@ -256,6 +256,27 @@ class DataDirectoryTest {
   }
 
   @Test
+  void snapshotReusesNoDamagedPart() throws IOException {
+    for (int index = 1; index <= 2; index++) {
+      for (Path file : readFiles(dataDirectory).keySet()) {
+        if (file.toString().endsWith(StoredSnapshot.PART_SUFFIX)) {
+          Files.write(file, new byte[SNAPSHOT_BODY.length]);
+        }
+      }
+      storage
+          .getSnapshots()
+          .writeSnapshot(
+              SnapshotInfo.newBuilder().setPosition(Positions.of(1, index)).build(),
+              output -> output.writePart(true, part -> part.write(SNAPSHOT_BODY)));
+    }
+
+    reopenDirectory();
+
+    assertThat(storage.getDamage()).isEmpty();
+    assertThat(storage.getSnapshots().getLatest().getIndex()).isEqualTo(2);
+  }
+
+  @Test
   void newerFormatIsRefusedAndLeftUntouched() throws IOException {
     Path file = dataDirectory.resolve("metadata");
     ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file)).putInt(4, 3);

@@ -1,0 +1,17 @@
+# L18: a removed server keeps the CA's key and the secrets key (open)
+
+**Found by.** A review of the documents (a model), which admitted it as a limit.
+
+**How it showed.** In tests, a removed server fetched the cluster's current snapshot, which holds the secrets that it can decrypt.
+And a certificate issued with its copy of the CA's key was accepted.
+
+**Cause.** Every server holds both keys, and a snapshot request was checked only for its epoch.
+
+**Fix.** Only in part: a server refuses its snapshot to a server that it has seen removed, unless that is being added again.
+
+Refusing an identity cannot do more, because the holder of the CA's key can issue any member's. The rest needs a new CA and new
+secret values, which today means a [restore](../docs/security.md#replacing-the-ca). Rotating the CA in a running cluster was not
+attempted.
+
+**Test.** `SnapshotTransferTest.removedServerGetsNoSnapshot`.
+`RevokedKeysTest.certificateIssuedWithTheKeyOfARemovedServerIsRefused` is expected to fail.
