@@ -9,6 +9,7 @@ import dev.tiller.core.model.Task;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.planner.Fit;
+import dev.tiller.core.planner.LongStops;
 import dev.tiller.core.planner.Ranks;
 import dev.tiller.core.planner.ReservationSearch;
 import dev.tiller.core.state.AssignedSlot;
@@ -248,7 +249,7 @@ final class Holds {
     for (AssignedSlot assigned : worker.slots()) {
       Task task = assigned.slot().getTask();
       if (task.getId() <= hold.getLastTaskId()) {
-        hasExitingTask |= Slots.isStopping(task);
+        hasExitingTask |= LongStops.endsSoon(tip.getState(), assigned, Ranks.getPriority(job.rank));
       } else if (assigned.jobName().equals(job.name)) {
         placedCount++;
       }

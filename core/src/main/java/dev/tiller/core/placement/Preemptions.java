@@ -4,7 +4,6 @@ import dev.tiller.core.decision.ExpeditedStops;
 import dev.tiller.core.decision.TaskEnds;
 import dev.tiller.core.decision.Tip;
 import dev.tiller.core.model.JobSpecs;
-import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Preemption;
 import dev.tiller.core.model.Slot;
@@ -12,6 +11,7 @@ import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Volumes;
 import dev.tiller.core.planner.Fit;
+import dev.tiller.core.planner.LongStops;
 import dev.tiller.core.planner.PreemptibleCapacities;
 import dev.tiller.core.planner.Ranks;
 import dev.tiller.core.state.AssignedSlot;
@@ -40,13 +40,13 @@ final class Preemptions {
     WorkerUsage free;
     int taskCount;
 
-    Target(WaitingJob job, WorkerState worker, int maxTaskCount) {
+    Target(ClusterState state, WaitingJob job, WorkerState worker, int maxTaskCount) {
       this.job = job;
       this.maxTaskCount = maxTaskCount;
       this.worker = worker;
       free = worker.capacity();
       for (AssignedSlot assigned : worker.slots()) {
-        if (!Slots.isStopping(assigned.slot().getTask())) {
+        if (!LongStops.endsSoon(state, assigned, Ranks.getPriority(job.rank))) {
           free = free.minus(WorkerUsage.ofSlot(assigned.slot()));
         }
       }
@@ -147,7 +147,10 @@ final class Preemptions {
     }
     tip.addWork(worker.getSlotCount());
     return new Target(
-        job, worker, job.request.isPinned() ? countPinnedSlots(job, worker) : Integer.MAX_VALUE);
+        tip.getState(),
+        job,
+        worker,
+        job.request.isPinned() ? countPinnedSlots(job, worker) : Integer.MAX_VALUE);
   }
 
   /** Returns how many of the job's empty slots have their volume on {@code worker}. */
@@ -199,15 +202,15 @@ final class Preemptions {
       JobState owner = state.findJob(assigned.jobName());
       boolean stopping = Slots.isStopping(assigned.slot().getTask());
       boolean longStop =
-          stopping && owner != null && ExpeditedStops.hasLongStop(state, owner, assigned.slot());
+          stopping && owner != null && LongStops.hasLongStop(state, owner, assigned.slot());
       if (longStop || !stopping) {
         free = free.minus(WorkerUsage.ofSlot(assigned.slot()));
       }
-      if (longStop && getPriority(assigned) < Ranks.getPriority(job.rank)) {
+      if (longStop && LongStops.getPriority(state, assigned) < Ranks.getPriority(job.rank)) {
         longStops.add(assigned);
       }
     }
-    longStops.sort(Comparator.comparingInt(this::getPriority));
+    longStops.sort(Comparator.comparingInt(assigned -> LongStops.getPriority(state, assigned)));
     int count = 0;
     for (AssignedSlot assigned : longStops) {
       if (count == maxCount || Fit.countFits(free, job.demand) >= target.taskCount) {
@@ -224,13 +227,6 @@ final class Preemptions {
       onVictimStopped.accept(owner.name());
     }
     return count;
-  }
-
-  /** A purged job keeps its priority. */
-  private int getPriority(AssignedSlot assigned) {
-    JobState job = tip.getState().findJob(assigned.jobName());
-    JobVersion version = job == null ? null : job.findVersion(job.job().getVersion());
-    return version == null ? Integer.MIN_VALUE : version.getSpec().getPriority();
   }
 
   private void stopVictim(AssignedSlot victim) {

@@ -1,7 +1,6 @@
 package dev.tiller.core.planner;
 
 import dev.tiller.core.model.Preemption;
-import dev.tiller.core.model.Slots;
 import dev.tiller.core.planner.VictimSelector.Candidate;
 import dev.tiller.core.planner.VictimSelector.Selection;
 import dev.tiller.core.state.AssignedSlot;
@@ -108,7 +107,7 @@ final class VictimSearch {
     }
     List<Candidate> victims = new ArrayList<>();
     for (AssignedSlot slot : worker.slots()) {
-      if (Slots.isStopping(slot.slot().getTask())) {
+      if (LongStops.endsSoon(candidates.state, slot, priority)) {
         continue;
       }
       WorkerUsage usage = WorkerUsage.ofSlot(slot.slot());

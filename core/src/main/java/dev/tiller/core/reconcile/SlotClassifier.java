@@ -44,7 +44,6 @@ import static dev.tiller.core.reconcile.SlotFlag.UPDATE_BEGUN;
 import static dev.tiller.core.reconcile.SlotFlag.UPDATE_DEFERRED;
 import static dev.tiller.core.reconcile.SlotFlag.VACATED_CANDIDATE;
 
-import dev.tiller.core.decision.ExpeditedStops;
 import dev.tiller.core.decision.TaskEnds;
 import dev.tiller.core.decision.Work;
 import dev.tiller.core.model.JobSpec;
@@ -60,6 +59,7 @@ import dev.tiller.core.model.Volumes;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.placement.Moves;
 import dev.tiller.core.planner.Fit;
+import dev.tiller.core.planner.LongStops;
 import dev.tiller.core.reconcile.JobStrategy.Departure;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.IntTrie;
@@ -265,8 +265,7 @@ final class SlotClassifier {
   }
 
   private long classifyShutdown(Slot slot) {
-    long flags =
-        SIGNAL_DUE.maskIf(inputs.stopForced() && ExpeditedStops.hasLongStop(state, job, slot));
+    long flags = SIGNAL_DUE.maskIf(inputs.stopForced() && LongStops.hasLongStop(state, job, slot));
     for (int index = 0; index <= slot.getPredecessorsCount(); index++) {
       Task task = index == 0 ? slot.getTask() : slot.getPredecessors(index - 1);
       if (task.getShutdownDelayMs() > 0) {

@@ -10,6 +10,7 @@ import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class PreemptionRulesTest {
@@ -96,5 +97,24 @@ class PreemptionRulesTest {
     fixture.stopJob("urgent", false);
     fixture.reportAssignedChanges();
     assertThat(fixture.getTasks("agent")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3600000, 0, 1", "0, 3600000, 1", "5000, 5000, 0"})
+  void onlyALongStopOfEqualPriorityIsNotWaitedFor(
+      int shutdownDelayMillis, int stopTimeoutMillis, int expectedVictimCount) {
+    fixture.registerWorker("a", 100, 1);
+    fixture.registerWorker("b", 100, 2);
+    fixture.putJob(createSpec("low", 1, 100).setPriority(10));
+    JobSpec.Builder stopping =
+        createSpec("stopping", 1, 100).setShutdownDelayMs(shutdownDelayMillis);
+    stopping.getTaskBuilder().setStopTimeoutMs(stopTimeoutMillis);
+    fixture.putJob(stopping);
+    fixture.reportAssignedChanges();
+    fixture.stopJob("stopping", false);
+
+    fixture.putJob(createSpec("new", 1, 100));
+
+    assertThat(fixture.getTasks("low")).filteredOn(Slots::isStopping).hasSize(expectedVictimCount);
   }
 }
