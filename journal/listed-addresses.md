@@ -40,4 +40,4 @@ With retained addresses a cycle converges, except through `{{task_id}}` and thro
 - Ignoring ids and extra slots for every client would break a job that uses `{{task_id}}` in order to restart with its database.
 
 So they are ignored only for a job that a search over `on_change: restart` files finds in a cycle. The ids in such files can be outdated, and differ
-between servers, so a worker that changes its gateway can cause one more restart.
+between servers, so workers [ignore them](bug-N12-server-restart-restarts-jobs.md) when they compare files.

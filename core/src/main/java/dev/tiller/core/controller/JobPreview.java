@@ -41,6 +41,7 @@ import java.util.TreeMap;
  * @param result what the submission would return
  * @param replacedCount slots whose task would be replaced
  * @param preemptedCount tasks of other jobs that would be stopped
+ * @param blockedCount slots that would get no task
  * @param blockedReason empty if every task fits
  * @param taskCountsByWorker the new tasks, by worker name
  */
@@ -50,14 +51,18 @@ public record JobPreview(
     int replacedCount,
     int stoppedCount,
     int unchangedCount,
-    int preemptedCount,
-    String blockedReason,
+    int preemptedCount, int blockedCount, String blockedReason,
     Map<String, Integer> taskCountsByWorker) {
 
   private static final int MAX_ROUND_COUNT = 20;
 
   /** Takes time in proportion to the cluster's workers and the job's tasks. */
   public static JobPreview previewJob(ClusterState state, JobSpec spec, long wallMillis) {
+    return previewJob(state, spec, wallMillis, () -> {});
+  }
+
+  /** Calls {@code checkCancellation} between bounded steps. An exception of it ends the preview. */
+  public static JobPreview previewJob(ClusterState state, JobSpec spec, long wallMillis, Runnable checkCancellation) {
     Tip tip = new Tip(state, 0, 0);
     tip.setTime(0, wallMillis);
     var counters = new ControllerCounters(_ -> {});
@@ -90,19 +95,20 @@ public record JobPreview(
       allAtOnce.getUpdateBuilder().setMaxParallel(0).setCanary(0).setMaxSurge(0);
       tip.restartAt(state);
       new JobCommands(tip, queue).putJob(command.build());
-      preemptedCount = runScheduler(tip, scheduler, spec.getName());
+      preemptedCount = runScheduler(tip, scheduler, spec.getName(), checkCancellation);
     }
     return compareStates(state, tip.getState(), spec.getName(), result, preemptedCount);
   }
 
   /** Returns the number of preempted tasks. */
-  private static int runScheduler(Tip tip, WorkRounds scheduler, String jobName) {
+  private static int runScheduler(Tip tip, WorkRounds scheduler, String jobName, Runnable checkCancellation) {
     int preemptedCount = 0;
     for (int round = 0; round < MAX_ROUND_COUNT; round++) {
       // Retaining the writes would make each garbage collection copy them.
       Set<String> changedNames = new LinkedHashSet<>();
       boolean moreWork = true;
       while (moreWork) {
+ checkCancellation.run();
         moreWork = scheduler.scheduleJobs() || tip.hasTransactions();
         tip.sealEntry()
             .getTransactionsList()
@@ -171,8 +177,7 @@ public record JobPreview(
         replacedCount,
         oldCount - replacedCount - unchangedCount,
         unchangedCount,
-        preempted,
-        newJob.job().getBlockedReason(),
+        preempted, countBlockedSlots(after, newJob, createdCount + replacedCount + unchangedCount), newJob.job().getBlockedReason(),
         taskCountsByWorker);
   }
 
@@ -181,6 +186,24 @@ public record JobPreview(
     return job.isVisible()
         && !JobStrategy.forType(job.getSpec().getType())
             .isRegular(state, job.getSpec(), slot.getIndex(), slot);
+  }
+
+  private static int countBlockedSlots(ClusterState state, JobState job, int placedCount) {
+    if (!job.isVisible() || job.job().getBlockedReason().isEmpty()) {
+      return 0;
+    }
+    JobStrategy strategy = JobStrategy.forType(job.getSpec().getType());
+    if (!strategy.hasSlotPerWorker()) {
+      return Math.max(0, job.getSpec().getCount() - placedCount);
+    }
+    int blockedCount = 0;
+    for (WorkerState worker : state.getWorkers().toList()) {
+      Slot slot = job.slots().get(worker.id());
+      if ((slot == null || !isActive(slot)) && strategy.isRegular(state, job.getSpec(), worker.id(), slot)) {
+        blockedCount++;
+      }
+    }
+    return blockedCount;
   }
 
   private static boolean isActive(Slot slot) {

@@ -1,5 +1,7 @@
 package dev.tiller.server.inputs;
 
+import dev.tiller.protocol.inputs.FileVariances;
+import dev.tiller.protocol.wire.FileVariance;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
@@ -69,11 +71,11 @@ final class InputRenderer {
     return small && run.isExceeded() ? null : run.buildRendering();
   }
 
-  private static Map<String, Object> toValues(TaskAddress address) {
+  private static Map<String, Object> toValues(TaskAddress address, boolean marksTaskId) {
     return Map.of(
         "address", address.address(),
         "ports", address.ports(),
-        "task_id", address.taskId(),
+        "task_id", marksTaskId ? FileVariances.markTaskId(address.taskId()) : address.taskId(),
         "slot", address.slot(),
         "worker", address.worker(),
         "datacenter", address.datacenter());
@@ -130,16 +132,25 @@ final class InputRenderer {
         values.put(FileTemplate.SECRET_PREFIX + name, templateSecrets.get(name).toStringUtf8());
       }
       boolean restarts = file.getOnChange().equals(FileTemplate.RESTART_ACTION);
-      for (String name : template.getServiceNames()) {
+      FileVariance.Builder variance = FileVariance.newBuilder();
+ boolean hasMarks = false;
+ for (String name : template.getServiceNames()) {
         String jobName = Namespaces.qualifyName(namespace, name);
         sources.addJob(jobName);
-        values.put(
-            FileTemplate.SERVICE_PREFIX + name,
-            Lists.transform(
-                services.getAddresses(state, jobName, restarts, nowNanos),
-                InputRenderer::toValues));
+        List<TaskAddress> addresses = services.getAddresses(state, jobName, restarts, nowNanos);
+        boolean marksTaskIds = restarts && template.usesTaskId() && services.mayHaveEarlierTaskIds(jobName);
+        hasMarks |= marksTaskIds;
+        if (restarts && services.lacksAddress(jobName)) {
+          variance.setLacksAddress(true);
+        }
+        values.put(FileTemplate.SERVICE_PREFIX + name, Lists.transform(addresses, address -> toValues(address, marksTaskIds)));
       }
-      ByteString content = ByteString.copyFromUtf8(template.render(values, outputBudget));
+      String text = template.render(values, outputBudget);
+      ByteString content = ByteString.copyFromUtf8(hasMarks ? FileVariances.removeMarks(text, variance) : text);
+      if (hasMarks || variance.getLacksAddress()) {
+        inputs.putVariances(file.getPath(), variance.build());
+        digest.putBytes(variance.build().toByteArray());
+      }
       HashCode hash = hashContent(content);
       digest.putUnencodedChars(file.getPath()).putBytes(hash.asBytes());
       inputs.addFiles(

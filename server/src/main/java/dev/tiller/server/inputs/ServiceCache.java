@@ -45,6 +45,18 @@ final class ServiceCache {
     return restarts ? entry.listing.getRestartAddresses() : entry.listing.getAddresses();
   }
 
+  /** Call it after {@link #getAddresses}. See {@link ServiceListing#lacksAddress}. */
+  boolean lacksAddress(String jobName) {
+    Entry entry = entriesByName.get(jobName);
+    return entry != null && entry.listing.lacksAddress();
+  }
+
+  /** Call it after {@link #getAddresses}. */
+  boolean mayHaveEarlierTaskIds(String jobName) {
+    Entry entry = entriesByName.get(jobName);
+    return entry != null && entry.listing.isInRestartCycle(discovery);
+  }
+
   /**
    * Returns the jobs whose listings have changed since the last call, and if {@code
    * includesCreated}, those that were created.

@@ -1,5 +1,7 @@
 package dev.tiller.server.inputs;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import dev.tiller.client.model.TaskAddress;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.JobVersion;
@@ -39,6 +41,9 @@ final class ServiceListing {
 
   private JobState job;
   private @Nullable Int2ObjectMap<Entry> entriesBySlot;
+  // The slots for which a server that has listed the job for longer may retain another address.
+  private final IntSet unobservedSlotIndexes = new IntOpenHashSet();
+  private long firstListedNanos;
   private List<TaskAddress> addresses = List.of();
   private List<TaskAddress> restartAddresses = List.of();
   // Computed at most once for each version. A cycle that restarts the job creates a version.
@@ -62,7 +67,11 @@ final class ServiceListing {
     return restartAddresses;
   }
 
-  /** Returns whether either list has changed. */
+  boolean lacksAddress() {
+    return !unobservedSlotIndexes.isEmpty();
+  }
+
+  /** Returns whether either list, or {@link #lacksAddress}, has changed. */
   boolean updateAddresses(Discovery discovery, JobState updatedJob, long nowNanos) {
     if (updatedJob.job().getVersion() != job.job().getVersion()) {
       inRestartCycle = null;
@@ -74,7 +83,9 @@ final class ServiceListing {
       healthy.add(getAddress(discovery, task));
       healthyBySlot.put(task.slot().getIndex(), healthy.getLast());
     }
-    Int2ObjectMap<Entry> entries = new Int2ObjectLinkedOpenHashMap<>();
+    boolean lackedAddress = lacksAddress();
+ updateUnobservedSlots(healthyBySlot.keySet(), nowNanos);
+ Int2ObjectMap<Entry> entries = new Int2ObjectLinkedOpenHashMap<>();
     List<TaskAddress> replaced = new ArrayList<>();
     for (Slot slot : job.slots().toList()) {
       TaskAddress address = healthyBySlot.get(slot.getIndex());
@@ -85,6 +96,10 @@ final class ServiceListing {
       }
       if (entriesBySlot == null) {
         entry = inferEntry(discovery, slot, healthy.isEmpty(), nowNanos);
+        // Only the successor of a failed task has other ports.
+        if (entry != null && (!slot.hasTask() || slot.getFailureCount() == 0)) {
+          unobservedSlotIndexes.remove(slot.getIndex());
+        }
       }
       if (entry == null || !isRegularSlot(slot.getIndex())) {
         continue;
@@ -105,7 +120,21 @@ final class ServiceListing {
     addresses = healthy.isEmpty() ? replaced : healthy;
     restartAddresses =
         omitExtraSlots(discovery, entries.values().stream().map(Entry::restartAddress).toList());
-    return !addresses.equals(previous) || !restartAddresses.equals(previousRestart);
+    return !addresses.equals(previous) || !restartAddresses.equals(previousRestart) || lackedAddress != lacksAddress();
+  }
+
+  private void updateUnobservedSlots(IntSet healthySlotIndexes, long nowNanos) {
+    if (entriesBySlot == null) {
+      firstListedNanos = nowNanos;
+      for (Slot slot : job.slots().toList()) {
+        if (job.job().getStableVersion() != 0 || slot.hasLastEnd() || Slots.isStopping(slot.getTask())) {
+          unobservedSlotIndexes.add(slot.getIndex());
+        }
+      }
+    }
+    boolean hasRetentionEnded = !healthySlotIndexes.isEmpty() && nowNanos - firstListedNanos >= RETENTION_NANOS;
+    unobservedSlotIndexes.removeIf((int index) ->
+        hasRetentionEnded || healthySlotIndexes.contains(index) || !isRegularSlot(index) || job.slots().get(index) == null);
   }
 
   /** Reuses the previous object, since few of a large job's tasks change at a time. */
@@ -184,7 +213,7 @@ final class ServiceListing {
         : all;
   }
 
-  private boolean isInRestartCycle(Discovery discovery) {
+  boolean isInRestartCycle(Discovery discovery) {
     if (inRestartCycle == null) {
       inRestartCycle = RestartCycles.isInCycle(discovery.getState(), job);
     }

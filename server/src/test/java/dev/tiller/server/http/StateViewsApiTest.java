@@ -109,7 +109,6 @@ class StateViewsApiTest {
   }
 
   @Test
-  @ExpectedToFail("C15: the plan subtracts from count, which a system job lacks")
   void planCountsTheWorkersOnWhichASystemJobDoesNotFit() {
     String body =
         "{\"type\": \"system\", \"command\": [\"run\"], \"resources\": {\"cpu\": \"64\"}}";

@@ -1,5 +1,6 @@
 package dev.tiller.server.inputs;
 
+import dev.tiller.protocol.wire.FileVariance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.core.model.Command;
@@ -119,6 +120,36 @@ class AddressRetentionTest {
     fixture.finishRollout("db");
 
     assertThat(after.getContents()).containsExactly("a:5432;").isEqualTo(before.getContents());
+  }
+
+  @Test
+  void serverThatMissedADynamicAddressSaysSoUntilTheSlotIsHealthy() {
+    runDatabase(DYNAMIC_PORT);
+    runClient("restart");
+    fixture.reportTask(fixture.getTasks("db").getFirst(), false, StopReason.FAILED);
+
+    fixture.replaceServer();
+    Connection client = fixture.subscribeToJob("client");
+    fixture.sendAllInputs();
+    fixture.advanceBy(120_000);
+    fixture.finishRollout("db");
+
+    assertThat(client.messages)
+        .extracting(inputs -> inputs.getVariancesOrDefault("a", FileVariance.getDefaultInstance()).getLacksAddress())
+        .containsExactly(true, false);
+  }
+
+  @Test
+  void serverMarksTheTaskIdsOfAJobInACycle() {
+    String template = "'files':[{'path':'a','template':'{{#services.%s}}t{{task_id}};{{/services.%1$s}}'}]";
+    fixture.putJob("client", template.formatted("db"));
+    runDatabase(template.formatted("client"));
+
+    Connection client = fixture.subscribeToJob("client");
+    fixture.sendAllInputs();
+
+    assertThat(client.getContents()).containsExactly("t2;");
+    assertThat(client.messages.getFirst().getVariancesOrThrow("a").getTaskIdOffsetsList()).containsExactly(1, 2);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.tiller.worker.agent;
 
+import dev.tiller.protocol.inputs.FileVariances;
+import dev.tiller.protocol.wire.FileVariance;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.Namespaces;
@@ -39,6 +41,9 @@ final class InputTable {
     @Nullable Map<String, InlineFile> writtenFiles;
 
     boolean stale;
+
+    /** The current primary has sent no inputs for the task yet. */
+    boolean awaitsPrimary = true;
 
     Reservation inputsReservation = Reservation.EMPTY;
     final String namespace;
@@ -107,6 +112,7 @@ final class InputTable {
   /** Call it when the primary connection has changed. */
   void requestAllInputs() {
     unrequestedIds.addAll(entriesByTask.keySet());
+ entriesByTask.values().forEach(entry -> entry.awaitsPrimary = true);
   }
 
   /** Call it after a grant, which shows that the primary has caught up. */
@@ -226,7 +232,7 @@ final class InputTable {
       if (entry.inputs != null) {
         boolean isOlder = inputs.getSequence() < entry.inputs.getSequence();
         if ((isFromPrimary ? isOlder : !isOlder)
-            && !entry.inputs.getFilesList().equals(inputs.getFilesList())) {
+            && !(entry.inputs.getFilesList().equals(inputs.getFilesList()) && entry.inputs.getVariancesMap().equals(inputs.getVariancesMap()))) {
           unconfirmedIds.add(taskId);
         }
         if (isOlder) {
@@ -241,10 +247,9 @@ final class InputTable {
       }
       budget.releaseReservation(entry.inputsReservation);
       entry.inputsReservation = reservation;
+      if (entry.writtenFiles != null) { updateFiles(taskId, entry, entry.writtenFiles, inputs); }
       entry.inputs = inputs;
-      if (entry.writtenFiles != null) {
-        updateFiles(taskId, entry, entry.writtenFiles, inputs);
-      }
+      entry.awaitsPrimary &= !isFromPrimary;
     }
   }
 
@@ -277,7 +282,9 @@ final class InputTable {
       }
       if (file.getOnChange().equals(RESTART)) {
         // The file stays as it is, so that the next agent notices the difference too.
-        markStale(taskId, entry);
+        if (!isWithinVariance(entry, inputs, file, writtenFiles.get(file.getPath()))) {
+          markStale(taskId, entry);
+        }
         continue;
       }
       writtenFiles.put(file.getPath(), file);
@@ -288,6 +295,17 @@ final class InputTable {
     if (!changedFiles.isEmpty()) {
       driver.updateFiles(taskId, changedFiles, List.copyOf(signals), inputs.getSecretValuesList());
     }
+  }
+
+  /** A server that lacks an address cannot judge the written file, but its later changes are real. */
+  private static boolean isWithinVariance(Entry entry, TaskInputs inputs, InlineFile file, @Nullable InlineFile written) {
+    FileVariance variance = inputs.getVariancesMap().get(file.getPath());
+    if (variance == null || written == null) {
+      return false;
+    }
+    boolean isUnchanged = entry.inputs != null && file.equals(FileDeltas.findFile(entry.inputs, file.getPath()));
+    return (variance.getLacksAddress() && (entry.awaitsPrimary || isUnchanged))
+        || FileVariances.equalsExceptTaskIds(file.getContent(), variance, written.getContent());
   }
 
   private static Map<String, InlineFile> indexFiles(List<InlineFile> files) {

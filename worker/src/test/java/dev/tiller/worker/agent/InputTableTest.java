@@ -1,5 +1,9 @@
 package dev.tiller.worker.agent;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import dev.tiller.protocol.inputs.FileVariances;
+import dev.tiller.protocol.wire.FileVariance;
 import static dev.tiller.worker.Launches.createLaunch;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -72,6 +76,44 @@ final class InputTableTest {
     table.recordInputs(update, true);
     assertThat(table.findInputs(1).getFiles(0).getContent()).isEqualTo("new 7xx");
     assertThat(table.pollRequest().getTaskIdsList()).containsExactly(1L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"t7 a:80, t<12> a:80, false", "t7 a:80, t<12> a:81, true", "t70, t<12>0, false", "t70, t<12>1, true", "t7 t8, t<7>, true", "t7, t<7> t<8>, true"})
+  void anotherIdOfTheSameSlotMakesNoTaskStale(String written, String marked, boolean expectedStale) {
+    addRunningTask(written);
+    FileVariance.Builder variance = FileVariance.newBuilder();
+    String content = FileVariances.removeMarks(marked.replaceAll("[<>]", "\0"), variance);
+
+    assertThat(isStaleAfter(content, variance)).isEqualTo(expectedStale);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"db=a cache=b, false, false", "db= cache=b, true, false", "db= cache=b, false, true", "db= cache=c, true, true"})
+  void serverThatLacksAnAddressMakesATaskStaleOnlyByALaterChange(String content, boolean lacksAddress, boolean expectedStale) {
+    addRunningTask("db=a cache=b");
+    assertThat(isStaleAfter("db=a cache=b", FileVariance.newBuilder())).isFalse();
+    table.requestAllInputs();
+
+    assertThat(isStaleAfter("db= cache=b", FileVariance.newBuilder().setLacksAddress(true))).isFalse();
+    assertThat(isStaleAfter(content, FileVariance.newBuilder().setLacksAddress(lacksAddress))).isEqualTo(expectedStale);
+  }
+
+  private void addRunningTask(String content) {
+    TaskLaunch.Builder launch = createLaunch(1);
+    launch.getTemplateBuilder().addFiles(createRestartFile(content));
+    table.addTask(launch.build(), true);
+  }
+
+  private boolean isStaleAfter(String content, FileVariance.Builder variance) {
+    table.recordInputs(
+        TaskInputs.newBuilder().addTaskIds(1).addFiles(createRestartFile(content)).putVariances(TEMPLATE.getPath(), variance.build()).build(), true);
+    var request = table.pollRequest();
+    return request != null && request.getStaleTaskIdsCount() > 0;
+  }
+
+  private static InlineFile createRestartFile(String content) {
+    return TEMPLATE.toBuilder().setOnChange("restart").setContent(content).build();
   }
 
   /** Returns the error, or an empty string. */

@@ -147,7 +147,7 @@ public final class JobReadEndpoints {
         TaskTemplate task = ImageResolver.copyDigests(spec.getTask(), stored.getSpec().getTask());
         spec = spec.toBuilder().setTask(task).build();
       }
-      JobPreview preview = JobPreview.previewJob(state, spec, System.currentTimeMillis());
+      JobPreview preview = JobPreview.previewJob(state, spec, System.currentTimeMillis(), exchange::checkRequestIsOpen);
       ProblemException.requireSuccess(preview.result());
       return JobViews.renderPlan(state, spec, preview, visibility);
     });

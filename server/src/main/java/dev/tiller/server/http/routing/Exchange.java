@@ -386,7 +386,13 @@ public final class Exchange {
   public void checkClientIsWaiting() {
     if (pausedNanos.getAsLong() >= Timeouts.MAX_COMMAND_DELAY_NANOS) {
       throw ProblemException.createPaused();
-    } else if (response.closed()) {
+    }
+    checkRequestIsOpen();
+  }
+
+  /** Throws once the client has closed the request. Thread-safe. */
+  public void checkRequestIsOpen() {
+    if (response.closed()) {
       throw new ProblemException(503, "the client no longer waits for the response");
     }
   }

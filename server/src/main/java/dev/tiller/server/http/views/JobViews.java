@@ -156,7 +156,7 @@ public final class JobViews {
   public static JobPlan renderPlan(
       ClusterState state, JobSpec spec, JobPreview preview, Visibility visibility) {
     JobState current = state.findVisibleJob(spec.getName());
-    int placedCount = preview.createdCount() + preview.replacedCount() + preview.unchangedCount();
+    
     return new JobPlan(
         Namespaces.getLocalName(spec.getName()),
         current == null ? 0 : current.job().getVersion(),
@@ -169,7 +169,7 @@ public final class JobViews {
         preview.stoppedCount(),
         preview.unchangedCount(),
         preview.preemptedCount(),
-        preview.blockedReason().isEmpty() ? 0 : Math.max(0, spec.getCount() - placedCount),
+        preview.blockedCount(),
         emptyToNull(preview.blockedReason()),
         preview.taskCountsByWorker().entrySet().stream()
             .map(entry -> new JobPlan.Placement(entry.getKey(), entry.getValue()))
