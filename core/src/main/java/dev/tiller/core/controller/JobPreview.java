@@ -51,7 +51,9 @@ public record JobPreview(
     int replacedCount,
     int stoppedCount,
     int unchangedCount,
-    int preemptedCount, int blockedCount, String blockedReason,
+    int preemptedCount,
+    int blockedCount,
+    String blockedReason,
     Map<String, Integer> taskCountsByWorker) {
 
   private static final int MAX_ROUND_COUNT = 20;
@@ -62,7 +64,8 @@ public record JobPreview(
   }
 
   /** Calls {@code checkCancellation} between bounded steps. An exception of it ends the preview. */
-  public static JobPreview previewJob(ClusterState state, JobSpec spec, long wallMillis, Runnable checkCancellation) {
+  public static JobPreview previewJob(
+      ClusterState state, JobSpec spec, long wallMillis, Runnable checkCancellation) {
     Tip tip = new Tip(state, 0, 0);
     tip.setTime(0, wallMillis);
     var counters = new ControllerCounters(_ -> {});
@@ -101,14 +104,15 @@ public record JobPreview(
   }
 
   /** Returns the number of preempted tasks. */
-  private static int runScheduler(Tip tip, WorkRounds scheduler, String jobName, Runnable checkCancellation) {
+  private static int runScheduler(
+      Tip tip, WorkRounds scheduler, String jobName, Runnable checkCancellation) {
     int preemptedCount = 0;
     for (int round = 0; round < MAX_ROUND_COUNT; round++) {
       // Retaining the writes would make each garbage collection copy them.
       Set<String> changedNames = new LinkedHashSet<>();
       boolean moreWork = true;
       while (moreWork) {
- checkCancellation.run();
+        checkCancellation.run();
         moreWork = scheduler.scheduleJobs() || tip.hasTransactions();
         tip.sealEntry()
             .getTransactionsList()
@@ -177,7 +181,9 @@ public record JobPreview(
         replacedCount,
         oldCount - replacedCount - unchangedCount,
         unchangedCount,
-        preempted, countBlockedSlots(after, newJob, createdCount + replacedCount + unchangedCount), newJob.job().getBlockedReason(),
+        preempted,
+        countBlockedSlots(after, newJob, createdCount + replacedCount + unchangedCount),
+        newJob.job().getBlockedReason(),
         taskCountsByWorker);
   }
 
@@ -199,7 +205,8 @@ public record JobPreview(
     int blockedCount = 0;
     for (WorkerState worker : state.getWorkers().toList()) {
       Slot slot = job.slots().get(worker.id());
-      if ((slot == null || !isActive(slot)) && strategy.isRegular(state, job.getSpec(), worker.id(), slot)) {
+      if ((slot == null || !isActive(slot))
+          && strategy.isRegular(state, job.getSpec(), worker.id(), slot)) {
         blockedCount++;
       }
     }

@@ -2,6 +2,7 @@ package dev.tiller.core.state;
 
 import dev.tiller.core.fairness.Flow;
 import dev.tiller.core.model.Entry;
+import dev.tiller.core.model.Incident;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Slots;
@@ -48,9 +49,15 @@ public record EntrySummary(
         namespaces.add(Namespaces.getNamespace(write.getName()));
         addStarts(write, starts);
       }
-      if (transaction.getPutWorkersCount() > 0
+      for (Incident incident : transaction.getIncidentsList()) {
+        String subject = incident.getSubject();
+        namespaces.add(
+            subject.startsWith("job:")
+                ? Namespaces.getNamespace(subject.substring(4))
+                : Flow.NO_NAMESPACE);
+      }
+      if (hasWorkerEvents(transaction)
           || transaction.getDeletedWorkerIdsCount() > 0
-          || transaction.getIncidentsCount() > 0
           || transaction.hasClusterInfo()) {
         namespaces.add(Flow.NO_NAMESPACE);
         deletedWorkerIds.addAll(transaction.getDeletedWorkerIdsList());
@@ -71,6 +78,13 @@ public record EntrySummary(
         deletedTokenHashes,
         hasPutTokens,
         hasNamespaceRemovals);
+  }
+
+  private static boolean hasWorkerEvents(Transaction transaction) {
+    return switch (transaction.getWorkerChange()) {
+      case STATUS, FAULT -> transaction.getPutWorkersCount() > 0;
+      case HOLD, VOLUMES, UNRECOGNIZED -> false;
+    };
   }
 
   private static void addStarts(JobWrite write, LongList starts) {

@@ -1,6 +1,7 @@
 package dev.tiller.protocol.inputs;
 
 import dev.tiller.protocol.wire.FileVariance;
+
 /** Finds the task ids in a rendered file, and compares files without them. */
 public final class FileVariances {
   /** No template or secret has this character. */
@@ -12,7 +13,10 @@ public final class FileVariances {
     return MARK + Long.toString(taskId) + MARK;
   }
 
-  /** Returns {@code text} without the marks of {@link #markTaskId}, and adds their offsets to {@code variance}. */
+  /**
+   * Returns {@code text} without the marks of {@link #markTaskId}, and adds their offsets to {@code
+   * variance}.
+   */
   public static String removeMarks(String text, FileVariance.Builder variance) {
     var content = new StringBuilder(text.length());
     for (int index = 0; index < text.length(); index++) {
@@ -49,7 +53,9 @@ public final class FileVariances {
   /** Counts at most 64, so that a file of digits takes linear time. */
   private static int countDigits(String text, int offset) {
     int count = 0;
-    while (count < 64 && offset + count < text.length() && Character.isDigit(text.charAt(offset + count))) {
+    while (count < 64
+        && offset + count < text.length()
+        && Character.isDigit(text.charAt(offset + count))) {
       count++;
     }
     return count;

@@ -36,11 +36,16 @@ public final class ChangeLog {
    * Returns the entries that follow {@code afterSequence}, without a gap in those of the selected
    * namespaces or of the cluster. It may include those of other namespaces.
    */
-  public synchronized Page readEntries(long afterSequence, Predicate<String> isSelected) {
+  public Page readEntries(long afterSequence, Predicate<String> isSelected) {
+    return readNamespaceEntries(
+        afterSequence, Predicate.<String>isEqual(Flow.NO_NAMESPACE).or(isSelected));
+  }
+
+  /** Like {@link #readEntries}, but the entries of the cluster may have a gap. */
+  public synchronized Page readNamespaceEntries(long afterSequence, Predicate<String> isRead) {
     List<EncodedEntry> entries = new ArrayList<>();
     long startSequence = afterSequence;
     if (afterSequence < droppedSequence) {
-      Predicate<String> isRead = Predicate.<String>isEqual(Flow.NO_NAMESPACE).or(isSelected);
       startSequence = Math.max(afterSequence, histories.getDroppedSequence(isRead));
       entries.addAll(histories.listEntries(startSequence, isRead));
     }

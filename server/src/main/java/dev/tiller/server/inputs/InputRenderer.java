@@ -1,7 +1,5 @@
 package dev.tiller.server.inputs;
 
-import dev.tiller.protocol.inputs.FileVariances;
-import dev.tiller.protocol.wire.FileVariance;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
@@ -17,6 +15,8 @@ import dev.tiller.core.model.SecretVariable;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.Variable;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.protocol.inputs.FileVariances;
+import dev.tiller.protocol.wire.FileVariance;
 import dev.tiller.protocol.wire.TaskInputs;
 import dev.tiller.server.templates.FileTemplate;
 import dev.tiller.server.templates.RenderBudget;
@@ -133,20 +133,24 @@ final class InputRenderer {
       }
       boolean restarts = file.getOnChange().equals(FileTemplate.RESTART_ACTION);
       FileVariance.Builder variance = FileVariance.newBuilder();
- boolean hasMarks = false;
- for (String name : template.getServiceNames()) {
+      boolean hasMarks = false;
+      for (String name : template.getServiceNames()) {
         String jobName = Namespaces.qualifyName(namespace, name);
         sources.addJob(jobName);
         List<TaskAddress> addresses = services.getAddresses(state, jobName, restarts, nowNanos);
-        boolean marksTaskIds = restarts && template.usesTaskId() && services.mayHaveEarlierTaskIds(jobName);
+        boolean marksTaskIds =
+            restarts && template.usesTaskId() && services.mayHaveEarlierTaskIds(jobName);
         hasMarks |= marksTaskIds;
         if (restarts && services.lacksAddress(jobName)) {
           variance.setLacksAddress(true);
         }
-        values.put(FileTemplate.SERVICE_PREFIX + name, Lists.transform(addresses, address -> toValues(address, marksTaskIds)));
+        values.put(
+            FileTemplate.SERVICE_PREFIX + name,
+            Lists.transform(addresses, address -> toValues(address, marksTaskIds)));
       }
       String text = template.render(values, outputBudget);
-      ByteString content = ByteString.copyFromUtf8(hasMarks ? FileVariances.removeMarks(text, variance) : text);
+      ByteString content =
+          ByteString.copyFromUtf8(hasMarks ? FileVariances.removeMarks(text, variance) : text);
       if (hasMarks || variance.getLacksAddress()) {
         inputs.putVariances(file.getPath(), variance.build());
         digest.putBytes(variance.build().toByteArray());

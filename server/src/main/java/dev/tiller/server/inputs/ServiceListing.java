@@ -1,7 +1,5 @@
 package dev.tiller.server.inputs;
 
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import dev.tiller.client.model.TaskAddress;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.JobVersion;
@@ -20,6 +18,8 @@ import dev.tiller.server.http.views.TaskEntry;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -84,8 +84,8 @@ final class ServiceListing {
       healthyBySlot.put(task.slot().getIndex(), healthy.getLast());
     }
     boolean lackedAddress = lacksAddress();
- updateUnobservedSlots(healthyBySlot.keySet(), nowNanos);
- Int2ObjectMap<Entry> entries = new Int2ObjectLinkedOpenHashMap<>();
+    updateUnobservedSlots(healthyBySlot.keySet(), nowNanos);
+    Int2ObjectMap<Entry> entries = new Int2ObjectLinkedOpenHashMap<>();
     List<TaskAddress> replaced = new ArrayList<>();
     for (Slot slot : job.slots().toList()) {
       TaskAddress address = healthyBySlot.get(slot.getIndex());
@@ -120,21 +120,29 @@ final class ServiceListing {
     addresses = healthy.isEmpty() ? replaced : healthy;
     restartAddresses =
         omitExtraSlots(discovery, entries.values().stream().map(Entry::restartAddress).toList());
-    return !addresses.equals(previous) || !restartAddresses.equals(previousRestart) || lackedAddress != lacksAddress();
+    return !addresses.equals(previous)
+        || !restartAddresses.equals(previousRestart)
+        || lackedAddress != lacksAddress();
   }
 
   private void updateUnobservedSlots(IntSet healthySlotIndexes, long nowNanos) {
     if (entriesBySlot == null) {
       firstListedNanos = nowNanos;
       for (Slot slot : job.slots().toList()) {
-        if (job.job().getStableVersion() != 0 || slot.hasLastEnd() || Slots.isStopping(slot.getTask())) {
+        if (job.job().getStableVersion() != 0
+            || slot.hasLastEnd()
+            || Slots.isStopping(slot.getTask())) {
           unobservedSlotIndexes.add(slot.getIndex());
         }
       }
     }
-    boolean hasRetentionEnded = !healthySlotIndexes.isEmpty() && nowNanos - firstListedNanos >= RETENTION_NANOS;
+    boolean hasRetentionEnded =
+        !healthySlotIndexes.isEmpty() && nowNanos - firstListedNanos >= RETENTION_NANOS;
     unobservedSlotIndexes.removeIf((int index) ->
-        hasRetentionEnded || healthySlotIndexes.contains(index) || !isRegularSlot(index) || job.slots().get(index) == null);
+        hasRetentionEnded
+            || healthySlotIndexes.contains(index)
+            || !isRegularSlot(index)
+            || job.slots().get(index) == null);
   }
 
   /** Reuses the previous object, since few of a large job's tasks change at a time. */

@@ -3,9 +3,12 @@ package dev.tiller.server.apply;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.core.model.Entry;
+import dev.tiller.core.model.Incident;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Transaction;
+import dev.tiller.core.model.Worker;
 import dev.tiller.core.state.EntrySummary;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ChangeLogTest {
@@ -24,6 +27,26 @@ class ChangeLogTest {
     assertThat(page.complete()).isTrue();
     assertThat(page.entries()).extracting(EncodedEntry::getSequence).startsWith(1L, 2L).isSorted();
     assertThat(log.listEntries().getFirst().getSequence()).isEqualTo(1);
+  }
+
+  @Test
+  void holdsVolumesAndIncidentsOfAFloodEvictNoEventsOfAQuietNamespace() {
+    appendJobWrites("quiet", 1);
+    for (int index = 0; index < 300; index++) {
+      for (var change : List.of(Transaction.WorkerChange.HOLD, Transaction.WorkerChange.VOLUMES)) {
+        appendEntry(
+            Transaction.newBuilder()
+                .addPutWorkers(Worker.getDefaultInstance())
+                .setWorkerChange(change));
+      }
+      appendEntry(
+          Transaction.newBuilder().addIncidents(Incident.newBuilder().setSubject("job:flood/job")));
+    }
+
+    ChangeLog.Page page = log.readEntries(0, "quiet"::equals);
+
+    assertThat(page.complete()).isTrue();
+    assertThat(page.entries().getFirst().getSequence()).isEqualTo(1);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.tiller.server.inputs;
 
-import dev.tiller.protocol.wire.FileVariance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.core.model.Command;
@@ -9,6 +8,7 @@ import dev.tiller.core.model.StopJob;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.StopTask;
 import dev.tiller.core.model.Task;
+import dev.tiller.protocol.wire.FileVariance;
 import dev.tiller.server.inputs.InputFixture.Connection;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -135,13 +135,15 @@ class AddressRetentionTest {
     fixture.finishRollout("db");
 
     assertThat(client.messages)
-        .extracting(inputs -> inputs.getVariancesOrDefault("a", FileVariance.getDefaultInstance()).getLacksAddress())
+        .extracting(inputs ->
+            inputs.getVariancesOrDefault("a", FileVariance.getDefaultInstance()).getLacksAddress())
         .containsExactly(true, false);
   }
 
   @Test
   void serverMarksTheTaskIdsOfAJobInACycle() {
-    String template = "'files':[{'path':'a','template':'{{#services.%s}}t{{task_id}};{{/services.%1$s}}'}]";
+    String template =
+        "'files':[{'path':'a','template':'{{#services.%s}}t{{task_id}};{{/services.%1$s}}'}]";
     fixture.putJob("client", template.formatted("db"));
     runDatabase(template.formatted("client"));
 
@@ -149,7 +151,8 @@ class AddressRetentionTest {
     fixture.sendAllInputs();
 
     assertThat(client.getContents()).containsExactly("t2;");
-    assertThat(client.messages.getFirst().getVariancesOrThrow("a").getTaskIdOffsetsList()).containsExactly(1, 2);
+    assertThat(client.messages.getFirst().getVariancesOrThrow("a").getTaskIdOffsetsList())
+        .containsExactly(1, 2);
   }
 
   @Test

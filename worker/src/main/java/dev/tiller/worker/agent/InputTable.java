@@ -1,12 +1,12 @@
 package dev.tiller.worker.agent;
 
-import dev.tiller.protocol.inputs.FileVariances;
-import dev.tiller.protocol.wire.FileVariance;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.protocol.inputs.FileDeltas;
+import dev.tiller.protocol.inputs.FileVariances;
+import dev.tiller.protocol.wire.FileVariance;
 import dev.tiller.protocol.wire.InputRequest;
 import dev.tiller.protocol.wire.TaskInputs;
 import dev.tiller.protocol.wire.TaskLaunch;
@@ -112,7 +112,7 @@ final class InputTable {
   /** Call it when the primary connection has changed. */
   void requestAllInputs() {
     unrequestedIds.addAll(entriesByTask.keySet());
- entriesByTask.values().forEach(entry -> entry.awaitsPrimary = true);
+    entriesByTask.values().forEach(entry -> entry.awaitsPrimary = true);
   }
 
   /** Call it after a grant, which shows that the primary has caught up. */
@@ -232,7 +232,8 @@ final class InputTable {
       if (entry.inputs != null) {
         boolean isOlder = inputs.getSequence() < entry.inputs.getSequence();
         if ((isFromPrimary ? isOlder : !isOlder)
-            && !(entry.inputs.getFilesList().equals(inputs.getFilesList()) && entry.inputs.getVariancesMap().equals(inputs.getVariancesMap()))) {
+            && !(entry.inputs.getFilesList().equals(inputs.getFilesList())
+                && entry.inputs.getVariancesMap().equals(inputs.getVariancesMap()))) {
           unconfirmedIds.add(taskId);
         }
         if (isOlder) {
@@ -247,7 +248,9 @@ final class InputTable {
       }
       budget.releaseReservation(entry.inputsReservation);
       entry.inputsReservation = reservation;
-      if (entry.writtenFiles != null) { updateFiles(taskId, entry, entry.writtenFiles, inputs); }
+      if (entry.writtenFiles != null) {
+        updateFiles(taskId, entry, entry.writtenFiles, inputs);
+      }
       entry.inputs = inputs;
       entry.awaitsPrimary &= !isFromPrimary;
     }
@@ -297,13 +300,17 @@ final class InputTable {
     }
   }
 
-  /** A server that lacks an address cannot judge the written file, but its later changes are real. */
-  private static boolean isWithinVariance(Entry entry, TaskInputs inputs, InlineFile file, @Nullable InlineFile written) {
+  /**
+   * A server that lacks an address cannot judge the written file, but its later changes are real.
+   */
+  private static boolean isWithinVariance(
+      Entry entry, TaskInputs inputs, InlineFile file, @Nullable InlineFile written) {
     FileVariance variance = inputs.getVariancesMap().get(file.getPath());
     if (variance == null || written == null) {
       return false;
     }
-    boolean isUnchanged = entry.inputs != null && file.equals(FileDeltas.findFile(entry.inputs, file.getPath()));
+    boolean isUnchanged =
+        entry.inputs != null && file.equals(FileDeltas.findFile(entry.inputs, file.getPath()));
     return (variance.getLacksAddress() && (entry.awaitsPrimary || isUnchanged))
         || FileVariances.equalsExceptTaskIds(file.getContent(), variance, written.getContent());
   }

@@ -1,15 +1,13 @@
 package dev.tiller.worker.agent;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.tiller.protocol.inputs.FileVariances;
-import dev.tiller.protocol.wire.FileVariance;
 import static dev.tiller.worker.Launches.createLaunch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.tiller.core.model.InlineFile;
+import dev.tiller.protocol.inputs.FileVariances;
 import dev.tiller.protocol.wire.FileDelta;
+import dev.tiller.protocol.wire.FileVariance;
 import dev.tiller.protocol.wire.TaskInputs;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.ManualEventLoop;
@@ -17,6 +15,8 @@ import dev.tiller.worker.RecordingObserver;
 import dev.tiller.worker.driver.TaskSupervisor;
 import dev.tiller.worker.simulated.SimulatedRuntime;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class InputTableTest {
   private static final InlineFile TEMPLATE =
@@ -79,8 +79,16 @@ final class InputTableTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"t7 a:80, t<12> a:80, false", "t7 a:80, t<12> a:81, true", "t70, t<12>0, false", "t70, t<12>1, true", "t7 t8, t<7>, true", "t7, t<7> t<8>, true"})
-  void anotherIdOfTheSameSlotMakesNoTaskStale(String written, String marked, boolean expectedStale) {
+  @CsvSource({
+    "t7 a:80, t<12> a:80, false",
+    "t7 a:80, t<12> a:81, true",
+    "t70, t<12>0, false",
+    "t70, t<12>1, true",
+    "t7 t8, t<7>, true",
+    "t7, t<7> t<8>, true"
+  })
+  void anotherIdOfTheSameSlotMakesNoTaskStale(
+      String written, String marked, boolean expectedStale) {
     addRunningTask(written);
     FileVariance.Builder variance = FileVariance.newBuilder();
     String content = FileVariances.removeMarks(marked.replaceAll("[<>]", "\0"), variance);
@@ -89,14 +97,22 @@ final class InputTableTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"db=a cache=b, false, false", "db= cache=b, true, false", "db= cache=b, false, true", "db= cache=c, true, true"})
-  void serverThatLacksAnAddressMakesATaskStaleOnlyByALaterChange(String content, boolean lacksAddress, boolean expectedStale) {
+  @CsvSource({
+    "db=a cache=b, false, false",
+    "db= cache=b, true, false",
+    "db= cache=b, false, true",
+    "db= cache=c, true, true"
+  })
+  void serverThatLacksAnAddressMakesATaskStaleOnlyByALaterChange(
+      String content, boolean lacksAddress, boolean expectedStale) {
     addRunningTask("db=a cache=b");
     assertThat(isStaleAfter("db=a cache=b", FileVariance.newBuilder())).isFalse();
     table.requestAllInputs();
 
-    assertThat(isStaleAfter("db= cache=b", FileVariance.newBuilder().setLacksAddress(true))).isFalse();
-    assertThat(isStaleAfter(content, FileVariance.newBuilder().setLacksAddress(lacksAddress))).isEqualTo(expectedStale);
+    assertThat(isStaleAfter("db= cache=b", FileVariance.newBuilder().setLacksAddress(true)))
+        .isFalse();
+    assertThat(isStaleAfter(content, FileVariance.newBuilder().setLacksAddress(lacksAddress)))
+        .isEqualTo(expectedStale);
   }
 
   private void addRunningTask(String content) {
@@ -107,7 +123,12 @@ final class InputTableTest {
 
   private boolean isStaleAfter(String content, FileVariance.Builder variance) {
     table.recordInputs(
-        TaskInputs.newBuilder().addTaskIds(1).addFiles(createRestartFile(content)).putVariances(TEMPLATE.getPath(), variance.build()).build(), true);
+        TaskInputs.newBuilder()
+            .addTaskIds(1)
+            .addFiles(createRestartFile(content))
+            .putVariances(TEMPLATE.getPath(), variance.build())
+            .build(),
+        true);
     var request = table.pollRequest();
     return request != null && request.getStaleTaskIdsCount() > 0;
   }

@@ -104,6 +104,12 @@ public final class EventEndpoints {
           .toList();
     }
 
+    ChangeLog.Page readEntries(ChangeLog log, long afterSequence) {
+      return job == null
+          ? log.readEntries(afterSequence, this::coversNamespace)
+          : log.readNamespaceEntries(afterSequence, Namespaces.getNamespace(job)::equals);
+    }
+
     boolean coversNamespace(String namespace) {
       return inScope.test(Namespaces.qualifyName(namespace, ""));
     }
@@ -236,7 +242,7 @@ public final class EventEndpoints {
   }
 
   private EventPage readLatest(ClusterState state, Query query) {
-    ChangeLog.Page changes = node.getChangeLog().readEntries(0, query::coversNamespace);
+    ChangeLog.Page changes = query.readEntries(node.getChangeLog(), 0);
     List<Event> newestFirst = new ArrayList<>();
     for (EncodedEntry entry : changes.entries().reversed()) {
       if (newestFirst.size() < query.limit()) {
@@ -253,7 +259,7 @@ public final class EventEndpoints {
     long sequence = position.sequence();
     int skipCount = position.skipCount();
     ChangeLog.Page changes =
-        node.getChangeLog().readEntries(position.getLastCompleteSequence(), query::coversNamespace);
+        query.readEntries(node.getChangeLog(), position.getLastCompleteSequence());
     if (!changes.complete() || sequence > node.getChangeLog().getLastSequence()) {
       throw new ProblemException(
           410,

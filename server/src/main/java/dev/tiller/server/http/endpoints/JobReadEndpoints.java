@@ -147,7 +147,9 @@ public final class JobReadEndpoints {
         TaskTemplate task = ImageResolver.copyDigests(spec.getTask(), stored.getSpec().getTask());
         spec = spec.toBuilder().setTask(task).build();
       }
-      JobPreview preview = JobPreview.previewJob(state, spec, System.currentTimeMillis(), exchange::checkRequestIsOpen);
+      JobPreview preview =
+          JobPreview.previewJob(
+              state, spec, System.currentTimeMillis(), exchange::checkRequestIsOpen);
       ProblemException.requireSuccess(preview.result());
       return JobViews.renderPlan(state, spec, preview, visibility);
     });

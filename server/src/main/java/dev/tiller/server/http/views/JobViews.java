@@ -156,7 +156,7 @@ public final class JobViews {
   public static JobPlan renderPlan(
       ClusterState state, JobSpec spec, JobPreview preview, Visibility visibility) {
     JobState current = state.findVisibleJob(spec.getName());
-    
+
     return new JobPlan(
         Namespaces.getLocalName(spec.getName()),
         current == null ? 0 : current.job().getVersion(),
