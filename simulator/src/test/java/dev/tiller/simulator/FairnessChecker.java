@@ -220,6 +220,7 @@ final class FairnessChecker {
   private static boolean isUsable(WorkerState worker, String jobName) {
     return worker.status() == Worker.Status.READY
         && !worker.isDraining()
+        && !worker.isExiting()
         && !worker.worker().hasFault()
         && (!worker.worker().hasHold() || worker.worker().getHold().getJobName().equals(jobName));
   }

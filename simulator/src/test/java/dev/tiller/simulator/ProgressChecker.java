@@ -311,6 +311,9 @@ final class ProgressChecker {
       if (slot != null && (slot.hasTask() || hasEnded(job, slot))) {
         continue;
       }
+      if (system && awaitsPromotion(job, slot, state.findWorker(index))) {
+        continue;
+      }
       blocked = true;
       List<WorkerState> candidates = system ? List.of(state.findWorker(index)) : workers;
       JobVersion stable = job.findVersion(job.job().getStableVersion());
@@ -334,6 +337,22 @@ final class ProgressChecker {
     return job.job().getRollout().getStatus() == Rollout.Status.RUNNING
         ? "has a running rollout"
         : null;
+  }
+
+  /** A held version gets no further slot of a system job, even if the stable one cannot fill it. */
+  private boolean awaitsPromotion(JobState job, Slot slot, WorkerState worker) {
+    JobVersion stable = job.findVersion(job.job().getStableVersion());
+    if (stable == null
+        || !isRolloutHeld(job)
+        || (slot != null
+            && slot.getRestoredRolloutVersion() == 0
+            && slot.getLastEnd().getRevision() == job.getCurrentVersion().getRevision())) {
+      return false;
+    }
+    return stable.getSpec().getType() == JobType.SYSTEM
+        ? !isEligible(worker, stable.getSpec())
+        : !job.job().getRollout().getPromoted()
+            && (slot == null || slot.getLastEnd().getReason() == StopReason.UPDATED);
   }
 
   /** Returns whether the slot has completed, or has used up its attempts. */

@@ -21,8 +21,12 @@ public final class Fit {
 
   /** Returns whether the worker takes new tasks. */
   public static boolean isPlaceable(WorkerState worker) {
+    return canStartTasks(worker) && !worker.isDraining();
+  }
+
+  /** The same, but ignores a drain. */
+  public static boolean canStartTasks(WorkerState worker) {
     return worker.status() == Worker.Status.READY
-        && !worker.isDraining()
         && !worker.isExiting()
         && !worker.hasDiskPressure();
   }

@@ -115,7 +115,7 @@ final class AvailabilityBudget {
 
   /** Says why the rollout stops no further available task; null if it has none to stop, or may. */
   @Nullable String describeUpdateWait() {
-    if (table.getCount(SlotFlag.REGULAR) == 0 && table.getCount(SlotFlag.RETAINED) > 0) {
+    if (table.getCount(SlotFlag.REGULAR) == 0 && table.hasAny(Rollouts.INELIGIBLE_FLAGS)) {
       return Rollouts.NO_ELIGIBLE_WORKER;
     }
     return countWaitingUpdates() == 0 ? null : describeWait("max_parallel", getUpdateLimit());

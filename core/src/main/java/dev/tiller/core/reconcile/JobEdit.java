@@ -9,13 +9,13 @@ import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Resources;
+import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.SlotVolume;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.Volumes;
-import dev.tiller.core.model.Worker;
 import dev.tiller.core.placement.NewTask;
 import dev.tiller.core.placement.PlacementQueue;
 import dev.tiller.core.planner.Fit;
@@ -187,7 +187,7 @@ final class JobEdit {
     WorkerState worker = findWorker(workerId, needsCapacity);
     tip.addWork(Work.estimatePlacement(spec, worker));
     if (worker == null
-        || !(Fit.isPlaceable(worker) || mayUpdateDuringDrain(replaced, worker, spec))
+        || !(Fit.isPlaceable(worker) || mayUpdateDuringDrain(replaced, slot, worker, spec))
         || (goal.isPinned(slot, spec) && !Volumes.isOnWorker(slot, worker.info()))
         || goal.isVolumeMissing(tip.getState(), slot, spec)
         || !Fit.matchesPlacement(worker, JobSpecs.getEffectivePlacement(spec))
@@ -257,14 +257,22 @@ final class JobEdit {
   }
 
   /** A task that cannot move runs until its drain's deadline, and so does its successor. */
-  private boolean mayUpdateDuringDrain(@Nullable Slot replaced, WorkerState worker, JobSpec spec) {
-    return replaced != null
-        && !Slots.isStopping(replaced.getTask())
-        && worker.isDraining()
-        && worker.status() == Worker.Status.READY
-        && !worker.hasDiskPressure()
-        && (goal.strategy().hasSlotPerWorker()
-            || (goal.strategy().movesTasks() && goal.isPinned(replaced, spec)));
+  private boolean mayUpdateDuringDrain(
+      @Nullable Slot replaced, Slot.Builder slot, WorkerState worker, JobSpec spec) {
+    if (!Fit.canStartTasks(worker)
+        || worker.worker().getDrainDeadlineAtMs() <= tip.getWallMillis()) {
+      return false;
+    }
+    boolean isPinned = goal.strategy().movesTasks() && goal.isPinned(slot, spec);
+    if (replaced != null) {
+      return !Slots.isStopping(replaced.getTask())
+          && (isPinned || goal.strategy().hasSlotPerWorker());
+    }
+    // A new version needs its further attempts, and its revert a start.
+    return isPinned
+        && job.job().getRollout().getStatus() == Rollout.Status.RUNNING
+        && slot.getLastEnd().getJobVersion() > job.job().getStableVersion()
+        && TaskEnds.isFailure(slot.getLastEnd().getReason(), spec.getType());
   }
 
   /** Leaves out the waits that the job itself asks for. */

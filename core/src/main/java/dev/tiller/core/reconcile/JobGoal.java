@@ -90,9 +90,13 @@ public record JobGoal(
     return fallback.getRevision() != target.getRevision();
   }
 
-  /** Returns whether all slots but the canaries are to run the stable version. */
+  /** Returns whether only the canaries are to get the target version. */
   boolean isLimitedToCanaries() {
-    return isHeld() && !job.job().getRollout().getPromoted();
+    return !job.job().getRollout().getPromoted()
+        && (isHeld()
+            || (strategy.hasSlotPerWorker()
+                && job.job().getStableVersion() != 0
+                && !JobVersions.isStable(job, target.getRevision())));
   }
 
   /** Returns whether the rollout has not succeeded, and its revision is not the stable one. */

@@ -34,8 +34,7 @@ final class Rollouts {
           SlotFlag.RETAINED);
 
   /** A system job's slots that are not regular, but have a task or may get one. */
-  private static final long INELIGIBLE_FLAGS =
-      SlotFlag.createMask(SlotFlag.RETAINED, SlotFlag.UNPLACEABLE);
+  static final long INELIGIBLE_FLAGS = SlotFlag.createMask(SlotFlag.RETAINED, SlotFlag.UNPLACEABLE);
 
   private final Tip tip;
   private final JobQueue queue;

@@ -411,7 +411,7 @@ final class SlotClassifier {
     if (isTarget) {
       return flags | move;
     }
-    // A task that fails on a draining worker cannot start there again.
+    // A system task that fails on a draining worker cannot start there again.
     return flags
         | move
         | (available ? OUTDATED.mask : OUTDATED_UNAVAILABLE.mask)
@@ -428,7 +428,9 @@ final class SlotClassifier {
     long flags = MOVING.maskIf(reason == StopReason.REBALANCED);
     if (slot != null && goal.isUpdating(slot)) {
       return flags | UPDATE_BEGUN.mask | classifyRestart(index, slot, goal.target());
-    } else if (!goal.isHeld()) {
+    } else if (!goal.isHeld()
+        && !(inputs.limitedToCanaries()
+            && (reason == StopReason.NONE || reason == StopReason.UPDATED))) {
       return flags | classifyRestart(index, slot, goal.target());
     } else if (inputs.limitedToCanaries()
         && (slot == null || !goal.isVolumeMissing(state, slot, spec))) {
@@ -443,10 +445,11 @@ final class SlotClassifier {
     return flags | classifyStableRestart(index, slot);
   }
 
-  /** A system job's slot stays empty if only the target version matches its worker. */
+  /** A system job's slot stays empty if the stable version is a service, or excludes its worker. */
   private long classifyStableRestart(int index, @Nullable Slot slot) {
     return strategy.hasSlotPerWorker()
-            && !strategy.isRegular(state, goal.stable().getSpec(), index, slot)
+            && !(inputs.stableRevision() != inputs.targetRevision()
+                && strategy.isRegular(state, goal.stable().getSpec(), index, slot))
         ? 0
         : classifyRestart(index, slot, goal.stable());
   }

@@ -10,7 +10,9 @@ import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.SlotVolumes;
 import dev.tiller.core.state.WorkerState;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +77,25 @@ final class SlotReservations {
                 table.hasFlag(index, SlotFlag.TARGET_VACANCY)
                     || table.hasFlag(index, SlotFlag.STABLE_VACANCY))
             .toList();
+  }
+
+  /** Returns the workers that the next slots of a scale-up would need for themselves alone. */
+  List<Integer> listWorkersOfRemovedSlots(JobSpec spec) {
+    if (!mayHaveWaitingSlots()
+        || !Fit.isOnePerWorker(spec.getPlacement(), spec.getTask().getResources())) {
+      return List.of();
+    }
+    int count = goal.getSpec().getCount();
+    List<Integer> workerIds =
+        IntStream.range(count, count + JobEdit.MAX_SLOT_COUNT)
+            .mapToObj(goal.job().slots()::get)
+            .filter(Objects::nonNull)
+            .filter(goal::isPinned)
+            .map(slot -> goal.findOwnWorkerId(tip.getState(), slot.getIndex(), slot))
+            .filter(workerId -> workerId >= 0)
+            .toList();
+    tip.addWork((long) Work.WORKER_LOOKUP_BY_NAME * workerIds.size());
+    return workerIds;
   }
 
   /** Returns a suffix for the job's blocked reason, which is empty if nothing is reserved. */

@@ -49,6 +49,9 @@ final class WorkerRequests {
       failedWorkerIds.clear();
     }
     var reservations = new SlotReservations(tip, goal, tracked);
+    if (!isPinned) {
+      avoidedWorkerIds.addAll(reservations.listWorkersOfRemovedSlots(spec));
+    }
     return new WorkerRequest(
         goal.job().name(),
         isPinned ? constrainToWorkers(spec, pinnedWorkerNames) : spec,

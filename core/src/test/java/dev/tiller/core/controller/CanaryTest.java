@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only a promotion lets a version go beyond its canaries. */
 class CanaryTest {
@@ -122,6 +123,30 @@ class CanaryTest {
     job.runSeconds(10);
 
     assertThat(job.listCommands()).containsExactlyInAnyOrder("v2", "v1", "v1", "v1");
+  }
+
+  @Test
+  void serviceThatBecomesASystemJobStartsOnlyItsCanary() {
+    spec.setCount(1);
+    job.runRelease("v1");
+    job.makeSystemJob();
+    job.submitRelease("v2");
+    job.runSeconds(10);
+
+    assertThat(job.listCommands()).containsOnlyOnce("v2");
+    assertThat(job.promoteJob()).isEqualTo(Code.APPLIED);
+    assertThat(job.listCommands()).containsExactly("v2", "v2", "v2");
+  }
+
+  @Test
+  @ExpectedToFail("S1: after a change of type, the stable version cannot fill an empty slot")
+  void systemJobThatBecomesAServiceStartsOnlyItsCanary() {
+    job.makeSystemJob();
+    job.runRelease("v1");
+    spec.setType(JobType.SERVICE).setCount(6);
+    job.runRelease("v2");
+
+    assertThat(job.listCommands()).containsOnlyOnce("v2");
   }
 
   @Test

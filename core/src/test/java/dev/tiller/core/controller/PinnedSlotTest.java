@@ -127,6 +127,32 @@ class PinnedSlotTest {
   }
 
   @Test
+  void newSlotAvoidsTheWorkersOfSlotsThatWereScaledAway() {
+    fleet.addWorkers(6, 1000, "dc1");
+    job.requireDistinctHosts();
+    fleet.runJob(spec.setCount(8));
+    job.scaleJob(0);
+    job.runCommand(
+        Command.newBuilder().setDeleteVolume(DeleteVolume.newBuilder().setJobName(NAME)));
+    job.scaleJob(1);
+    job.scaleJob(8);
+
+    assertThat(fleet.getHealthyIndexes(NAME)).hasSize(8);
+  }
+
+  @Test
+  void badVersionOnADrainingWorkerIsRevertedThere() {
+    spec.setCount(1);
+    job.runRelease("v1");
+    fleet.drainWorker(job.getTask(0).getWorkerId(), HOUR_MILLIS);
+    job.submitRelease("bad");
+    job.runSeconds(10);
+
+    assertThat(job.getRollout().getFailedVersion()).isEqualTo(2);
+    assertThat(job.listCommands()).containsExactly("v1");
+  }
+
+  @Test
   void batchSlotTakesTheWorkerOfACompletedOne() {
     job.requireDistinctHosts();
     fleet.runJob(spec.setType(JobType.BATCH).setCount(3));

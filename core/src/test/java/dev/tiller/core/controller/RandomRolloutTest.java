@@ -16,6 +16,7 @@ import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.PromoteJob;
 import dev.tiller.core.model.PutJob;
 import dev.tiller.core.model.RebalanceJob;
+import dev.tiller.core.model.Resources;
 import dev.tiller.core.model.RestartJob;
 import dev.tiller.core.model.RevertJob;
 import dev.tiller.core.model.Rollout;
@@ -64,9 +65,10 @@ class RandomRolloutTest {
   @MethodSource("listSeeds")
   void everyStepKeepsTheInvariantsAndAGoodVersionSucceeds(int seed) {
     random = new SplittableRandom(seed);
-    fleet.portCountPerWorker = 4;
-    fleet.addWorkers(3, 1_000, "dc1");
-    fleet.addWorkers(WORKER_COUNT - 3, 1_000, "dc2");
+    for (int id = 0; id < WORKER_COUNT; id++) {
+      fixture.registerWorker("w" + id, 1_000, 1);
+      fleet.moveWorker(id, id < 3 ? "dc1" : "dc2");
+    }
     job.runCommand(
         Command.newBuilder()
             .setPutNamespace(
@@ -82,8 +84,9 @@ class RandomRolloutTest {
       try {
         invariants.checkStep(before, fixture.getState(), command);
         // A worker that joins raises the usage of a system job, whatever the quota.
-        if (IntStream.range(0, WORKER_COUNT)
-            .allMatch(id -> before.findWorker(id).info().equals(fleet.getWorker(id).info()))) {
+        if (!hasSurplusTask(before)
+            && IntStream.range(0, WORKER_COUNT)
+                .allMatch(id -> before.findWorker(id).info().equals(fleet.getWorker(id).info()))) {
           assertThat(getCpuUsage(fixture.getState()))
               .as("the usage")
               .isLessThanOrEqualTo(Math.max(QUOTA_CPU_MILLIS, getCpuUsage(before)));
@@ -116,6 +119,18 @@ class RandomRolloutTest {
     return TextFormat.printer().emittingSingleLine(true).printToString(message);
   }
 
+  /** A quota delays no replacement, so one that starts beside such a task can exceed it. */
+  private static boolean hasSurplusTask(ClusterState state) {
+    JobState job = state.findVisibleJob(NAME);
+    return job != null
+        && job.getSpec().getType() == JobType.SERVICE
+        && job.slots().toList().stream()
+            .anyMatch(slot ->
+                slot.hasTask()
+                    && slot.getIndex()
+                        >= job.getSpec().getCount() + job.getSpec().getUpdate().getMaxSurge());
+  }
+
   private static long getCpuUsage(ClusterState state) {
     return state.getNamespaces().getUsage("default").getTotalCpuMillis(WORKER_COUNT);
   }
@@ -134,6 +149,8 @@ class RandomRolloutTest {
       changeWorker(random.nextInt(WORKER_COUNT));
     } else if (percent < 35) {
       fixture.advanceBy(percent == 20 ? 30_000 : 1_000);
+    } else if (percent < 37) {
+      fixture.changeLeader();
     } else {
       advanceTask();
     }
@@ -176,7 +193,7 @@ class RandomRolloutTest {
     if (random.nextInt(4) > 0) {
       task.setCommand(0, (random.nextInt(3) == 0 ? "bad" : "v") + random.nextInt(3));
     }
-    switch (random.nextInt(9)) {
+    switch (random.nextInt(11)) {
       case 0 -> spec.setType(spec.getType() == JobType.SYSTEM ? JobType.SERVICE : JobType.SYSTEM);
       case 1 -> task.getResourcesBuilder().setCpuMillis(100 * random.nextInt(1, 7));
       case 2 -> job.setDatacenter("dc" + random.nextInt(1, 4));
@@ -190,6 +207,14 @@ class RandomRolloutTest {
           task.clearVolumes();
         }
       }
+      case 6 -> {
+        Resources.Builder resources =
+            task.getResourcesBuilder().clearPortNames().clearStaticPorts().addPortNames("http");
+        if (random.nextBoolean()) {
+          resources.addStaticPorts(random.nextInt(80, 82));
+        }
+      }
+      case 7 -> spec.setPriority(random.nextInt(49, 52));
       default -> {}
     }
     boolean isService = spec.getType() == JobType.SERVICE;
@@ -261,7 +286,7 @@ class RandomRolloutTest {
   private void assertGoodVersionSucceeds() {
     IntStream.range(0, WORKER_COUNT).forEach(this::restoreWorker);
     job.runCommand(Command.newBuilder().setPutNamespace(Namespace.newBuilder().setName("default")));
-    spec.clearPlacement().getTaskBuilder().getResourcesBuilder().setCpuMillis(0);
+    spec.clearPlacement().getTaskBuilder().clearResources();
     spec.getUpdateBuilder().setMaxSurge(0).setAutoPromote(true).setProgressDeadlineMs(600_000);
     if (job.submitRelease("last").getCode() == Code.CONFLICT) {
       assertThat(job.getJob().hasVolumes()).isTrue();

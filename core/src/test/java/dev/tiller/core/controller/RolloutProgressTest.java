@@ -1,5 +1,6 @@
 package dev.tiller.core.controller;
 
+import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static dev.tiller.core.controller.RolloutFixture.DEADLINE_MILLIS;
 import static dev.tiller.core.controller.RolloutFixture.HOUR_MILLIS;
 import static dev.tiller.core.controller.RolloutFixture.NAME;
@@ -7,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.RebalanceJob;
 import dev.tiller.core.model.StopReason;
 import java.util.Collections;
@@ -14,6 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rollouts and rebalances that overlap with other changes. */
 class RolloutProgressTest {
@@ -51,6 +54,23 @@ class RolloutProgressTest {
     fixture.advanceBy(DEADLINE_MILLIS);
 
     assertThat(job.getTask(1).getStopReason()).isEqualTo(StopReason.SCALED_DOWN);
+  }
+
+  @Test
+  @ExpectedToFail("S8: the usage does not add a surplus task to the request of an empty slot")
+  void replacementBesideAStoppingSurplusTaskStaysWithinTheQuota() {
+    fleet.addWorkers(1, 1000, "dc1");
+    job.runCommand(
+        Command.newBuilder()
+            .setPutNamespace(Namespace.newBuilder().setName("default").setQuotaCpuMillis(200)));
+    fleet.runJob(spec.setCount(2).setShutdownDelayMs(60_000));
+    job.scaleJob(1);
+    fleet.reportEnds(List.of(job.getTask(0)), StopReason.FAILED);
+    fixture.putJob(createSpec("other", 1, 100));
+    job.runSeconds(2);
+
+    assertThat(fixture.getState().getNamespaces().getUsage("default").cpuMillis())
+        .isLessThanOrEqualTo(200);
   }
 
   @Test
