@@ -7,7 +7,8 @@ server.
 
 **Cause.** The leader contacts only a new voter before it adds it, and nothing compared the address with those of the members.
 
-**Fix.** The command waits 10 s for the new non-voter to be reachable, and otherwise removes it and fails. `POST
-/v1/cluster/servers` still accepts a non-voter that has not started, which the fault tests of membership changes rely on.
+**Fix.** The leader refuses a server that shares a host and port with a member. The command also waits 10 s for a new non-voter to
+be reachable, and otherwise removes it and fails. `POST /v1/cluster/servers` still accepts a non-voter that has not started, which
+the fault tests of membership changes rely on.
 
-**Test.** `ClusterLifecycleTest.nonVoterIsAddedOnlyIfItRuns`.
+**Test.** `DuplicateAddressTest` and `ClusterLifecycleTest.nonVoterIsAddedOnlyIfItRuns`.

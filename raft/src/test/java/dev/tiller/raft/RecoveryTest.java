@@ -483,6 +483,19 @@ class RecoveryTest {
   }
 
   @Test
+  @ExpectedToFail("L3: without a witness, an old image of a sole voter looks like a reboot")
+  void rolledBackSoleVoterDoesNotLead() {
+    TestCluster cluster = TestCluster.startCluster(1);
+    TestDisk image = cluster.getServer(1).disk.copy();
+    cluster.commitValue("acknowledged");
+
+    cluster.getServer(1).restoreImage(image).start();
+    cluster.runFor(10_000);
+
+    assertThat(cluster.findLeader()).isNull();
+  }
+
+  @Test
   void damagedSoleVoterWaitsForAnOperator() {
     TestCluster cluster = TestCluster.startCluster(1);
     TestServer server = cluster.getServer(1).reboot().start();

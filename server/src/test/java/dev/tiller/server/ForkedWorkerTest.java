@@ -3,6 +3,7 @@ package dev.tiller.server;
 import static dev.tiller.server.ClusterScript.copyDirectory;
 import static dev.tiller.server.ClusterScript.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tiller.client.Api;
 import dev.tiller.core.model.Incident;
@@ -54,8 +55,13 @@ class ForkedWorkerTest implements TaskObserver {
       script.killServers(1);
       copyDirectory(directory.resolve("image"), dataDirectory);
       script.faults.loseMark(1);
+      // Only the first process after a reboot stops on a worker's report.
+      script.faults.blocksWorkers = true;
       script.startServers(1);
       script.submitJob(1, "forked");
+      script.killServers(1);
+      script.faults.blocksWorkers = false;
+      script.startServers(1);
 
       waitUntil(
           "the incident",
@@ -73,6 +79,41 @@ class ForkedWorkerTest implements TaskObserver {
       // Both histories gave one id to "lost" and "forked", so the new epoch orders it to stop.
       assertThat(events)
           .containsExactly("start kept", "start lost", "stop lost JOB_STOPPED", "start forked");
+    }
+  }
+
+  @Test
+  void rolledBackSoleVoterStopsOnceAWorkerShowsTheLostEntries() throws Exception {
+    try (var script = ClusterScript.start(directory, 1);
+        SimulatedFleet _ = startWorker(script)) {
+      Path dataDirectory = script.getConfig(1).dataDirectory();
+      runJob(script, "kept");
+      script.killServers(1);
+      copyDirectory(dataDirectory, directory.resolve("image"));
+      script.faults.loseMark(1);
+      script.startServers(1);
+      runJob(script, "lost");
+      script.killServers(1);
+
+      copyDirectory(directory.resolve("image"), dataDirectory);
+      script.faults.loseMark(1);
+      script.startServers(1);
+
+      waitUntil(
+          "the stop",
+          () ->
+              script
+                  .cluster
+                  .getServer(1)
+                  .getLog()
+                  .getStatus()
+                  .recoveryDetail()
+                  .contains("stopping"));
+      script.killServers(1);
+      assertThatThrownBy(() -> script.startServers(1)).hasMessageContaining("worker a has seen");
+      script.cluster.recoverServer(1, Set.of(1));
+      script.startServers(1);
+      script.assertJobs(List.of(1), "kept");
     }
   }
 

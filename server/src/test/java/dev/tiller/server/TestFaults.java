@@ -22,6 +22,7 @@ final class TestFaults {
   volatile BiPredicate<Integer, PeerMessage> dropsMessage = (_, _) -> false;
 
   volatile boolean failsApply;
+  volatile boolean blocksWorkers;
 
   /** The kinds of files whose writes fail on every server. */
   final Set<DiskHook.Target> fullTargets = ConcurrentHashMap.newKeySet();
@@ -93,10 +94,11 @@ final class TestFaults {
       @Override
       public LinkFilter getLinkFilter() {
         return (sender, receiver) ->
-            sender instanceof Identity.Server(int senderId)
-                && receiver instanceof Identity.Server(int receiverId)
-                && cutLinks.contains(
-                    List.of(serverId, senderId == serverId ? receiverId : senderId));
+            (blocksWorkers && sender instanceof Identity.Worker)
+                || (sender instanceof Identity.Server(int senderId)
+                    && receiver instanceof Identity.Server(int receiverId)
+                    && cutLinks.contains(
+                        List.of(serverId, senderId == serverId ? receiverId : senderId)));
       }
 
       @Override

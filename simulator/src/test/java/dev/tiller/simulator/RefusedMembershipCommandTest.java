@@ -25,7 +25,7 @@ class RefusedMembershipCommandTest extends DirectedTest {
     startCluster(3, 1);
     Server leader = cluster.findLeader();
     Server origin = getFollower();
-    assertThat(submitCommand(leader, createAddition(1))).isEqualTo(Code.APPLIED);
+    assertThat(submitCommand(leader, createAddition(ADDED_ID))).isEqualTo(Code.APPLIED);
     List<PeerMessage> copies = new ArrayList<>();
     Runnable stopRecording =
         faults.delayMessages(
@@ -37,7 +37,7 @@ class RefusedMembershipCommandTest extends DirectedTest {
               }
               return false;
             });
-    assertThat(submitCommand(origin, createAddition(2))).isEqualTo(Code.CONFLICT);
+    assertThat(submitCommand(origin, createAddition(ADDED_ID + 1))).isEqualTo(Code.CONFLICT);
     stopRecording.run();
     assertThat(submitCommand(leader, REMOVAL)).isEqualTo(Code.APPLIED);
 

@@ -135,6 +135,11 @@ final class ServerLog implements ReplicatedLog, ReplicatedLog.Listener {
   }
 
   @Override
+  public void reportMissingEntries(String witness) {
+    raftLog.reportMissingEntries(witness);
+  }
+
+  @Override
   public void requestSnapshot() {
     raftLog.requestSnapshot();
   }

@@ -193,6 +193,11 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public void reportMissingEntries(String witness) {
+    runInSession(current -> current.reportMissingEntries(witness));
+  }
+
+  @Override
   public void requestSnapshot() {
     runInSession(RaftSession::requestSnapshot);
   }

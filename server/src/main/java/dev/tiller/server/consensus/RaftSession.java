@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.raft.Action;
 import dev.tiller.raft.Action.OperationFinished;
+import dev.tiller.raft.DiskStatus;
+import dev.tiller.raft.Memberships;
 import dev.tiller.raft.Operation;
 import dev.tiller.raft.RaftCore;
 import dev.tiller.raft.RaftOptions;
@@ -41,6 +43,7 @@ final class RaftSession {
   private final SnapshotScheduler scheduler;
   private final SnapshotInstaller installer;
   private final Map<Long, CompletableFuture<OperationFinished>> operations = new LinkedHashMap<>();
+  private boolean isUnverifiedSoleVoter;
   private long lastOperationId;
   private RaftStatus status;
   private Membership deliveredMembership = Membership.getDefaultInstance();
@@ -72,6 +75,10 @@ final class RaftSession {
     scheduler = new SnapshotScheduler(context, core, sender, options);
     installer = new SnapshotInstaller(context, core, options.random(), scheduler::onSnapshotStored);
     status = core.getStatus();
+    isUnverifiedSoleVoter =
+        stored.status() == DiskStatus.UNVERIFIED
+            && !stored.isForcedRecoveryPending()
+            && isSoleVoter();
     watch =
         new FormerLeaderWatch(
             context.environment,
@@ -94,7 +101,18 @@ final class RaftSession {
   /** Keeps the floor across a failed write, because the servers that gave it may be gone. */
   void resumeRecovery(RaftSession earlier) {
     if (context.storage.isContinuationOf(earlier.context.storage)) {
+      isUnverifiedSoleVoter |= earlier.isUnverifiedSoleVoter;
       core.resumeRecovery(earlier.core);
+    }
+  }
+
+  void reportMissingEntries(String witness) {
+    if (isUnverifiedSoleVoter && isSoleVoter()) {
+      haltServer(
+          ("this server's log was rolled back: %s has seen committed entries that it lacks. To"
+                  + " continue without them, run `tiller cluster recover --survivors %d`. If other servers"
+                  + " hold them, this server is a fork")
+              .formatted(witness, self.getId()));
     }
   }
 
@@ -197,6 +215,10 @@ final class RaftSession {
     installer.abandonFetch(reason);
     operations.forEach((id, result) ->
         result.complete(new OperationFinished(id, Operation.Outcome.NOT_LEADER, reason)));
+  }
+
+  private boolean isSoleVoter() {
+    return Memberships.listVoters(status.membership()).equals(List.of(self));
   }
 
   /** This server may not know a new member yet, so only one that it has known counts as removed. */

@@ -49,6 +49,12 @@ public interface ReplicatedLog {
   /** Sets the order in which voters campaign. Call it on the consensus thread. */
   void setCampaignOrder(List<Integer> serverIds);
 
+  /**
+   * Reports that {@code witness} has seen committed entries that this log lacks. That stops a sole
+   * voter that started after a reboot, because no peer could verify its disk. It affects no other.
+   */
+  void reportMissingEntries(String witness);
+
   /** Asks for a snapshot soon, regardless of how much the log has grown. */
   void requestSnapshot();
 

@@ -27,5 +27,11 @@ public interface GatewayHost {
 
   void reportIncident(Incident.Kind kind, String subject, String detail);
 
+  /**
+   * Reports that the worker has seen committed entries of this epoch, or a later one, that the
+   * state lacks.
+   */
+  void reportMissingEntries(String workerName);
+
   void recordAssignmentLatency(long nanos);
 }

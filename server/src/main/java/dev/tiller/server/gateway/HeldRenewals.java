@@ -63,7 +63,12 @@ final class HeldRenewals {
           && barrier.startNanos() - hold.sinceNanos() > 0
           && state.getSequence() >= barrier.sequence()) {
         iterator.remove();
-        refuseWorker(hold.renewal().session(), state);
+        Session session = hold.renewal().session();
+        refuseWorker(session, state);
+        // A forced recovery gives up earlier entries on purpose.
+        if (hold.position().getSequence() >= state.getClusterInfo().getEpochSequence()) {
+          host.reportMissingEntries(session.connection.getWorkerName());
+        }
       } else if (!barrierPending && host.readNanos() - hold.sinceNanos() > BARRIER_INTERVAL_NANOS) {
         startBarrier(state);
       }

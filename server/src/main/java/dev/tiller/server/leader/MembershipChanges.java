@@ -19,9 +19,11 @@ import dev.tiller.server.consensus.Peers;
 import dev.tiller.server.health.PeerTable;
 import dev.tiller.server.replica.NodeContext;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -166,12 +168,33 @@ public final class MembershipChanges {
     if (command.hasRemoveServer()) {
       members.removeIf(member -> member.getId() == command.getRemoveServer().getServerId());
     } else if (!peers.isMember(command.getAddServer().getMember().getId())) {
-      members.add(command.getAddServer().getMember());
+      Member added = command.getAddServer().getMember();
+      for (Member member : members) {
+        if (member.getHost().equals(added.getHost())
+            && !Collections.disjoint(listPorts(member), listPorts(added))) {
+          return Results.createError(
+              Code.CONFLICT,
+              "serverId=%d shares a port with serverId=%d",
+              added.getId(),
+              member.getId());
+        }
+      }
+      members.add(added);
     }
     // A new server counts as healthy: the log makes it a voter only once it has caught up.
     return Members.isVoterMajority(members, id -> peers.isHealthy(id, context.readNanos()))
         ? null
         : Results.createError(Code.CONFLICT, "the new set of voters would have no healthy quorum");
+  }
+
+  private static List<Integer> listPorts(Member member) {
+    return Stream.of(
+            member.getRaftPort(),
+            member.getPeerPort(),
+            member.getWorkerPort(),
+            member.getHttpPort())
+        .filter(port -> port != 0)
+        .toList();
   }
 
   private Operation toOperation(Command command) {

@@ -427,6 +427,11 @@ public final class ServerNode implements ReplicatedLog.Listener {
     }
 
     @Override
+    public void reportMissingEntries(String workerName) {
+      context.getLog().reportMissingEntries("worker " + workerName);
+    }
+
+    @Override
     public void recordAssignmentLatency(long nanos) {
       context.environment().recordLatency(Stage.ASSIGNMENT, nanos);
     }

@@ -66,6 +66,9 @@ class GatewayTest implements GatewayHost {
   }
 
   @Override
+  public void reportMissingEntries(String workerName) {}
+
+  @Override
   public void recordAssignmentLatency(long nanos) {}
 
   /** After a quorum loss, every task's report is queued at once. */
