@@ -38,7 +38,7 @@ final class Clock {
     return localNanos <= 0 ? 0 : (long) (localNanos / rate) + 2;
   }
 
-  void setSpeedFactor(int factor) {
+  void setSpeedFactor(double factor) {
     baseLocalNanos = readNanos();
     baseTrueNanos = events.getNowNanos();
     rate = normalRate * factor;

@@ -181,6 +181,13 @@ public final class TaskReports {
       Slot ended = TaskEnds.endTask(changes.job, slot, end.build(), changes.write);
       if (isVolumeMissing(report) && ended.hasVolume()) {
         ended = ended.toBuilder().setVolume(ended.getVolume().toBuilder().setMissing(true)).build();
+      } else if (ended.getVolume().getCreationPending()
+          && hasMountedVolumes(report)
+          && hasSlotVolume(changes.job, task)) {
+        ended =
+            ended.toBuilder()
+                .setVolume(ended.getVolume().toBuilder().clearCreationPending())
+                .build();
       }
       changes.slots.put(slot.getIndex(), faultyWorkers.recordEnd(changes.job, slot, ended));
     } else if (report.getPreparing()) {
@@ -215,6 +222,12 @@ public final class TaskReports {
       }
       changes.slots.put(slot.getIndex(), updated.build());
     }
+  }
+
+  /** An init command may have written to them, also if the task's own command has not run. */
+  private static boolean hasMountedVolumes(TaskReport report) {
+    StopReason reason = report.getStopReason();
+    return hasRun(report) || (Slots.isFailure(reason) && reason != StopReason.START_FAILED);
   }
 
   private static boolean hasSlotVolume(JobState job, Task task) {

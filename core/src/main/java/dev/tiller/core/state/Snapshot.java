@@ -28,6 +28,9 @@ public record Snapshot(ClusterState state, long appliedIndex) {
   /** Has its content before its header, as a sequence of changes. Needs feature level 3. */
   static final int INCREMENTAL_VERSION = 3;
 
+  /** The layout of version 2 for a state of feature level 3, which 0.2.0 must not restore. */
+  static final int LEVEL_3_VERSION = 4;
+
   static final int BUFFER_BYTES = 64 * 1024;
   private static final int RECORDS_PER_TRANSACTION = 1024;
   private static final int JOBS_PER_GROUP = 512;
@@ -51,7 +54,8 @@ public record Snapshot(ClusterState state, long appliedIndex) {
   public void writeTo(OutputStream stream, ListMapper mapper) throws IOException {
     var output = new MessageWriter(stream);
     output.writeMagic();
-    output.writeMessage(createHeader(FORMAT_VERSION));
+    output.writeMessage(
+        createHeader(FeatureLevels.hasLevel3(state) ? LEVEL_3_VERSION : FORMAT_VERSION));
     var _ = ContentCheckpoint.NONE.writeChanges(state, output);
     output.writeMessage(ContentList.getDefaultInstance());
     writeTransactions(output, mapper);

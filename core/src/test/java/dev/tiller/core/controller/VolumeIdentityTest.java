@@ -359,6 +359,17 @@ class VolumeIdentityTest {
     assertThat(fixture.decideCommand(deletion).getCode()).isEqualTo(Code.APPLIED);
   }
 
+  /** N16: a supervisor of 0.2.0 may report only the end of a short task. */
+  @ParameterizedTest
+  @EnumSource(names = {"COMPLETED", "FAILED", "OUT_OF_MEMORY", "START_FAILED"})
+  void volumeIsCreatedOnceACommandHasEnded(StopReason reason) {
+    fixture.putJob(spec.setType(JobType.BATCH));
+
+    fixture.reportTask(fleet.getTask("db", 0), reason);
+
+    assertThat(getVolume().getCreationPending()).isEqualTo(reason == StopReason.START_FAILED);
+  }
+
   private void reportAbsentVolumes(List<Long> ids) {
     fixture.decideBatch(
         WorkerBatch.newBuilder()

@@ -10,6 +10,7 @@ import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.TermMark;
@@ -33,6 +34,7 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AssignmentSenderTest implements WorkerConnection {
   private final List<Assignment> sent = new ArrayList<>();
@@ -164,6 +166,25 @@ class AssignmentSenderTest implements WorkerConnection {
     }
 
     assertThat(listedIds).hasSize(90);
+  }
+
+  @Test
+  @ExpectedToFail("N18: every volume that was recorded below feature level 3 counts as created")
+  void volumeOfATaskThatNeverStartedMayBeCreated() {
+    placeTasks(0, 0);
+    JobSpec.Builder spec = JobSpec.newBuilder();
+    spec.getTaskBuilder().addVolumesBuilder().setName("data");
+    Slot.Builder slot = Slot.newBuilder().setTask(Task.newBuilder().setId(9));
+    slot.getVolumeBuilder().setId(1);
+    slot.setFailureCount(8).getLastEndBuilder().setTaskId(8).setReason(StopReason.START_FAILED);
+    writeJob(
+        JobWrite.newBuilder()
+            .addPutVersions(JobVersion.newBuilder().setVersion(1).setSpec(spec))
+            .addPutSlots(slot));
+
+    confirmAndSend(new AssignmentSender(this, true));
+
+    assertThat(sent.getLast().getLaunches(0).getVolumeCreated()).isFalse();
   }
 
   /** An agent kills a task that a later assignment omits. */

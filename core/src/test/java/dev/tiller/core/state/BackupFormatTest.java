@@ -1,0 +1,32 @@
+package dev.tiller.core.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.core.model.ClusterInfo;
+import dev.tiller.core.model.SnapshotHeader;
+import dev.tiller.core.model.Transaction;
+import java.io.IOException;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class BackupFormatTest {
+  /** N17: the restore of 0.2.0 accepts versions 1 and 2, and knows no record of level 3. */
+  @ParameterizedTest
+  @CsvSource({"2, 2", "3, 4"})
+  void backupHasTheFormatOfItsFeatureLevel(int featureLevel, int formatVersion) throws IOException {
+    Transaction transaction =
+        Transaction.newBuilder()
+            .setClusterInfo(ClusterInfo.newBuilder().setFeatureLevel(featureLevel))
+            .build();
+    ByteString.Output backup = ByteString.newOutput();
+
+    new Snapshot(TransactionApplier.applyTransaction(ClusterState.EMPTY, transaction, 1), 1)
+        .writeTo(backup);
+
+    var buffer = new MessageBuffer();
+    buffer.addBytes(backup.toByteString());
+    assertThat(SnapshotHeader.parseFrom(buffer.takeMessages().getFirst()).getFormatVersion())
+        .isEqualTo(formatVersion);
+  }
+}

@@ -1,0 +1,44 @@
+package dev.tiller.simulator;
+
+import static dev.tiller.simulator.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The open bugs of leases. */
+class LeaseLimitsTest extends DirectedTest {
+  /** A cluster cannot settle after a violation. */
+  @Override
+  void waitUntilSettled() {}
+
+  @Test
+  @ExpectedToFail(
+      value = "L8: a slewed clock outlasts the margin",
+      withExceptions = Violation.class)
+  void workerWhoseClockIsSlewedStopsItsTaskBeforeTheReplacement() {
+    startCluster(3, 2);
+    runJob(setLease(Jobs.createService("service", 1), 300_000));
+    Machine machine = getRunning("service").getFirst().machine;
+
+    machine.clock.setSpeedFactor(1 - 0.083);
+    faults.blockTraffic(List.of(machine.hostId), faults.getServerIds());
+
+    cluster.runUntil("the replacement starts", 400 * SECOND, () -> getRuns("service").size() == 2);
+  }
+
+  @Test
+  @ExpectedToFail("L12: the lease began before the outage, and the stop signal precedes its end")
+  void outageShorterThanTheLeaseStopsNoTask() {
+    startCluster(3, 1);
+    runJob(Jobs.createService("service", 1));
+
+    Runnable reconnect = faults.blockTraffic(faults.getServerIds(), faults.getServerIds());
+    cluster.runFor(19 * SECOND);
+    reconnect.run();
+    cluster.runUntilSettled();
+
+    assertThat(getRuns("service")).hasSize(1);
+  }
+}
