@@ -9,5 +9,6 @@ task of its own priority on another worker was in a `shutdown_delay` of an hour.
 job may expedite it (`LongStops`).
 
 **Tests.** `PreemptionRulesTest.onlyALongStopOfEqualPriorityIsNotWaitedFor`.
+The tester's reproduction on real processes passes now.
 
 **Cost.** A task may be preempted although the long stop then ends early.

@@ -167,7 +167,9 @@ public final class ClusterState {
   public JobSpec unpackSpec(JobSpec spec) {
     return spec.getTask().getContentIds().isEmpty()
         ? spec
-        : spec.toBuilder().setTask(unpackTemplate(spec.getTask())).build();
+        : spec.toBuilder()
+            .setTask(PackedSpec.unpackTemplate(spec.getTask(), contents::getVerifiedData))
+            .build();
   }
 
   public TaskTemplate unpackTemplate(TaskTemplate template) {

@@ -76,11 +76,25 @@ public final class ContentStore {
 
   /** Throws {@link IllegalStateException} if no version of this state refers to {@code id}. */
   public ByteString getData(ContentId id) {
+    return getChunk(id).getData();
+  }
+
+  /** The same, but it also throws if the chunk has changed in memory. */
+  ByteString getVerifiedData(ContentId id) {
+    Chunk chunk = getChunk(id);
+    if (!chunk.hasValidChecksum()) {
+      throw new IllegalStateException(
+          "content=%s is damaged in this server's memory".formatted(id));
+    }
+    return chunk.getData();
+  }
+
+  private Chunk getChunk(ContentId id) {
     Chunk chunk = chunks.get(id);
     if (chunk == null) {
       throw new IllegalStateException("content=%s is missing".formatted(id));
     }
-    return chunk.getData();
+    return chunk;
   }
 
   /**

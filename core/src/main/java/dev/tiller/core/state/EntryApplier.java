@@ -67,7 +67,7 @@ public final class EntryApplier {
       return new Rejected(state, describeFailure(exception));
     }
     if (entry.hasReadDigest() && entry.getReadDigest() != hashes.computeReadDigest()) {
-      return new Rejected(state, "the records behind its stops differ from the proposer's");
+      return new Rejected(state, "the records that it was decided on differ from the proposer's");
     }
     next = next.addToDigest(hashes.computeSum());
     if (next.digest != entry.getDigest()) {

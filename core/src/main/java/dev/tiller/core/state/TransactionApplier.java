@@ -3,6 +3,7 @@ package dev.tiller.core.state;
 import dev.tiller.core.model.IdempotencyRecord;
 import dev.tiller.core.model.Incident;
 import dev.tiller.core.model.Job;
+import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Namespace;
@@ -104,6 +105,9 @@ public final class TransactionApplier {
     }
     for (String name : transaction.getDeletedNamespacesList()) {
       replaceNamespace(name, null);
+    }
+    if (transaction.getAudit().hasSealedChunk()) {
+      state.auditLog.openRecords().forEach(hashes::addRead);
     }
     if (transaction.hasAudit()) {
       state.digest -= state.auditLog.getDigest();
@@ -215,6 +219,7 @@ public final class TransactionApplier {
       hashes.addRead(old.job());
       hashes.addRead(old.findVersion(old.job().getVersion()));
     }
+    write.getPutVersionsList().forEach(version -> addReadsOfVersion(old, version));
     JobState updated =
         new JobState(old.name(), job, versions, slots.slots, slots.summary, slots.volumes);
     if (write.getDeleteJob()) {
@@ -244,6 +249,17 @@ public final class TransactionApplier {
             || updated.slots().size() != old.slots().size());
   }
 
+  /** Records the versions from which the leader may have copied the spec of {@code version}. */
+  private void addReadsOfVersion(JobState old, JobVersion version) {
+    hashes.addRead(old.findVersion(old.job().getVersion()));
+    hashes.addRead(old.findVersion(version.getRevertedToVersion()));
+    String templateName = JobSpecs.findTemplateName(old.name());
+    JobState template = templateName == null ? null : state.findJob(templateName);
+    if (template != null) {
+      hashes.addRead(template.findVersion(template.job().getVersion()));
+    }
+  }
+
   private List<JobVersion> writeVersions(List<JobVersion> old, JobWrite write, long nameHash) {
     if (write.getPutVersionsCount() + write.getDeletedVersionsCount() == 0
         && !write.getDeleteJob()) {
@@ -258,6 +274,8 @@ public final class TransactionApplier {
   }
 
   private void putIdempotencyRecord(IdempotencyRecord record) {
+    // The leader copies the records that must outlast their generation.
+    hashes.addRead(state.previousGeneration.records().get(record.getKey()));
     IdempotencyGeneration generation = state.currentGeneration;
     var records = generation.records().with(record.getKey(), record);
     if (records.size() == generation.records().size()) {
