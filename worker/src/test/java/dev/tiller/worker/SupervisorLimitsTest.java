@@ -24,24 +24,19 @@ final class SupervisorLimitsTest {
   void signalsReachTasksWithoutAFreeDescriptor() throws Exception {
     try (var worker = new TestWorker(User.ROOT, directory, false)) {
       TestGateway gateway = worker.gateway;
-      // The first round loads the classes, each of which is a file here.
-      for (int taskId : List.of(1, 3)) {
-        TaskLaunch.Builder ignoring =
-            createLaunch(taskId + 1, "sh", "-c", "trap '' TERM; exec sleep 1000");
-        ignoring.getTemplateBuilder().setStopTimeoutMs(100);
-        gateway.launchTask(createLaunch(taskId, "sleep", "1000"));
-        gateway.launchTask(ignoring);
-        waitUntil("both processes", () -> worker.listSleepProcesses().size() == 2);
-        if (taskId == 3) {
-          setLimit(worker.getSupervisor(), "--nofile=0:");
-        }
+      worker.restartFromJars();
+      TaskLaunch.Builder ignoring = createLaunch(2, "sh", "-c", "trap '' TERM; exec sleep 1000");
+      ignoring.getTemplateBuilder().setStopTimeoutMs(100);
+      gateway.launchTask(createLaunch(1, "sleep", "1000"));
+      gateway.launchTask(ignoring);
+      waitUntil("both processes", () -> worker.listSleepProcesses().size() == 2);
+      setLimit(worker.getSupervisor(), "--nofile=0:");
 
-        gateway.stopTask(taskId);
-        gateway.stopTask(taskId + 1);
+      gateway.stopTask(1);
+      gateway.stopTask(2);
 
-        assertThat(gateway.waitForEnd(taskId).getExitCode()).isEqualTo(143);
-        assertThat(gateway.waitForEnd(taskId + 1).getExitCode()).isEqualTo(137);
-      }
+      assertThat(gateway.waitForEnd(1).getExitCode()).isEqualTo(143);
+      assertThat(gateway.waitForEnd(2).getExitCode()).isEqualTo(137);
     }
   }
 
@@ -53,8 +48,7 @@ final class SupervisorLimitsTest {
           .getTemplateBuilder()
           .getHealthCheckBuilder()
           .setKind(HealthCheck.Kind.COMMAND)
-          // The first run fails, which loads the classes that a failure needs.
-          .addAllCommand(List.of("sh", "-c", "[ -e checked ] || ! touch checked"))
+          .addCommand("true")
           .setIntervalMs(50)
           .setTimeoutMs(30_000)
           .setStartPeriodMs(60_000)
@@ -84,7 +78,8 @@ final class SupervisorLimitsTest {
 
       worker.gateway.runTask(launch);
 
-      assertThat(worker.gateway.readStdout(1)).isEqualTo("4000\n");
+      // A cgroup around the tests may have a lower limit.
+      assertThat(Integer.parseInt(worker.gateway.readStdout(1).strip())).isBetween(100, 4000);
     }
   }
 

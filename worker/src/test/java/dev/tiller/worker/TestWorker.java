@@ -21,6 +21,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.spi.ToolProvider;
 
 /** A worker in its own process, with its own {@link TestGateway}. */
 final class TestWorker implements AutoCloseable {
@@ -39,7 +40,7 @@ final class TestWorker implements AutoCloseable {
   String agentJava = getJava();
   private final Path agentLog;
   private final List<String> commandPrefix;
-  private final String classPath;
+  private String classPath;
   private final List<ProcessHandle> supervisorRoots = new ArrayList<>();
   private final CgroupSettings cgroups;
   private Process agent;
@@ -106,6 +107,28 @@ final class TestWorker implements AutoCloseable {
         "a renewal",
         () -> gateway.getLastRenewalNanos() != previousRenewalNanos || !agent.isAlive());
     assertThat(agent.isAlive()).as(readAgentLog()).isTrue();
+  }
+
+  /** Restarts the worker from jars, so that, as in a release, loading a class opens no file. */
+  void restartFromJars() throws Exception {
+    agent.destroyForcibly().waitFor();
+    killSupervisor();
+    List<String> jars = new ArrayList<>();
+    for (String entry : Splitter.on(File.pathSeparator).omitEmptyStrings().split(classPath)) {
+      String jar = entry;
+      if (Files.isDirectory(Path.of(entry))) {
+        jar = tokenFile.resolveSibling(jars.size() + ".jar").toString();
+        assertThat(
+                ToolProvider.findFirst("jar")
+                    .orElseThrow()
+                    .run(System.out, System.err, "c0f", jar, "-C", entry, "."))
+            .isZero();
+      }
+      jars.add(jar);
+    }
+    classPath = String.join(File.pathSeparator, jars);
+    startAgent(false);
+    recordSupervisor();
   }
 
   Process launchAgent(boolean stopTasksOnExit) throws IOException {
