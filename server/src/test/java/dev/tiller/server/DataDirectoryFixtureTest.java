@@ -1,6 +1,7 @@
 package dev.tiller.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.common.io.MoreFiles;
@@ -88,6 +89,11 @@ class DataDirectoryFixtureTest {
 
       cluster.execute(Api.putJob(JobDefinition.builder("new").command(List.of("true")).build()));
       assertThat(cluster.execute(Api.listJobs("new", null, null)).items()).hasSize(1);
+
+      // Version 0.1.0 hashed requests differently, so a different hash may belong to a repeat.
+      cluster.execute(Api.scaleJob("new", 2).withIdempotencyKey("key"));
+      assertThatThrownBy(() -> cluster.execute(Api.scaleJob("new", 3).withIdempotencyKey("key")))
+          .hasMessageContaining("outcome unknown");
     }
   }
 

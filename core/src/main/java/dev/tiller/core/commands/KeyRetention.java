@@ -63,6 +63,20 @@ public final class KeyRetention {
         : LARGE_GENERATION_MILLIS;
   }
 
+  /** Returns whether {@code state} is of version 0.1.0, and has idempotency records. */
+  public static boolean hasLevel1Records(ClusterState state) {
+    return FeatureLevels.getLevel(state) == 1
+        && state.getCurrentGeneration().records().size()
+                + state.getPreviousGeneration().records().size()
+            > 0;
+  }
+
+  /** Returns whether a record may be of version 0.1.0, whose hash no repeat of its request has. */
+  public static boolean mayHaveLegacyRecords(ClusterState state) {
+    long upgradeSequence = state.getClusterInfo().getLegacyKeysSequence();
+    return upgradeSequence != 0 && upgradeSequence >= state.getPreviousGeneration().firstSequence();
+  }
+
   /** Protects {@code record} if its namespace has an allowance left in this period. */
   public IdempotencyRecord protectRecord(String namespace, IdempotencyRecord.Builder record) {
     ClusterState state = tip.getState();

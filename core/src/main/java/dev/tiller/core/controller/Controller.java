@@ -241,6 +241,7 @@ public final class Controller {
     CommandResult result = leaseMonitor.removeWorker(command);
     if (result.getCode() == Code.APPLIED) {
       volumeCommands.recordRemoval(command);
+      return result.toBuilder().setReply(command.getReply()).build();
     }
     return result;
   }
@@ -359,6 +360,9 @@ public final class Controller {
       info = ForgottenVolumes.assignClusterId(tip.getState(), termMarkId);
     } else if (sameMembers && info.getFeatureLevel() == featureLevel) {
       return;
+    }
+    if (KeyRetention.hasLevel1Records(tip.getState())) {
+      info = info.toBuilder().setLegacyKeysSequence(tip.getSequence()).build();
     }
     tip.commitTransaction(
         Transaction.newBuilder()

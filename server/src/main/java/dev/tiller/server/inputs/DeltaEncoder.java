@@ -41,12 +41,13 @@ final class DeltaEncoder {
     TaskInputs inputs = rendering.inputs();
     TaskInputs.Builder message =
         inputs.toBuilder().setDigest(ByteString.copyFrom(rendering.digest().asBytes()));
-    TaskInputs base = baseDigest == null ? null : basesByDigest.getIfPresent(baseDigest);
+
     basesByDigest
         .asMap()
         .computeIfAbsent(
             rendering.digest(),
             _ -> TaskInputs.newBuilder().addAllFiles(inputs.getFilesList()).build());
+    TaskInputs base = baseDigest == null ? null : basesByDigest.getIfPresent(baseDigest);
     if (baseDigest == null || base == null) {
       return message;
     }

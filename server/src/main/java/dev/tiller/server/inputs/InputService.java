@@ -1,5 +1,6 @@
 package dev.tiller.server.inputs;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.core.model.HistoryPosition;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.Histories;
@@ -8,6 +9,7 @@ import dev.tiller.server.concurrent.CoalescedTask;
 import dev.tiller.server.replica.ServerNode;
 import dev.tiller.server.secrets.SecretsKeyFile;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,8 +28,9 @@ public final class InputService {
   /** More than the tasks of any worker. */
   private static final int MAX_PENDING_TASK_COUNT = 1 << 17;
 
-  /** {@code position} is the worker's, as of its latest request. */
-  private record Request(Set<Long> taskIds, HistoryPosition position) {}
+  /** {@code position} and {@code baseDigests} are the worker's, as of its latest request. */
+  private record Request(
+      Set<Long> taskIds, HistoryPosition position, Map<Long, ByteString> baseDigests) {}
 
   private final Executor executor;
   private final ServerNode node;
@@ -69,7 +72,7 @@ public final class InputService {
           if (taskIds.size() < MAX_PENDING_TASK_COUNT) {
             taskIds.addAll(request.getTaskIdsList());
           }
-          return new Request(taskIds, request.getPosition());
+          return new Request(taskIds, request.getPosition(), request.getBaseDigestsMap());
         });
     request
         .getStaleTaskIdsList()
@@ -120,15 +123,17 @@ public final class InputService {
     ClusterState state = node.getLocalState();
     for (InputConnection connection : pendingRequests.keySet()) {
       List<Long> reachedIds = new ArrayList<>();
+      Map<Long, ByteString> baseDigests = new HashMap<>();
       pendingRequests.computeIfPresent(
           connection,
           (_, request) -> {
             if (Histories.containsPosition(state, request.position())) {
               request.taskIds().removeIf(id -> id <= state.getLastTaskId() && reachedIds.add(id));
+              baseDigests.putAll(request.baseDigests());
             }
             return request.taskIds().isEmpty() ? null : request;
           });
-      subscriptions.addTasks(state, connection, reachedIds);
+      subscriptions.addTasks(state, connection, reachedIds, baseDigests);
       sendTask.scheduleRun();
     }
   }

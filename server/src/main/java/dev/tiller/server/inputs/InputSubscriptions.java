@@ -3,6 +3,7 @@ package dev.tiller.server.inputs;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.HashCode;
+import com.google.protobuf.ByteString;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Secret;
@@ -90,6 +91,8 @@ final class InputSubscriptions {
     final LongSet taskIds = new LongLinkedOpenHashSet(1);
     // Null while one of the tasks has not been sent any inputs.
     @Nullable HashCode sentDigest;
+    // Of the inputs that the worker had at its request, until that is answered.
+    @Nullable HashCode baseDigest;
 
     Subscription(Group group, InputConnection connection) {
       this.group = group;
@@ -135,7 +138,11 @@ final class InputSubscriptions {
   }
 
   /** Subscribes to those of {@code taskIds} that are the worker's, and queues their inputs. */
-  void addTasks(ClusterState newState, InputConnection connection, List<Long> taskIds) {
+  void addTasks(
+      ClusterState newState,
+      InputConnection connection,
+      List<Long> taskIds,
+      Map<Long, ByteString> baseDigests) {
     advanceState(newState);
     for (long taskId : taskIds) {
       AssignedSlot assigned = findSlot(connection, taskId);
@@ -151,6 +158,10 @@ final class InputSubscriptions {
           group.subscriptions.computeIfAbsent(connection, _ -> new Subscription(group, connection));
       subscription.taskIds.add(taskId);
       subscription.sentDigest = null;
+      ByteString baseDigest = baseDigests.getOrDefault(taskId, ByteString.EMPTY);
+      if (!baseDigest.isEmpty()) {
+        subscription.baseDigest = HashCode.fromBytes(baseDigest.toByteArray());
+      }
       queueSubscription(subscription);
     }
   }
@@ -231,7 +242,11 @@ final class InputSubscriptions {
     } else if (!rendering.digest().equals(subscription.sentDigest)) {
       TaskInputs.Builder inputs =
           group.byteCount > InputRenderer.SMALL_BYTES && acceptsDeltas.test(subscription.connection)
-              ? deltaEncoder.encodeInputs(rendering, subscription.sentDigest)
+              ? deltaEncoder.encodeInputs(
+                  rendering,
+                  subscription.sentDigest == null
+                      ? subscription.baseDigest
+                      : subscription.sentDigest)
               : rendering.inputs().toBuilder();
       GatewayMessage message =
           GatewayMessage.newBuilder()
@@ -242,6 +257,7 @@ final class InputSubscriptions {
         group.nextUpdateNanos += message.getSerializedSize() * UPDATE_NANOS_PER_SENT_BYTE;
       }
       subscription.sentDigest = rendering.digest();
+      subscription.baseDigest = null;
       queue.sendMessage(subscription.connection, group.namespace, message);
     }
     return true;

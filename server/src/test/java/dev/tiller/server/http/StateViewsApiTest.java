@@ -10,12 +10,14 @@ import dev.tiller.client.model.JobDefinition;
 import dev.tiller.client.model.RolloutStatus;
 import dev.tiller.client.model.TaskInfo;
 import dev.tiller.client.model.TaskState;
+import dev.tiller.client.model.WorkerRemoval;
 import dev.tiller.core.fairness.Flow;
 import dev.tiller.core.fairness.ShareMeters;
 import dev.tiller.core.model.EndedTask;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.model.Transaction;
+import dev.tiller.core.model.VolumeManifest;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.server.replica.ServerNode;
@@ -82,6 +84,20 @@ class StateViewsApiTest {
         .containsExactly("worker.enrolled", "task.stopped", "worker.removed");
     assertThat(readJson("/v1/events?worker=successor").findValuesAsString("type"))
         .containsExactly("worker.enrolled");
+  }
+
+  @Test
+  void repeatedRemovalOfAWorkerListsTheSameVolumes() {
+    var volume = VolumeManifest.newBuilder().setId(5).setJobName("db");
+    commitTransaction(
+        Transaction.newBuilder()
+            .addPutWorkers(createWorker(9, "holder").toBuilder().addUnclaimedVolumes(volume)));
+    var request = Api.removeWorker("holder").withIdempotencyKey("removal");
+
+    WorkerRemoval first = api.cluster.execute(request);
+
+    assertThat(first.volumes()).hasSize(1);
+    assertThat(api.cluster.execute(request)).isEqualTo(first);
   }
 
   @Test

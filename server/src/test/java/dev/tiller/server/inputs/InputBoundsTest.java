@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -48,7 +49,8 @@ class InputBoundsTest {
     fixture.subscriptions.addTasks(
         fixture.getState(),
         connection,
-        fixture.getTasks(jobName).stream().map(Task::getId).toList());
+        fixture.getTasks(jobName).stream().map(Task::getId).toList(),
+        Map.of());
   }
 
   /** Each job has another file, unless {@code equal}. */
@@ -224,6 +226,26 @@ class InputBoundsTest {
                   .getContent())
           .isEqualTo(proxy.getContents().getFirst().replace("one", "value-14"));
     }
+  }
+
+  @Test
+  void anotherServerSendsNoFileThatTheWorkerHas() {
+    fixture.acceptsDeltas = true;
+    putJob("large", "x".repeat(100_000) + "{{secrets.small}}");
+    Connection connection = fixture.subscribeToJob("large");
+    fixture.sendAllInputs();
+    TaskInputs first = connection.messages.removeFirst();
+    long taskId = first.getTaskIds(0);
+
+    fixture.replaceServer();
+    fixture.subscriptions.addTasks(
+        fixture.getState(), connection, List.of(taskId), Map.of(taskId, first.getDigest()));
+    fixture.sendAllInputs();
+
+    TaskInputs second = connection.messages.getFirst();
+    assertThat(second.getSerializedSize()).isLessThan(300);
+    assertThat(FileDeltas.applyDeltas(first, second).getFilesList())
+        .isEqualTo(first.getFilesList());
   }
 
   @Test

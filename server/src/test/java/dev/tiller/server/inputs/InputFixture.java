@@ -204,7 +204,7 @@ final class InputFixture {
   Connection subscribeToJob(String jobName) {
     Task task = getTasks(jobName).getFirst();
     var connection = new Connection(getState().findWorker(task.getWorkerId()).info().getName());
-    subscriptions.addTasks(getState(), connection, List.of(task.getId()));
+    subscriptions.addTasks(getState(), connection, List.of(task.getId()), Map.of());
     return connection;
   }
 

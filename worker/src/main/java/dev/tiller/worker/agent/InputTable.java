@@ -134,6 +134,11 @@ final class InputTable {
     InputRequest.Builder request =
         InputRequest.newBuilder().setAcceptsDeltas(true).addAllTaskIds(unrequestedIds);
     entriesByTask.forEach((taskId, entry) -> {
+      if (entry.inputs != null
+          && !entry.inputs.getDigest().isEmpty()
+          && unrequestedIds.contains(taskId)) {
+        request.putBaseDigests(taskId, entry.inputs.getDigest());
+      }
       if (entry.stale && unrequestedIds.contains(taskId)) {
         request.addStaleTaskIds(taskId);
       }

@@ -50,6 +50,17 @@ final class InputTableTest {
   }
 
   @Test
+  void requestToANewPrimaryNamesTheDigestOfTheInputs() {
+    ByteString digest = ByteString.copyFromUtf8("digest");
+    startTask(1, "job", 7);
+    table.recordInputs(createInputs(1, 7).setDigest(digest).build(), true);
+
+    table.requestAllInputs();
+
+    assertThat(table.pollRequest().getBaseDigestsMap()).containsEntry(1L, digest);
+  }
+
+  @Test
   void deltaAppliesOnlyToItsBaseAndOtherwiseRepeatsTheRequest() {
     startTask(1, "job", 7);
     table.recordInputs(

@@ -167,11 +167,8 @@ public final class VolumeEndpoints {
   private static CompletableFuture<Acknowledgement> submitAfterScan(
       Exchange exchange, Function<ClusterState, Command.Builder> createCommand) {
     return exchange
-        .scanState(createCommand)
-        .thenCompose(command -> {
-          exchange.releasePermit();
-          return Results.submitAndAcknowledge(exchange, command);
-        });
+        .prepareWrite(createCommand)
+        .thenCompose(command -> Results.submitAndAcknowledge(exchange, command));
   }
 
   /** Returns the volumes with the path's id, in any namespace unless the request selects one. */

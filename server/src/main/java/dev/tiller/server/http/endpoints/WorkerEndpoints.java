@@ -4,10 +4,13 @@ import static dev.tiller.core.model.Token.Role.ADMIN;
 import static dev.tiller.core.model.Token.Role.READ;
 
 import com.google.common.base.Strings;
+import com.google.protobuf.ByteString;
+import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.model.Acknowledgement;
 import dev.tiller.client.model.DrainRequest;
 import dev.tiller.client.model.DrainState;
 import dev.tiller.client.model.Page;
+import dev.tiller.client.model.VolumeInfo;
 import dev.tiller.client.model.WorkerDetail;
 import dev.tiller.client.model.WorkerRemoval;
 import dev.tiller.client.model.WorkerStatus;
@@ -43,6 +46,9 @@ public final class WorkerEndpoints {
 
   /** Allocated fractions are compared in these units. */
   private static final long PARTS_PER_WHOLE = 1_000_000;
+
+  /** About 2,000 volumes. */
+  private static final int MAX_RECORDED_REPLY_BYTES = 256 << 10;
 
   private static final long MAX_LOAD = 999_999_999;
 
@@ -183,23 +189,37 @@ public final class WorkerEndpoints {
     RemoveWorker.Builder command =
         RemoveWorker.newBuilder().setName(name).setForce(exchange.getParameter(FORCE, false));
     return exchange
-        .scanState(state ->
+        .prepareWrite(state ->
             VolumeEntry.streamEntries(state, _ -> true, /* isAdmin= */ true)
                 .filter(entry -> entry.workerName().equals(name))
                 .sorted(Comparator.comparingLong(entry -> entry.manifest().getId()))
                 .toList())
         .thenCompose(entries -> {
-          exchange.releasePermit();
           entries.stream()
               .filter(entry -> entry.slot() != null)
               .limit(Volumes.MAX_HELD_COUNT)
               .forEach(entry -> command.addVolumes(entry.manifest()));
-          return Results.submitAndAcknowledge(
-                  exchange, Command.newBuilder().setRemoveWorker(command))
-              .thenApply(result ->
-                  new WorkerRemoval(
-                      result.outcome(), entries.stream().map(VolumeEntry::renderInfo).toList()));
+          return submitRemoval(
+              exchange, command, entries.stream().map(VolumeEntry::renderInfo).toList());
         });
+  }
+
+  private static CompletableFuture<WorkerRemoval> submitRemoval(
+      Exchange exchange, RemoveWorker.Builder command, List<VolumeInfo> volumes) {
+    byte[] reply = ApiJson.MAPPER.writeValueAsBytes(volumes);
+    if (exchange.hasFeatureLevel3() && reply.length <= MAX_RECORDED_REPLY_BYTES) {
+      command.setReply(ByteString.copyFrom(reply));
+    }
+    return exchange
+        .submitCommand(Command.newBuilder().setRemoveWorker(command))
+        .thenApply(result ->
+            new WorkerRemoval(
+                Results.renderAcknowledgement(result).outcome(),
+                result.getReply().isEmpty()
+                    ? volumes
+                    : List.of(
+                        ApiJson.MAPPER.readValue(
+                            result.getReply().toByteArray(), VolumeInfo[].class))));
   }
 
   private static CompletableFuture<Acknowledgement> revokeWorker(Exchange exchange) {

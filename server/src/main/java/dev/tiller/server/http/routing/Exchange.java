@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import dev.tiller.client.Api;
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.json.InvalidFieldException;
+import dev.tiller.core.commands.KeyRetention;
 import dev.tiller.core.fairness.Flow;
 import dev.tiller.core.model.AuditRecord;
 import dev.tiller.core.model.BeginBatch;
@@ -16,6 +17,7 @@ import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.RecordAudit;
 import dev.tiller.core.model.Token;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.http.views.Visibility;
 import dev.tiller.server.replica.ServerNode;
@@ -139,6 +141,10 @@ public final class Exchange {
 
   public int getMaxLeaseMillis() {
     return node.getMaxLeaseMillis();
+  }
+
+  public boolean hasFeatureLevel3() {
+    return FeatureLevels.hasLevel3(node.getLocalState());
   }
 
   public Token getToken() {
@@ -412,7 +418,20 @@ public final class Exchange {
             Objects.requireNonNull(write).completeCommand(command, itemNumber).build(),
             pausedNanos.getAsLong(),
             () -> !response.closed())
-        .thenApplyAsync(ProblemException::requireSuccess, eventLoop);
+        .thenApplyAsync(result -> requireSuccess(result, itemNumber), eventLoop);
+  }
+
+  private CommandResult requireSuccess(CommandResult result, int itemNumber) {
+    ClusterState state = node.getLocalState();
+    if (result.getCode() == CommandResult.Code.INVALID
+        && KeyRetention.mayHaveLegacyRecords(state)
+        && Objects.requireNonNull(write).hasRecordOfOtherHash(state, itemNumber)) {
+      throw new ProblemException(
+          400,
+          "Idempotency-Key was used before, possibly for this request before the upgrade from 0.1.0; read the job to learn the outcome",
+          /* outcomeUnknown= */ true);
+    }
+    return ProblemException.requireSuccess(result);
   }
 
   /**

@@ -1,5 +1,8 @@
 package dev.tiller.server.http.routing;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import dev.tiller.core.fairness.Flow;
 import dev.tiller.core.fairness.ShareMeters.Resource;
@@ -30,6 +33,9 @@ public final class RequestResources implements AutoCloseable {
   /** Their answers, of up to 256 KiB each, queue ahead of workers' renewals and peers' messages. */
   private static final int MAX_LOG_READ_COUNT = 32;
 
+  /** One flow can have 4 of them. A silent worker keeps each for seconds. */
+  private static final int MAX_LOG_READS_PER_WORKER = 6;
+
   private static final Duration LOG_READ_TIMEOUT = Duration.ofSeconds(2);
 
   final PermitPool requests;
@@ -58,6 +64,10 @@ public final class RequestResources implements AutoCloseable {
   private final PermitPool parsers;
   private final PermitPool registryLookups;
   private final PermitPool logReads;
+
+  /** A pool stays for as long as one of its permits is held. */
+  private final LoadingCache<String, PermitPool> logReadsByWorker;
+
   private final ExecutorService registryThreads =
       Executors.newCachedThreadPool(
           new ThreadFactoryBuilder().setNameFormat("image-lookup-%d").setDaemon(true).build());
@@ -85,6 +95,16 @@ public final class RequestResources implements AutoCloseable {
         new PermitPool(
             context, Resource.REGISTRY_LOOKUPS, MAX_REGISTRY_LOOKUP_COUNT, "registry lookups");
     logReads = new PermitPool(context, Resource.LOG_READS, MAX_LOG_READ_COUNT, "running log reads");
+    logReadsByWorker =
+        CacheBuilder.newBuilder()
+            .weakValues()
+            .build(
+                CacheLoader.from(() ->
+                    new PermitPool(
+                        context,
+                        Resource.WORKER_REQUESTS,
+                        MAX_LOG_READS_PER_WORKER,
+                        "log reads of one worker")));
   }
 
   /** Runs {@code handler}, which parses a large body, off the event loop in its flow's turn. */
@@ -100,8 +120,16 @@ public final class RequestResources implements AutoCloseable {
 
   <T> CompletableFuture<T> runLogRead(
       Flow flow, String workerName, Supplier<CompletableFuture<T>> read) {
-    return logReads
-        .acquirePermit(flow, workerName, 1, LOG_READ_TIMEOUT.toNanos())
+    return runLogRead(
+        logReadsByWorker.getUnchecked(workerName),
+        flow,
+        workerName,
+        () -> runLogRead(logReads, flow, workerName, read));
+  }
+
+  private static <T> CompletableFuture<T> runLogRead(
+      PermitPool pool, Flow flow, String workerName, Supplier<CompletableFuture<T>> read) {
+    return pool.acquirePermit(flow, workerName, 1, LOG_READ_TIMEOUT.toNanos())
         // Asynchronous, because reads that fail at once would otherwise start each other
         // recursively.
         .thenComposeAsync(permit -> read.get().whenComplete((_, _) -> permit.release()));
@@ -125,6 +153,7 @@ public final class RequestResources implements AutoCloseable {
     parsers.expireWaiters();
     registryLookups.expireWaiters();
     logReads.expireWaiters();
+    logReadsByWorker.asMap().values().forEach(PermitPool::expireWaiters);
     scans.expireWaiters();
     lookups.expireWaiters();
     monitoring.expireWaiters();

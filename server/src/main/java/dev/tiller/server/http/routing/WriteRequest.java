@@ -78,6 +78,10 @@ final class WriteRequest {
     return keyAgeMillis;
   }
 
+  boolean hasRecordOfOtherHash(ClusterState state, int itemNumber) {
+    return findRecord(state, itemNumber) != null && findResult(state, itemNumber) == null;
+  }
+
   boolean isKeyMissing(ClusterState state, int itemNumber) {
     return idempotencyKey != null && findRecord(state, itemNumber) == null;
   }

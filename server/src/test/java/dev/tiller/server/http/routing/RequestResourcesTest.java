@@ -118,6 +118,16 @@ class RequestResourcesTest {
   }
 
   @Test
+  void logReadsOfASilentWorkerDelayNoneOfAnother() {
+    for (int count = 0; count < 100; count++) {
+      var _ = resources.runLogRead(FLOOD, "silent", () -> endOfTest);
+    }
+
+    assertThat(resources.runLogRead(FLOOD, "healthy", () -> completedFuture(true)))
+        .succeedsWithin(TestCluster.TIMEOUT);
+  }
+
+  @Test
   void unreadResponsesLeaveMemoryForAnotherNamespace() {
     int admittedCount = 0;
     while (admittedCount < 1000 && reserveResponse(FLOOD)) {
