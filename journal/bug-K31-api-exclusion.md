@@ -1,0 +1,15 @@
+# K31: one token took all long polls, exec sessions or registry lookups
+
+**Found by.** A review of 0.2.0 on real processes (by a model).
+
+**Symptom.** Other teams' requests got 429. Under overload, ordered writes were retried in a loop, and `wave --with all` did not finish.
+
+**Cause.** Each limit was one counter for all users, and an ordered write got 424 once its predecessor had waited 0.5 s in the leader's queue.
+
+**Fix.** The work for 0.3.0 already [shares each limit](api-shares.md), and lets a write [wait for a queued predecessor](leader-shares.md). The
+reproductions with long polls and with ordered writes pass on real processes.
+
+**Tests.** `HeldRequestsApiTest`, `RegistryOutageApiTest.hangingRegistryOfOneNamespaceDelaysNoOther`, `NamespacePermitsTest`, `CommandRoundsTest`.
+
+**Not verified.** `wave --with all` was not run at full size. One run with `--scale 0.05` on six busy cores finished, with 566 retries for 10,882
+changes and no task that never started. Its checker reported 42 `healthy_task_stopped`, whose cause was not found.
