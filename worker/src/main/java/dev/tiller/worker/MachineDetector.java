@@ -93,8 +93,9 @@ final class MachineDetector {
     }
     if (!root) {
       for (Path path : findOwnPaths(settings.getUserId())) {
-        if (settings.getExposedPathsList().stream().noneMatch(e -> path.startsWith(e.getPath()))) {
-          settings.addHiddenPaths(path.toString());
+        if (settings.getExposedPathsList().stream().noneMatch(e -> path.startsWith(e.getPath()))
+            && !settings.getHiddenPathsList().contains(path.toString())) {
+          settings.addHiddenPaths(path.toString()).addOwnedPaths(path.toString());
         }
       }
     }

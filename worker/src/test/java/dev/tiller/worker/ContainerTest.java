@@ -37,8 +37,6 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -57,50 +55,26 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @EnumSource(User.class)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 record ContainerTest(User user) {
-  @TempDir private static Path registryDirectory;
-  private static Process registry;
-  private static int registryPort;
+  private static TestRegistry registry;
   private static TestWorker worker;
   private static TestGateway gateway;
   private static long lastTaskId;
 
   @BeforeAll
-  static void startRegistry() throws IOException {
-    assumeTrue(
-        Stream.of("docker-registry", "skopeo", "umoci", "busybox")
-            .allMatch(name -> Files.exists(Path.of("/usr/bin", name))),
-        "the packages that .ci/run installs are missing");
-    registryPort = FreePorts.findBasePort(1);
-    registry =
-        new ProcessBuilder(
-                "../bin/lib/test-registry.sh",
-                "" + registryDirectory,
-                "" + registryPort,
-                "tools",
-                "no-shell",
-                "app")
-            .redirectErrorStream(true)
-            .start();
-    assertThat(registry.inputReader(UTF_8).readLine()).isEqualTo("ready");
+  static void startRegistry(@TempDir Path directory) throws IOException {
+    registry = new TestRegistry(directory, "tools", "no-shell", "app");
   }
 
   @AfterAll
   static void stopRegistry() throws Exception {
     if (registry != null) {
-      registry.getOutputStream().close();
-      registry.waitFor();
+      registry.stopRegistry();
     }
   }
 
   @BeforeParameterizedClassInvocation
   static void startWorker(User user, @TempDir Path directory) throws Exception {
-    Path authFile = Files.copy(registryDirectory.resolve("auth.json"), directory.resolve("auth"));
-    worker =
-        new TestWorker(
-            user,
-            directory,
-            true,
-            Map.of("REGISTRY_AUTH_FILE", "" + authFile, "HOME", "" + directory));
+    worker = registry.startWorker(user, directory);
     gateway = worker.gateway;
     assertThat(worker.listCapabilities()).contains("containers");
   }
@@ -465,9 +439,7 @@ record ContainerTest(User user) {
   }
 
   private static String getImage(String name) throws IOException {
-    return "127.0.0.1:%d/test/%s:latest@%s"
-        .formatted(
-            registryPort, name, Files.readString(registryDirectory.resolve(name + ".digest")));
+    return registry.getImage(name);
   }
 
   /** Returns "" if the connection is reset. */

@@ -1,5 +1,6 @@
 package dev.tiller.worker;
 
+import static dev.tiller.worker.ArtifactServer.createFile;
 import static dev.tiller.worker.Launches.createAuxiliaryCommand;
 import static dev.tiller.worker.Launches.createLaunch;
 import static dev.tiller.worker.TestGateway.waitUntil;
@@ -8,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.hash.Hashing;
-import com.sun.net.httpserver.HttpServer;
 import dev.tiller.core.model.Artifact;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.StopReason;
@@ -21,14 +21,11 @@ import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.TestWorker.User;
 import dev.tiller.worker.supervisor.Programs;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,22 +42,20 @@ import org.junit.jupiter.params.provider.EnumSource;
 record TaskFeaturesTest(User user) {
   private static TestWorker worker;
   private static TestGateway gateway;
-  private static HttpServer server;
+  private static ArtifactServer server;
   private static long lastTaskId;
 
   @BeforeParameterizedClassInvocation
   static void startWorker(User user, @TempDir Path directory) throws Exception {
     worker = new TestWorker(user, directory, true);
     gateway = worker.gateway;
-    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
-    server.start();
+    server = new ArtifactServer();
   }
 
   @AfterParameterizedClassInvocation
   static void stopWorker() throws Exception {
     if (worker != null) {
-      server.stop(0);
+      server.close();
       worker.close();
       worker = null;
     }
@@ -119,7 +114,7 @@ record TaskFeaturesTest(User user) {
             "printf '#!/bin/sh\\necho ran' >run; chmod +x run; echo archive >conf; tar -czf result run conf");
     var response = new CompletableFuture<byte[]>();
     var requestCount = new AtomicInteger();
-    Artifact.Builder artifact = serveArtifact("app.tar.gz", archive, response, requestCount);
+    Artifact.Builder artifact = server.serveArtifact("app.tar.gz", archive, response, requestCount);
     List<TaskLaunch.Builder> launches =
         List.of(createTask("bin/run; cat bin/conf"), createTask("bin/run; cat bin/conf"));
     for (TaskLaunch.Builder launch : launches) {
@@ -149,14 +144,14 @@ record TaskFeaturesTest(User user) {
   void namespacesShareNeitherACachedArtifactNorItsDownload() {
     byte[] content = "private".getBytes(UTF_8);
     Artifact.Builder hanging =
-        serveArtifact("hanging", content, new CompletableFuture<>(), new AtomicInteger());
+        server.serveArtifact("hanging", content, new CompletableFuture<>(), new AtomicInteger());
     TaskLaunch.Builder blocked = createTask("true").setJobName("blocked/job");
     blocked.getTemplateBuilder().addArtifacts(hanging);
     gateway.launchTask(blocked);
     gateway.waitForReport(blocked.getTaskId(), TaskReport::getPreparing);
 
     TaskLaunch.Builder owner = createTask("true").setJobName("owner/job").setNamespaceCreationId(1);
-    owner.getTemplateBuilder().addArtifacts(serveArtifact("private", content));
+    owner.getTemplateBuilder().addArtifacts(server.serveArtifact("private", content));
     assertThat(gateway.runTask(owner).getStopReason()).isEqualTo(StopReason.COMPLETED);
 
     for (TaskLaunch.Builder other :
@@ -195,11 +190,14 @@ record TaskFeaturesTest(User user) {
                   prefix + "lib/",
                   pack.replace("jar", System.getProperty("java.home") + "/bin/jar"));
       versions.add(
-          serveArtifact(lastTaskId + "-" + version + name, createFile(directory, script))
+          server
+              .serveArtifact(lastTaskId + "-" + version + name, createFile(directory, script))
               .setPath(path));
     }
     Artifact.Builder seed =
-        serveArtifact(lastTaskId + "seed", "seed\n".getBytes(UTF_8)).setPath("data/lib/rows");
+        server
+            .serveArtifact(lastTaskId + "seed", "seed\n".getBytes(UTF_8))
+            .setPath("data/lib/rows");
     long volumeId = lastTaskId + 2000;
     List<String> outputs = new ArrayList<>();
 
@@ -234,12 +232,16 @@ record TaskFeaturesTest(User user) {
   @Test
   void volumeWithoutARecordGetsNewFilesAndKeepsThoseThatTheTaskWrote(@TempDir Path directory)
       throws Exception {
+    cacheAsRelease020(
+        createFile(
+            directory,
+            "mkdir data; echo old | tee data/app >data/rows; touch -d @1000000000 data/*; tar cf result --remove-files data"));
     TaskLaunch.Builder earlier =
-        createTask("cd data; echo old >app; touch -d 2020-01-01 app; echo mine >rows");
+        createTask("cd data; echo old >app; touch -d @1000000000 app; echo mine >rows");
     TaskLaunch.Builder later = createTask("cat data/app data/rows; ls -A empty");
     byte[] archive =
         createFile(directory, "mkdir data; echo new | tee data/app >data/rows; tar cf result data");
-    later.getTemplateBuilder().addArtifacts(serveArtifact("unrecorded.tar", archive));
+    later.getTemplateBuilder().addArtifacts(server.serveArtifact("unrecorded.tar", archive));
     for (TaskLaunch.Builder launch : List.of(earlier, later)) {
       launch
           .setVolumeId(1999)
@@ -255,6 +257,7 @@ record TaskFeaturesTest(User user) {
 
   @Test
   void plainArtifactWithoutARecordIsReplacedUnlessTheTaskHasWrittenIt() throws Exception {
+    cacheAsRelease020("old\n".getBytes(UTF_8));
     runWithVolume(
         1998,
         "echo old >old; cd data; for f in app rows; do install ../old $f; done; sleep .1; echo mine >rows");
@@ -263,8 +266,8 @@ record TaskFeaturesTest(User user) {
             runWithVolume(
                 1998,
                 "cat data/app data/rows",
-                serveArtifact("app", "new\n".getBytes(UTF_8)).setPath("data/"),
-                serveArtifact("rows", "seed\n".getBytes(UTF_8)).setPath("data/")))
+                server.serveArtifact("app", "new\n".getBytes(UTF_8)).setPath("data/"),
+                server.serveArtifact("rows", "seed\n".getBytes(UTF_8)).setPath("data/")))
         .isEqualTo("new\nmine\n");
   }
 
@@ -273,7 +276,9 @@ record TaskFeaturesTest(User user) {
     runWithVolume(1997, "echo mine >data/rows; touch -d 2020-01-01 data/rows data");
     byte[] seed = createFile(directory, "echo seed >rows; tar cf result rows");
 
-    assertThat(runWithVolume(1997, "cat data/rows", serveArtifact("c.tar", seed).setPath("data")))
+    assertThat(
+            runWithVolume(
+                1997, "cat data/rows", server.serveArtifact("c.tar", seed).setPath("data")))
         .isEqualTo("mine\n");
   }
 
@@ -282,15 +287,84 @@ record TaskFeaturesTest(User user) {
     runWithVolume(
         1996,
         "sleep .02; echo mine >data/rows; echo edited >data/app",
-        serveArtifact("app-1", "1\n".getBytes(UTF_8)).setPath("data/app"));
+        server.serveArtifact("app-1", "1\n".getBytes(UTF_8)).setPath("data/app"));
 
     assertThat(
             runWithVolume(
                 1996,
                 "cd data; cat app rows .tiller-artifacts/replaced/app",
-                serveArtifact("app-2", "2\n".getBytes(UTF_8)).setPath("data/app"),
-                serveArtifact("added", "seed\n".getBytes(UTF_8)).setPath("data/rows")))
+                server.serveArtifact("app-2", "2\n".getBytes(UTF_8)).setPath("data/app"),
+                server.serveArtifact("added", "seed\n".getBytes(UTF_8)).setPath("data/rows")))
         .isEqualTo("2\nmine\nedited\n");
+  }
+
+  @Test
+  void volumeWithoutARecordKeepsWhatTheTaskRenamedOrMoved(@TempDir Path directory)
+      throws Exception {
+    byte[] seed =
+        createFile(
+            directory,
+            "echo seed | tee routes >unused; touch -d @1000000000 *; tar cf result routes unused");
+    cacheAsRelease020(seed);
+    runWithVolume(
+        1995,
+        "echo mine >new; install new data/counter; echo seed >unused; touch -d @1000000000 new unused;"
+            + " mv new data/routes; mv unused data");
+
+    assertThat(
+            runWithVolume(
+                1995,
+                "cat data/counter data/routes",
+                server.serveArtifact("counter", "seed\n".getBytes(UTF_8)).setPath("data/"),
+                server.serveArtifact("seed-1.tar", seed).setPath("data")))
+        .isEqualTo("mine\nmine\n");
+    byte[] successor = createFile(directory, "touch other; tar cf result other");
+    assertThat(
+            runWithVolume(
+                1995, "ls data", server.serveArtifact("seed-2.tar", successor).setPath("data")))
+        .isEqualTo("counter\nother\nroutes\n");
+  }
+
+  private static void cacheAsRelease020(byte[] content) throws IOException {
+    Path cache = worker.dataDirectory.resolve("cache");
+    Path entry = cache.resolve("artifact-" + Hashing.sha256().hashBytes(content));
+    Files.setOwner(Files.createDirectories(entry), Files.getOwner(cache));
+    Files.setAttribute(Files.write(entry.resolve("file"), content), "unix:mode", 0444);
+  }
+
+  @Test
+  void signatureOfAnArchiveIsAPlainFile() throws Exception {
+    Artifact.Builder signature = server.serveArtifact("app.tar.sig", "signed".getBytes(UTF_8));
+
+    assertThat(runWithVolume(1994, "cat app.tar.sig", signature)).isEqualTo("signed");
+  }
+
+  @Test
+  void lastMemberOfAnArchiveReplacesAnEarlierOneButNoOtherFile(@TempDir Path directory)
+      throws Exception {
+    byte[] archive =
+        createFile(
+            directory,
+            "echo old | tee a 'b [1]' >c; tar cf result a b* c; echo new | tee a b* >c; tar rf result ./a b* c");
+
+    assertThat(
+            runWithVolume(
+                1993,
+                "cat a b* c",
+                server.serveArtifact("earlier", "earlier".getBytes(UTF_8)).setPath("c"),
+                server.serveArtifact("appended.tar", archive)))
+        .isEqualTo("new\nnew\nearlier");
+  }
+
+  @Test
+  void plainArtifactIsNotOmittedForADirectory() {
+    TaskLaunch.Builder launch = createTask("true");
+    launch
+        .getTemplateBuilder()
+        .addFiles(InlineFile.newBuilder().setPath("conf/app"))
+        .addArtifacts(server.serveArtifact("omitted", new byte[2]).setPath("conf"));
+
+    assertThat(gateway.runTask(launch).getDetail()).contains("cannot overwrite directory");
   }
 
   /** Returns the output of {@code script}, which has the volume at the path {@code data}. */
@@ -354,7 +428,8 @@ record TaskFeaturesTest(User user) {
     launch
         .getTemplateBuilder()
         .addArtifacts(
-            serveArtifact("stalled", new byte[1], new CompletableFuture<>(), new AtomicInteger()));
+            server.serveArtifact(
+                "stalled", new byte[1], new CompletableFuture<>(), new AtomicInteger()));
     gateway.launchTask(launch);
     waitUntil("curl", () -> isDownloading());
 
@@ -368,7 +443,7 @@ record TaskFeaturesTest(User user) {
   void plainArtifactIsExecutableAndItsHashIsChecked(@TempDir Path directory) throws Exception {
     byte[] program = createFile(directory, "printf '#!/bin/sh\\necho ran' >result");
     TaskLaunch.Builder valid = createTask("./program; bin/tool");
-    Artifact.Builder artifact = serveArtifact("program", program);
+    Artifact.Builder artifact = server.serveArtifact("program", program);
     valid.getTemplateBuilder().addArtifacts(artifact).addArtifacts(artifact.setPath("bin/tool"));
     TaskLaunch.Builder corrupt = createTask("true");
     corrupt.getTemplateBuilder().addArtifacts(artifact.setSha256("0".repeat(64)));
@@ -388,7 +463,7 @@ record TaskFeaturesTest(User user) {
             directory,
             "touch a b; tar -cPf result link a b --transform 's,^a$,link/new,;s,^b$,../../../tls/new,'");
     TaskLaunch.Builder launch = createTask("true");
-    launch.getTemplateBuilder().addArtifacts(serveArtifact("escape.tar", archive));
+    launch.getTemplateBuilder().addArtifacts(server.serveArtifact("escape.tar", archive));
 
     assertThat(gateway.runTask(launch).getStopReason()).isEqualTo(StopReason.START_FAILED);
     assertThat(outside.resolve("new")).doesNotExist();
@@ -478,31 +553,5 @@ record TaskFeaturesTest(User user) {
 
   private static TaskLaunch.Builder createTask(String script) {
     return createLaunch(++lastTaskId, "sh", "-c", script);
-  }
-
-  /** Returns the file "result" that {@code script} writes. */
-  private static byte[] createFile(Path directory, String script) throws IOException {
-    Programs.runProgram(List.of("sh", "-ec", "cd \"$0\"; " + script, directory.toString()));
-    return Files.readAllBytes(directory.resolve("result"));
-  }
-
-  private static Artifact.Builder serveArtifact(String name, byte[] content) {
-    return serveArtifact(
-        name, content, CompletableFuture.completedFuture(content), new AtomicInteger());
-  }
-
-  private static Artifact.Builder serveArtifact(
-      String name, byte[] content, CompletableFuture<byte[]> response, AtomicInteger requestCount) {
-    server.createContext(
-        "/" + name,
-        exchange -> {
-          requestCount.incrementAndGet();
-          exchange.sendResponseHeaders(200, content.length);
-          exchange.getResponseBody().write(response.join());
-          exchange.close();
-        });
-    return Artifact.newBuilder()
-        .setUrl("http://127.0.0.1:%d/%s?token=1".formatted(server.getAddress().getPort(), name))
-        .setSha256(Hashing.sha256().hashBytes(content).toString());
   }
 }

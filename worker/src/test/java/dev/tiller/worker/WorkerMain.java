@@ -29,7 +29,11 @@ public final class WorkerMain {
                     null, null, System.getenv("TEST_WORKER_ADDRESS"), 20_000, 10_000),
                 new WorkerConfig.Isolation(
                     null,
-                    List.of(tokenFile),
+                    List.of(
+                        tokenFile,
+                        tokenFile.resolveSibling("read only/hidden file"),
+                        tokenFile.resolveSibling("read only/hidden directory"),
+                        tokenFile.resolveSibling("read only/hidden directory/file")),
                     List.of(
                         new HostPath(tokenFile.resolveSibling("exposed"), false),
                         new HostPath(tokenFile.resolveSibling("read only"), true)),
@@ -37,6 +41,10 @@ public final class WorkerMain {
                         "shared",
                         new HostVolume(
                             new HostPath(tokenFile.resolveSibling("exposed"), false), List.of("*")),
+                        "maps",
+                        new HostVolume(
+                            new HostPath(tokenFile.resolveSibling("read only"), true),
+                            List.of("*")),
                         "logs",
                         new HostVolume(
                             new HostPath(Path.of(arguments[0], "tasks/logs"), true),

@@ -12,6 +12,7 @@ import dev.tiller.client.model.JobDefinitionBuilder;
 import dev.tiller.core.model.Artifact;
 import dev.tiller.core.model.AuxiliaryCommand;
 import dev.tiller.core.model.ImageReference;
+import dev.tiller.core.model.TaskPaths;
 import dev.tiller.core.model.TaskTemplate;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -132,7 +133,8 @@ final class RuntimeFields {
       String name = isDirectory ? path.substring(0, path.length() - 1) : path;
       path = TaskTemplateParser.parseRelativePath(field + ".path", name) + (isDirectory ? "/" : "");
     }
-    if (isDirectory && urlPath.matches("(.*/\\.{0,2})?")) {
+    if (isDirectory
+        && !TaskPaths.isValidRelativePath(urlPath.substring(urlPath.lastIndexOf('/') + 1))) {
       throw new InvalidFieldException(
           field + ".path", "must name the file, since the URL does not");
     }

@@ -18,6 +18,7 @@ import dev.tiller.core.model.HealthCheck;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.Leases;
 import dev.tiller.core.model.Resources;
+import dev.tiller.core.model.TaskPaths;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.Variable;
 import java.util.ArrayList;
@@ -38,8 +39,6 @@ public final class TaskTemplateParser {
   private static final Pattern VARIABLE_NAME = Pattern.compile("[A-Za-z_][A-Za-z0-9_]{0,127}");
   private static final Set<String> RESERVED_VARIABLES =
       Set.of("TILLER_JOB", "TILLER_SLOT", "TILLER_WORKER", "TILLER_FENCING_TOKEN");
-  private static final Pattern FILE_PATH =
-      Pattern.compile("(?!(.*/)?\\.\\.?(/|$))[^/\\p{Cntrl}]+(/[^/\\p{Cntrl}]+){0,15}");
   private static final Pattern HTTP_PATH =
       Pattern.compile("/(?:[A-Za-z0-9._~!$&'()*+,;=:@/?-]|%\\p{XDigit}{2}){0,255}");
   private static final List<String> STOP_SIGNALS =
@@ -138,7 +137,7 @@ public final class TaskTemplateParser {
         Fields.parseList("files", definitions, 64, (field, file) -> parseFile(field, file, batch));
     for (int index = 1; index < files.size(); index++) {
       for (InlineFile earlier : files.subList(0, index)) {
-        if (arePathsNested(files.get(index).getPath(), earlier.getPath())) {
+        if (TaskPaths.arePathsNested(files.get(index).getPath(), earlier.getPath())) {
           throw new InvalidFieldException(
               appendIndex("files", index) + ".path",
               "conflicts with the file " + quoteValue(earlier.getPath()));
@@ -150,18 +149,16 @@ public final class TaskTemplateParser {
         : files.stream().sorted(Comparator.comparing(InlineFile::getPath)).toList();
   }
 
-  /** Returns whether the paths are equal, or one lies below the other. */
-  static boolean arePathsNested(String first, String second) {
-    return (first + "/").startsWith(second + "/") || second.startsWith(first + "/");
-  }
-
   static String parseRelativePath(String field, @Nullable String text) {
-    String path = Fields.parseText(field, Fields.requirePresent(field, text), 255);
-    return Fields.requireMatch(
-        field,
-        path.startsWith("./") ? path.substring(2) : path,
-        FILE_PATH,
-        "a path inside the task's directory, such as config/app.yaml");
+    String value = Fields.parseText(field, Fields.requirePresent(field, text), 255);
+    String path = value.startsWith("./") ? value.substring(2) : value;
+    if (!TaskPaths.isValidRelativePath(path)) {
+      throw new InvalidFieldException(
+          field,
+          "expected a path inside the task's directory, such as config/app.yaml, found "
+              + quoteValue(path));
+    }
+    return path;
   }
 
   private static InlineFile parseFile(String field, JobDefinition.InlineFile file, boolean batch) {

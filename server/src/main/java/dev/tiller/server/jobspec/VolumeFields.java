@@ -7,6 +7,7 @@ import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.client.model.JobDefinition;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.JobSpecOrBuilder;
+import dev.tiller.core.model.TaskPaths;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.VolumeMount;
 import dev.tiller.core.model.VolumeMounts;
@@ -35,12 +36,16 @@ final class VolumeFields {
       if (task.getImage().isEmpty() && VolumeMounts.isInSystemDirectory(volume)) {
         throw new InvalidFieldException(field, "is in a system directory, which requires an image");
       }
+      String path = VolumeMounts.normalizePath(task, volume);
       for (String other : paths) {
-        if (TaskTemplateParser.arePathsNested(volume.getPath(), other)) {
-          throw new InvalidFieldException(field, "conflicts with the path " + quoteValue(other));
+        if (TaskPaths.arePathsNested(path, other)) {
+          throw new InvalidFieldException(
+              field,
+              "conflicts with the path "
+                  + quoteValue(other.isEmpty() ? TaskPaths.CONTAINER_TASK_DIRECTORY : other));
         }
       }
-      paths.add(volume.getPath());
+      paths.add(path);
       task.addVolumes(volume);
     }
   }
@@ -70,8 +75,8 @@ final class VolumeFields {
   }
 
   private static VolumeMount parseVolume(String field, JobDefinition.Volume volume) {
-    String path =
-        Fields.requirePresent(field + ".path", volume.path()).replaceFirst("(?<=.)/$", "");
+    String text = Fields.requirePresent(field + ".path", volume.path());
+    String path = text.endsWith("/") ? text.substring(0, text.length() - 1) : text;
     String root = path.startsWith("/") ? "/" : "";
     if ((volume.name() == null) == (volume.hostVolume() == null)) {
       throw new InvalidFieldException(field, "needs either name or host_volume");

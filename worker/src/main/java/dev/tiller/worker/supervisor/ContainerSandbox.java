@@ -1,5 +1,6 @@
 package dev.tiller.worker.supervisor;
 
+import dev.tiller.core.model.TaskPaths;
 import dev.tiller.worker.supervisor.ContainerUsers.IdMapping;
 import dev.tiller.worker.supervisor.TaskVolumes.Volume;
 import java.io.IOException;
@@ -24,7 +25,7 @@ final class ContainerSandbox implements Sandbox {
   /** runc stays in the task's cgroup with up to this many threads. */
   static final int RUNTIME_THREAD_COUNT = 16;
 
-  private static final Path TASK_DIRECTORY = Path.of("/task");
+  private static final Path TASK_DIRECTORY = Path.of(TaskPaths.CONTAINER_TASK_DIRECTORY);
 
   /** Where runc sees the bundle. The container's root could not search the data directory. */
   private static final String BUNDLE = "/tmp";
@@ -255,21 +256,25 @@ final class ContainerSandbox implements Sandbox {
       }
     }
     addBind(task.getWorkDirectory(), TASK_DIRECTORY, false);
-    for (Volume volume : TaskVolumes.listVolumes(task)) {
-      addBind(volume.source(), TASK_DIRECTORY.resolve(volume.path()), volume.readOnly());
+    for (Volume volume : TaskVolumes.listVolumes(task, command)) {
+      table.addVolume(volume, stageMount(volume.source(), TASK_DIRECTORY.resolve(volume.path())));
     }
   }
 
-  /** Passes through the bundle, since runc does not make the mounts below a bind read-only. */
   private void addBind(Path source, Path target, boolean readOnly) throws IOException {
+    table.addBind(source, stageMount(source, target), readOnly);
+  }
+
+  /**
+   * Returns a mount point in the bundle that runc binds to {@code target}. By itself, runc does not
+   * make the mounts below a bind read-only.
+   */
+  private Path stageMount(Path source, Path target) throws IOException {
     String name = "mounts/" + config.path("mounts").size();
     Directories.createPublic(bundle.resolve("mounts"));
-    Path staged = bundle.resolve(name);
-    table.addBind(
-        source,
-        Files.isDirectory(source) ? Files.createDirectory(staged) : Files.createFile(staged),
-        readOnly);
     addMount("bind", BUNDLE + "/" + name, target.toString(), "rbind");
+    Path staged = bundle.resolve(name);
+    return Files.isDirectory(source) ? Files.createDirectory(staged) : Files.createFile(staged);
   }
 
   private void addMount(String type, String source, String target, String... options) {

@@ -2,6 +2,7 @@ package dev.tiller.worker.supervisor;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import dev.tiller.protocol.tls.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,6 +10,7 @@ import java.util.List;
 
 /** Creates and deletes directories whose content a task or a job's author may control. */
 final class Directories {
+  private static final int PRIVATE_MODE = 0700;
   private static final int PUBLIC_MODE = 0755;
   private static final int TEMPORARY_MODE = 01777;
 
@@ -19,6 +21,19 @@ final class Directories {
     return Files.setAttribute(Files.createDirectories(directory), "unix:mode", PUBLIC_MODE);
   }
 
+  /** Creates a directory that only its owner can use, or restricts an existing one. */
+  static void createPrivate(Path directory) throws IOException {
+    PrivateFiles.createDirectories(directory);
+    if (((int) Files.getAttribute(directory, "unix:mode") & 0777) != PRIVATE_MODE) {
+      try {
+        Files.setAttribute(directory, "unix:mode", PRIVATE_MODE);
+      } catch (IOException e) {
+        throw new IOException(
+            "cannot set mode 0700 on %s, which the worker's user must own".formatted(directory), e);
+      }
+    }
+  }
+
   /** Creates a directory that every user can write, like /tmp. */
   static Path createTemporary(Path directory) throws IOException {
     return Files.setAttribute(Files.createDirectories(directory), "unix:mode", TEMPORARY_MODE);
@@ -26,6 +41,9 @@ final class Directories {
 
   /** Creates {@code directory} and its ancestors below {@code base}, and follows no link. */
   static Path createBelow(Path base, Path directory) throws IOException {
+    if (!directory.startsWith(base) || !directory.equals(directory.normalize())) {
+      throw new IOException("%s is not a normalized path below %s".formatted(directory, base));
+    }
     Path current = base;
     for (int index = base.getNameCount(); index < directory.getNameCount(); index++) {
       current = current.resolve(directory.getName(index));

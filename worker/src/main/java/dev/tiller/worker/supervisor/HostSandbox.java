@@ -57,20 +57,22 @@ final class HostSandbox implements Sandbox {
     addHostDirectories(root, volumes);
     addPrivateDirectories(root);
     for (HostPath exposed : settings.getExposedPathsList()) {
-      Path path = Path.of(exposed.getPath());
+      Path path = HostPaths.getSource(exposed);
       hideUnsearchableAncestor(root, path);
-      root.addHostPath(path, path, exposed.getReadOnly());
+      root.addHostPath(path, path, exposed.getReadOnly() || unpacksForContainer());
     }
     for (String hidden : settings.getHiddenPathsList()) {
-      root.hidePath(resolveLinks(Path.of(hidden)));
+      root.hidePath(HostPaths.resolveLinks(Path.of(hidden)));
     }
     hideUnsearchableAncestor(root, task.directory().root());
     root.hidePath(task.directory().root());
     root.addPrivateDirectory(task.getWorkDirectory(), task.getWorkDirectory());
     inputFiles.forEach(file -> root.addHostPath(file, file, true));
+    if (command.role() == TaskCommand.Role.ARTIFACT) {
+      TaskArtifacts.listLegacyDownloads(task).forEach(file -> root.addHostPath(file, file, true));
+    }
     for (Volume volume : volumes) {
-      root.addVolume(
-          volume.source(), task.getWorkDirectory().resolve(volume.path()), volume.readOnly());
+      root.addVolume(volume, task.getWorkDirectory().resolve(volume.path()));
     }
     root.writeMountTable();
     return new Launch(directory, createUnprivilegedShell(), null);
@@ -102,33 +104,38 @@ final class HostSandbox implements Sandbox {
   /** An artifact's path is relative, and the absolute paths may be meant for a container. */
   private List<Volume> listVolumes() throws IOException {
     if (command.role() == TaskCommand.Role.ARTIFACT) {
-      return TaskVolumes.listVolumes(task).stream()
+      return TaskVolumes.listVolumes(task, command).stream()
           .filter(volume -> !volume.path().isAbsolute())
           .toList();
     }
     if (task.getTemplate().getVolumesList().stream().anyMatch(VolumeMounts::isInSystemDirectory)) {
       throw new IOException("only a container can have a volume in a system directory");
     }
-    return TaskVolumes.listVolumes(task);
+    return TaskVolumes.listVolumes(task, command);
+  }
+
+  /** A link in an archive must then lead to nothing of the machine that is writable. */
+  private boolean unpacksForContainer() {
+    return command.role() == TaskCommand.Role.ARTIFACT && !task.getTemplate().getImage().isEmpty();
   }
 
   /** A volume replaces its top-level directory, so that no mount point is made on the machine. */
   private void addHostDirectories(RootFileSystem root, List<Volume> volumes) throws IOException {
-    boolean rootless = settings.getRootless();
-    if (!rootless && volumes.stream().noneMatch(volume -> volume.path().isAbsolute())) {
+    boolean restricted = settings.getRootless() || unpacksForContainer();
+    if (!restricted && volumes.stream().noneMatch(volume -> volume.path().isAbsolute())) {
       root.addHostPath(ROOT, ROOT, false);
       return;
     }
     try (DirectoryStream<Path> entries =
-        Files.newDirectoryStream(ROOT, rootless ? SYSTEM_DIRECTORIES : "*")) {
+        Files.newDirectoryStream(ROOT, restricted ? SYSTEM_DIRECTORIES : "*")) {
       for (Path entry : entries) {
         if (volumes.stream().noneMatch(volume -> volume.path().startsWith(entry))) {
-          root.addTopLevelEntry(entry, rootless);
+          root.addTopLevelEntry(entry, restricted);
         }
       }
     }
     root.addTopLevelEntry(Path.of("/dev"), false);
-    Path resolverFile = resolveLinks(Path.of("/etc/resolv.conf"));
+    Path resolverFile = HostPaths.resolveLinks(Path.of("/etc/resolv.conf"));
     if (!resolverFile.startsWith("/etc")) {
       // A resolver daemon replaces the file in a directory of its own.
       Path path = resolverFile.getNameCount() > 2 ? resolverFile.getParent() : resolverFile;
@@ -167,10 +174,6 @@ final class HostSandbox implements Sandbox {
         return;
       }
     }
-  }
-
-  private static Path resolveLinks(Path path) throws IOException {
-    return Files.exists(path) ? path.toRealPath() : path;
   }
 
   private List<String> createUnprivilegedShell() {

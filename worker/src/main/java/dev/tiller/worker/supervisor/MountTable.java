@@ -24,7 +24,22 @@ final class MountTable {
     addEntry("tiller", target, type, options);
   }
 
-  /** Binds {@code source} and the mounts below it. */
+  void addVolume(TaskVolumes.Volume volume, Path target) throws IOException {
+    addBind(volume.source(), target, volume.readOnly());
+    for (Path hidden : volume.hiddenPaths()) {
+      Path mountPoint = target.resolve(volume.source().relativize(hidden));
+      if (Files.isDirectory(hidden)) {
+        addFileSystem("tmpfs", mountPoint, "ro,mode=755");
+      } else {
+        addBind(Path.of("/dev/null"), mountPoint, false);
+      }
+    }
+  }
+
+  /**
+   * Binds {@code source} and the mounts below it. With {@code readOnly}, later mounts do not
+   * appear, since the kernel would propagate them as writable.
+   */
   void addBind(Path source, Path target, boolean readOnly) throws IOException {
     if (!readOnly) {
       addEntry(source.toString(), target, "none", "rbind");
@@ -54,7 +69,10 @@ final class MountTable {
 
   private void addReadOnlyBind(Path source, Path target, boolean noExec) {
     addEntry(
-        source.toString(), target, "none", "rbind,ro,nosuid,nodev" + (noExec ? ",noexec" : ""));
+        source.toString(),
+        target,
+        "none",
+        "rbind,rprivate,ro,nosuid,nodev" + (noExec ? ",noexec" : ""));
   }
 
   private void addEntry(String source, Path target, String type, String options) {

@@ -25,7 +25,7 @@ final class RootFileSystem {
   private record PrivateDirectory(Path source, boolean readOnly) implements Mount {}
 
   /** A directory that a job chose, and whose content it may control. */
-  private record Volume(Path source, boolean readOnly) implements Mount {}
+  private record Volume(TaskVolumes.Volume definition) implements Mount {}
 
   private record FileSystem(String type, String options) implements Mount {}
 
@@ -58,8 +58,8 @@ final class RootFileSystem {
     mounts.put(target, new HostPath(source, readOnly));
   }
 
-  void addVolume(Path source, Path target, boolean readOnly) {
-    mounts.put(target, new Volume(source, readOnly));
+  void addVolume(TaskVolumes.Volume volume, Path target) {
+    mounts.put(target, new Volume(volume));
   }
 
   void addPrivateDirectory(Path source, Path target) {
@@ -102,7 +102,8 @@ final class RootFileSystem {
       if (parent != null && parent.getValue() instanceof PrivateDirectory(Path source, _)) {
         boolean isFile =
             (mount instanceof HostPath host && !Files.isDirectory(host.source()))
-                || (mount instanceof Volume volume && !Files.isDirectory(volume.source()));
+                || (mount instanceof Volume volume
+                    && !Files.isDirectory(volume.definition().source()));
         createMountPoint(source, parent.getKey().relativize(path), isFile);
       } else if (parent != null && parent.getValue() instanceof FileSystem) {
         table.addFileSystem("tmpfs", resolveTarget(path), "X-mount.mkdir");
@@ -112,8 +113,7 @@ final class RootFileSystem {
             table.addBind(source, resolveTarget(path), readOnly);
         case PrivateDirectory(Path source, boolean readOnly) ->
             table.addBind(source, resolveTarget(path), readOnly);
-        case Volume(Path source, boolean readOnly) ->
-            table.addBind(source, resolveTarget(path), readOnly);
+        case Volume(TaskVolumes.Volume volume) -> table.addVolume(volume, resolveTarget(path));
         case FileSystem(String type, String options) ->
             table.addFileSystem(type, resolveTarget(path), options);
         case Hidden _ -> throw new AssertionError(path);

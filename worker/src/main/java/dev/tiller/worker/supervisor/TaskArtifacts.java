@@ -2,10 +2,15 @@ package dev.tiller.worker.supervisor;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import dev.tiller.core.model.Artifact;
 import dev.tiller.core.model.JobSpecs;
+import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.VolumeMount;
+import dev.tiller.core.model.VolumeMounts;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,24 +18,41 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Builds the command that puts artifacts in a task's directory. It runs in a sandbox as the task's
  * user, so an archive can do nothing that the task itself could not.
  */
 final class TaskArtifacts {
-  private static final Pattern TAR_NAME = Pattern.compile(".*\\.(tar(\\.\\w+)?|tgz|tbz2?|txz)");
+  private static final Pattern TAR_NAME =
+      Pattern.compile(
+          "(?s).*\\.(tar(\\.(gz|gzip|bz2?|bzip2|xz|zstd?|z|lz|lzma|lzo))?|tgz|tbz2?|txz)");
+  private static final Pattern LEGACY_CACHE_KEY = Pattern.compile("artifact-[0-9a-f]{64}");
   private static final String SCRIPT = Programs.readScript("task-artifacts.sh");
 
   private TaskArtifacts() {}
 
+  /**
+   * Returns the downloads of release 0.2.0, which kept no record of what it unpacked into a volume.
+   * They are only compared with the volume's files.
+   */
+  static List<Path> listLegacyDownloads(TaskContext task) throws IOException {
+    if (listTargetVolumes(task.getTemplate()).isEmpty()) {
+      return List.of();
+    }
+    try (Stream<Path> entries = Files.list(task.directory().getCacheDirectory())) {
+      return entries
+          .filter(entry -> LEGACY_CACHE_KEY.matcher("" + entry.getFileName()).matches())
+          .map(entry -> entry.resolve(TaskDownloads.ARTIFACT_FILE))
+          .toList();
+    }
+  }
+
   /** {@code files} are the downloads, in the order of the task's artifacts. */
-  static TaskCommand createCommand(TaskContext task, List<Path> files) {
+  static TaskCommand createCommand(TaskContext task, List<Path> files) throws IOException {
     List<Artifact> artifacts = task.getTemplate().getArtifactsList();
-    List<VolumeMount> volumes =
-        task.getTemplate().getVolumesList().stream()
-            .filter(volume -> isUnpackedInto(volume, artifacts))
-            .toList();
+    List<VolumeMount> volumes = listTargetVolumes(task.getTemplate());
     List<String> arguments = new ArrayList<>(List.of("/bin/sh", "-c", SCRIPT, "tiller-artifacts"));
     String jobName = task.launch().getJobName();
     arguments.add(
@@ -38,7 +60,8 @@ final class TaskArtifacts {
     // The job's tasks on this worker share a host volume, and the cached download.
     arguments.add(
         volumes.stream().anyMatch(VolumeMount::hasHostVolume) ? "" + files.getFirst() : "");
-    volumes.forEach(volume -> arguments.add("./" + volume.getPath()));
+    arguments.add(task.directory().getCacheDirectory().toString());
+    volumes.forEach(volume -> arguments.add("" + getMountPoint(task.getTemplate(), volume)));
     arguments.add("--");
     for (int index = 0; index < artifacts.size(); index++) {
       Artifact artifact = artifacts.get(index);
@@ -48,17 +71,29 @@ final class TaskArtifacts {
       if (kind.equals("file") && target.endsWith("/")) {
         target += fileName;
       }
+      if (Iterables.contains(Path.of(target), Path.of(".."))) {
+        throw new IOException("invalid artifact path \"%s\"".formatted(target));
+      }
       String id = hashName(Path.of(target).toString()) + "." + artifact.getSha256();
       Collections.addAll(arguments, id, kind, files.get(index).toString(), target);
     }
     return new TaskCommand(TaskCommand.Role.ARTIFACT, "all", "", "", arguments, List.of());
   }
 
-  private static boolean isUnpackedInto(VolumeMount volume, List<Artifact> artifacts) {
-    Path mountPoint = Path.of(".", volume.getPath());
-    return !volume.getPath().startsWith("/")
-        && !volume.getReadOnly()
-        && artifacts.stream()
+  private static List<VolumeMount> listTargetVolumes(TaskTemplate template) {
+    return template.getVolumesList().stream()
+        .filter(volume -> isUnpackedInto(template, volume))
+        .toList();
+  }
+
+  private static Path getMountPoint(TaskTemplate template, VolumeMount volume) {
+    return Path.of(".").resolve(VolumeMounts.normalizePath(template, volume));
+  }
+
+  private static boolean isUnpackedInto(TaskTemplate template, VolumeMount volume) {
+    Path mountPoint = getMountPoint(template, volume);
+    return !volume.getReadOnly()
+        && template.getArtifactsList().stream()
             .map(artifact -> Path.of(".", artifact.getPath()))
             .anyMatch(target -> target.startsWith(mountPoint) || mountPoint.startsWith(target));
   }

@@ -27,7 +27,7 @@ import java.util.function.Consumer;
 final class TaskDownloads implements AutoCloseable {
   private record Item(String activity, DownloadCache.Use use) {}
 
-  private static final String ARTIFACT_FILE = "file";
+  static final String ARTIFACT_FILE = "file";
   private static final long MAX_ARTIFACT_BYTES = 16L << 30;
 
   /** Every report is a write to the cluster's log, so none is sent for a cached item. */

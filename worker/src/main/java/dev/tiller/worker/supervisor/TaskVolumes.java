@@ -1,8 +1,12 @@
 package dev.tiller.worker.supervisor;
 
 import dev.tiller.core.model.HostVolumes;
+import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.Namespaces;
+import dev.tiller.core.model.TaskPaths;
+import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.VolumeMount;
+import dev.tiller.core.model.VolumeMounts;
 import dev.tiller.worker.wire.HostPath;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,15 +16,39 @@ import java.util.List;
 
 /** Finds the directories of a task's volumes on the worker's machine. */
 final class TaskVolumes {
-  /** {@code path} is absolute, or relative to the task's directory. */
-  record Volume(Path source, Path path, boolean readOnly) {}
+  /**
+   * {@code path} is absolute, or relative to the task's directory. {@code hiddenPaths} lie below
+   * {@code source}.
+   */
+  record Volume(Path source, Path path, boolean readOnly, List<Path> hiddenPaths) {}
 
   private TaskVolumes() {}
 
-  static List<Volume> listVolumes(TaskContext task) throws IOException {
+  /** Servers of release 0.2.0 have stored jobs that fail these checks. */
+  private static void checkPaths(TaskTemplate template) throws IOException {
+    for (VolumeMount mount : template.getVolumesList()) {
+      if (!VolumeMounts.hasValidPath(mount)) {
+        throw new IOException("invalid volume path \"%s\"".formatted(mount.getPath()));
+      }
+      for (InlineFile file : template.getFilesList()) {
+        if (TaskPaths.arePathsNested(VolumeMounts.normalizePath(template, mount), file.getPath())) {
+          throw new IOException(
+              "volume path \"%s\" conflicts with the file \"%s\""
+                  .formatted(mount.getPath(), file.getPath()));
+        }
+      }
+    }
+  }
+
+  static List<Volume> listVolumes(TaskContext task, TaskCommand command) throws IOException {
+    checkPaths(task.getTemplate());
     List<Volume> volumes = new ArrayList<>();
     for (VolumeMount mount : task.getTemplate().getVolumesList()) {
-      Path path = Path.of(mount.getPath());
+      Path path =
+          Path.of(
+              command.role() == TaskCommand.Role.ARTIFACT
+                  ? VolumeMounts.normalizePath(task.getTemplate(), mount)
+                  : mount.getPath());
       if (mount.hasHostVolume()) {
         HostPath declared = task.settings().getHostVolumesMap().get(mount.getHostVolume());
         if (declared == null) {
@@ -33,9 +61,10 @@ final class TaskVolumes {
                   .formatted(mount.getHostVolume(), namespace));
         }
         boolean readOnly = declared.getReadOnly() || mount.getReadOnly();
-        volumes.add(new Volume(Path.of(declared.getPath()), path, readOnly));
+        Path source = HostPaths.getSource(declared);
+        volumes.add(new Volume(source, path, readOnly, HostPaths.listHiddenPaths(task, source)));
       } else {
-        volumes.add(new Volume(getSlotVolume(task, mount), path, mount.getReadOnly()));
+        volumes.add(new Volume(getSlotVolume(task, mount), path, mount.getReadOnly(), List.of()));
       }
     }
     return volumes;

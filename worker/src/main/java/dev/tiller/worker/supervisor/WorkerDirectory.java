@@ -24,10 +24,10 @@ public record WorkerDirectory(Path root) {
   public static WorkerDirectory create(Path path) throws IOException {
     PrivateFiles.createDirectories(path);
     var directory = new WorkerDirectory(path.toRealPath());
-    PrivateFiles.createDirectories(directory.getRunDirectory());
-    PrivateFiles.createDirectories(directory.getTasksDirectory());
-    PrivateFiles.createDirectories(directory.getCacheDirectory());
-    PrivateFiles.createDirectories(directory.getVolumesDirectory());
+    Directories.createPrivate(directory.getRunDirectory());
+    Directories.createPrivate(directory.getTasksDirectory());
+    Directories.createPrivate(directory.getCacheDirectory());
+    Directories.createPrivate(directory.getVolumesDirectory());
     Directories.createPublic(directory.getLogsDirectory());
     return directory;
   }

@@ -1,17 +1,18 @@
 # Puts a task's artifacts in the current directory, and replaces those of an earlier version in its
 # volumes.
 #
-# Arguments: JOB_KEY LOCK_FILE VOLUME... -- (ID KIND FILE TARGET)...
-# LOCK_FILE may be empty. KIND is tar, zip or file. Each VOLUME and TARGET begins with "./". An ID is
-# "HASH_OF_TARGET.SHA256".
+# Arguments: JOB_KEY LOCK_FILE CACHE_DIRECTORY VOLUME... -- (ID KIND FILE TARGET)...
+# LOCK_FILE may be empty. KIND is tar, zip or file. Each VOLUME and TARGET is "." or begins with "./".
+# An ID is "HASH_OF_TARGET.SHA256".
 #
 # Unpacking keeps every existing file, so what is outdated is deleted first. For that, a volume has a
 # record .tiller-artifacts/JOB_KEY/ID of each artifact with files in it, which lists those files. While
-# the artifact is being unpacked, ID.pending lists the files that may be incomplete.
+# the artifact is being unpacked, ID.pending lists the files that may be incomplete. ID.changed lists
+# those that already existed with another content.
 set -eu
 umask 022
-job_key=$1 lock_file=$2
-shift 2
+job_key=$1 lock_file=$2 cache_directory=$3
+shift 3
 backup_directory=.tiller-artifacts/replaced
 
 # Calls the function $1 with $volume and $records set, for each volume.
@@ -39,14 +40,27 @@ visit_artifacts() {
   done
 }
 
-# Prints the artifact's files in the volume, relative to the volume.
-list_files() {
-  case $target/ in "$volume"/*) ;; *) case $volume in "${target%/}"/*) ;; *) return ;; esac ;; esac
+# Selects the lines that equal one in the file $1. The other arguments are those of grep.
+match_lines() {
+  grep -axFf "$@" || [ $? = 1 ]
+}
+
+list_members() {
   case $kind in
     tar) tar --list --quoting-style=literal --file "$file" ;;
     zip) unzip -Z1 "$file" ;;
     file) echo ;;
-  esac | TARGET=$target VOLUME=$volume/ awk '
+  esac
+}
+
+# Prints the artifact's files in the volume, relative to the volume.
+list_files() {
+  case $target/ in "$volume"/*) ;; *) case $volume in "${target%/}"/*) ;; *) return ;; esac ;; esac
+  list_members | convert_member_names
+}
+
+convert_member_names() {
+  TARGET=$target VOLUME=$volume/ awk '
     !/\/$/ && !/(^|\/)\.\.(\/|$)/ {
       path = ENVIRON["TARGET"] ($0 == "" ? "" : "/" $0)
       while (sub(/\/\.?\//, "/", path)) {}
@@ -77,27 +91,48 @@ link_backups() {
     (cd "$volume" && xargs -0 cp -Pl --parents --remove-destination -t "$backup_directory" --)
 }
 
-# Keeps the names of the files that were unpacked, and never written since. A file from an archive is
-# older than its own inode. A plain one is executable, and was last written while it was installed.
-filter_unwritten_files() {
-  tr '\n' '\0' | (cd "$volume" && xargs -0r stat --printf '%.9Y %.9W %a %s %n\n' --) |
-    awk -v kind="$kind" '{ age = $1 - $2 }
-      kind == "file" ? ($3 == 755 && age >= 0 && age < 0.01 + $4 / 1e8) : (age < -0.01) {
-        sub(/^[^ ]* [^ ]* [^ ]* [^ ]* /, ""); print
-      }'
+# Prints the files of the record $id.files that have the same content as in the download $file.
+list_identical_files() {
+  [ -n "$(filter_files <"$records/$id.files")" ] || return 0
+  case $kind in
+    tar)
+      # tar prints each member's name, and then a line for each difference.
+      tar --compare --verbose --quoting-style=literal --file "$file" --directory "$target" 2>&1 | awk '
+        index($0, name ": ") == 1 || /^tar: / { if (!/: (Uid|Gid|Mode) differs$/) equal = 0; next }
+        { if (equal) print name; name = $0; equal = 1 }
+        END { if (equal) print name }'
+      ;;
+    zip)
+      list_members | while IFS= read -r name; do
+        if [ -s "$target/$name" ] && unzip -p "$file" "$name" | cmp -s -- - "$target/$name"; then
+          printf '%s\n' "$name"
+        fi
+      done
+      ;;
+    file) if cmp -s -- "$file" "$target"; then echo; fi ;;
+  esac 2>/dev/null | convert_member_names | match_lines "$records/$id.files"
 }
 
-# Fails if the job has a record here, or if the volume is a copy, in which every file predates its inode.
+# Prints the files of the record $id.files that release 0.2.0 has unpacked from another download.
+list_legacy_files() (
+  for file in "$cache_directory"/artifact-*/file; do
+    sha256=${file%/file}
+    case $current_ids in *".${sha256##*-} "*) ;; *) list_identical_files | filter_files ;; esac
+  done
+)
+
+# Fails if the job has a record here.
 may_have_unrecorded_files() {
-  for record in "$records"/*; do [ ! -f "$record" ] || return 1; done
-  stat --printf '%.9Y %.9W\n' -- "$volume" | awk '{ exit $1 - $2 < -0.01 }'
+  for record in "$records"/*; do
+    case $record in *.changed) ;; *) [ ! -f "$record" ] || return 1 ;; esac
+  done
 }
 
 add_current_id() { current_ids="$current_ids $id "; }
 
 list_obsolete_records() {
   for record in "$records"/*; do
-    case $record in *.pending | *.files) continue ;; esac
+    case $record in *.pending | *.files | *.changed) continue ;; esac
     case $current_ids in *" ${record##*/} "*) ;; *) [ ! -f "$record" ] || echo "${record##*/}" ;; esac
   done
 }
@@ -110,29 +145,34 @@ delete_outdated_files() {
   printf '%s\n' "$files" >"$records/$id.files"
   # Release 0.2.0 unpacked without a record.
   if $checks_unrecorded_files; then
-    filter_files <"$records/$id.files" | filter_unwritten_files | move_files_to_backup
+    list_legacy_files | sort -u | move_files_to_backup
   fi
   for obsolete_id in $obsolete_ids; do
-    old_record=.tiller-artifacts/$job_key/$obsolete_id
     if [ "${obsolete_id%.*}" = "${id%.*}" ]; then
       # The predecessor's other files go too, unless the task has changed them.
-      filter_files ! -cnewer "$old_record" <"$records/$obsolete_id" | delete_files
+      filter_unchanged_files <"$records/$obsolete_id" | delete_files
       filter_files <"$records/$id.files" | move_files_to_backup
     else
       # This artifact may be an added one, which must not replace the task's own files.
-      list_common_files | filter_files ! -cnewer "$old_record" | delete_files
+      list_common_files | filter_unchanged_files | delete_files
       list_common_files | filter_files | move_files_to_backup
     fi
   done
 }
 
+filter_unchanged_files() {
+  touch -- "$records/$obsolete_id.changed"
+  match_lines "$records/$obsolete_id.changed" -v | filter_files ! -cnewer ".tiller-artifacts/$job_key/$obsolete_id"
+}
+
 list_common_files() {
-  grep -axFf "$records/$obsolete_id" "$records/$id.files" || [ $? = 1 ]
+  match_lines "$records/$obsolete_id" "$records/$id.files"
 }
 
 write_pending_record() {
   [ -f "$records/$id.files" ] || return 0
-  filter_files <"$records/$id.files" | grep -avxFf - "$records/$id.files" >"$records/$id.pending" || [ $? = 1 ]
+  filter_files <"$records/$id.files" | match_lines - -v "$records/$id.files" >"$records/$id.pending"
+  list_identical_files | match_lines - -v "$records/$id.files" | filter_files >"$records/$id.changed"
 }
 
 prepare_volume() {
@@ -149,11 +189,29 @@ prepare_volume() {
   [ ! -f "$1" ] || sync -- "$@" "$records"
 }
 
+# Prints the names of the members that occur more than once, and whose file does not exist.
+list_repeated_members() {
+  list_members 2>/dev/null | awk '
+    !/\/$/ { path = "/" $0; while (sub(/\/\.?\//, "/", path)) {}; paths[$0] = path; counts[path]++ }
+    END { for (name in paths) if (counts[paths[name]] > 1) print name }' |
+    while IFS= read -r name; do
+      [ -e "$target/$name" ] || [ -L "$target/$name" ] || printf '%s\n' "$name"
+    done
+}
+
+# --skip-old-files also skips a member that supersedes an earlier one.
+unpack_tar() {
+  repeated_names=$(list_repeated_members)
+  set -- --extract --no-same-owner --file "$file" --directory "$target"
+  tar "$@" --skip-old-files || return
+  [ -z "$repeated_names" ] || printf '%s\n' "$repeated_names" | tr '\n' '\0' | tar "$@" --no-recursion --null --files-from -
+}
+
 unpack_artifact() {
   case $kind in
-    tar) mkdir -p -- "$target" && tar --extract --skip-old-files --no-same-owner --file "$file" --directory "$target" ;;
+    tar) mkdir -p -- "$target" && unpack_tar ;;
     zip) mkdir -p -- "$target" && unzip -q -n "$file" -d "$target" ;;
-    file) [ -e "$target" ] || install -D -T -m 755 "$file" "$target" ;;
+    file) { [ -e "$target" ] && [ ! -d "$target" ]; } || install -D -T -m 755 "$file" "$target" ;;
   esac || {
     status=$?
     echo "cannot unpack the artifact with sha256 ${id#*.}" >&2
@@ -170,7 +228,7 @@ commit_volume() {
     touch -- "$record"
     mv -- "$record" "${record%.files}"
   done
-  for obsolete_id in $(list_obsolete_records); do rm -- "$records/$obsolete_id"; done
+  for obsolete_id in $(list_obsolete_records); do rm -f -- "$records/$obsolete_id" "$records/$obsolete_id.changed"; done
   rm -- "$records"/*.pending
   sync -- "$records"
 }

@@ -1,0 +1,215 @@
+package dev.tiller.worker;
+
+import static dev.tiller.worker.Launches.createLaunch;
+import static dev.tiller.worker.TestGateway.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.tiller.core.model.InlineFile;
+import dev.tiller.core.model.VolumeMount;
+import dev.tiller.protocol.wire.TaskLaunch;
+import dev.tiller.worker.TestWorker.User;
+import dev.tiller.worker.supervisor.Linux;
+import dev.tiller.worker.supervisor.Programs;
+import dev.tiller.worker.supervisor.WorkerDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a task can see and change of the worker's machine. The image "" stands for none. */
+@ParameterizedClass
+@EnumSource(User.class)
+record SandboxTest(User user) {
+  private static TestRegistry registry;
+  private static ArtifactServer server;
+  private static TestWorker worker;
+  private static TestGateway gateway;
+  private static Path workerDirectory;
+  private static long lastTaskId;
+
+  @BeforeAll
+  static void startServers(@TempDir Path directory) throws IOException {
+    registry = new TestRegistry(directory, "tools");
+    server = new ArtifactServer();
+  }
+
+  @AfterAll
+  static void stopServers() throws Exception {
+    if (registry != null) {
+      registry.stopRegistry();
+      server.close();
+    }
+  }
+
+  @BeforeParameterizedClassInvocation
+  static void startWorker(User user, @TempDir Path directory) throws Exception {
+    workerDirectory = directory;
+    if (Linux.isRoot()) {
+      // As under systemd.
+      runOnMachine("mount --bind --make-shared \"$0\" \"$0\"");
+    }
+    worker = registry.startWorker(user, directory);
+    gateway = worker.gateway;
+  }
+
+  @AfterParameterizedClassInvocation
+  static void stopWorker() throws Exception {
+    if (worker != null) {
+      worker.close();
+      worker = null;
+    }
+    if (Linux.isRoot()) {
+      runOnMachine("umount --lazy \"$0\"");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "tools"})
+  void storedPathThatLeavesTheTaskDirectoryIsRefused(String image) throws Exception {
+    for (String path : List.of("a/../../../../outside", "/a/../usr/share")) {
+      TaskLaunch.Builder launch = addSlotVolume(createTask(image, "true"), path);
+
+      assertThat(gateway.runTask(launch).getDetail()).contains("invalid volume path");
+    }
+    assertThat(worker.dataDirectory.resolve("outside")).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "tools"})
+  void hostVolumeShowsNoHiddenPath(String image) throws Exception {
+    runOnMachine(
+        "cd 'read only'; mkdir -p 'hidden directory'; echo public >public;"
+            + " echo secret | tee 'hidden file' 'hidden directory/file' 'hidden directory/other'");
+
+    gateway.runTask(addHostVolume(createTask(image, "cat maps/public maps/hid* maps/hid*/*")));
+
+    assertThat(gateway.readStdout(lastTaskId)).isEqualTo("public\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "tools"})
+  void laterMountBelowAReadOnlyPathIsNotWritable(String image) throws Exception {
+    assumeTrue(Linux.isRoot(), "the tests do not run as root");
+    runOnMachine("mkdir -p 'read only/later'");
+    Path mountPoint = workerDirectory.resolve("read only/later");
+    try {
+      runAfterChange(
+          image,
+          "mount -t tmpfs tmpfs 'read only/later'",
+          "touch maps/later/by-volume '%s/by-exposed-path'".formatted(mountPoint));
+
+      assertThat(mountPoint).isEmptyDirectory();
+    } finally {
+      runOnMachine("umount --lazy 'read only/later'");
+    }
+  }
+
+  @Test
+  void hostVolumeThatBecameALinkIsNotMounted() throws Exception {
+    runOnMachine("mv 'read only' moved; ln -s /etc 'read only'");
+    String detail = gateway.runTask(addHostVolume(createTask("tools", "true"))).getDetail();
+    runOnMachine("rm 'read only'; mv moved 'read only'");
+
+    assertThat(detail).contains("symbolic link");
+  }
+
+  @Test
+  void artifactOfAContainerWritesNothingOnTheMachine(@TempDir Path directory) throws Exception {
+    Path exposed = workerDirectory.resolve("exposed");
+    Files.createSymbolicLink(directory.resolve("link"), exposed);
+    byte[] archive = ArtifactServer.createFile(directory, "tar cf result link");
+    TaskLaunch.Builder launch = createTask("tools", "true");
+    launch
+        .getTemplateBuilder()
+        .addArtifacts(server.serveArtifact(lastTaskId + "link.tar", archive))
+        .addArtifacts(server.serveArtifact(lastTaskId + "new", new byte[1]).setPath("link/new"));
+
+    assertThat(gateway.runTask(launch).getDetail()).contains("cannot unpack");
+    assertThat(exposed.resolve("new")).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/task/conf", "/task"})
+  void volumeInTheTaskDirectoryGetsArtifactsAndHidesNoFile(String path) throws Exception {
+    long volumeId = lastTaskId + 1;
+    for (String content : List.of("first", "second")) {
+      TaskLaunch.Builder launch = addSlotVolume(createTask("tools", "cat /task/conf/app"), path);
+      launch
+          .setVolumeId(volumeId)
+          .setSlotIndex((int) volumeId)
+          .getTemplateBuilder()
+          .addArtifacts(
+              server
+                  .serveArtifact(lastTaskId + "app", content.getBytes(UTF_8))
+                  .setPath("conf/app"));
+      assertThat(gateway.runTask(launch).getDetail()).isEmpty();
+      assertThat(gateway.readStdout(lastTaskId)).isEqualTo(content);
+    }
+    TaskLaunch.Builder stored = addSlotVolume(createTask("tools", "true"), path);
+    stored.getTemplateBuilder().addFiles(InlineFile.newBuilder().setPath("conf/password"));
+    assertThat(gateway.runTask(stored).getDetail()).contains("conflicts with the file");
+  }
+
+  @Test
+  void existingDirectoriesBecomePrivate(@TempDir Path directory) throws Exception {
+    List<String> names = List.of("run", "tasks", "cache", "volumes");
+    for (String name : names) {
+      Files.setAttribute(Files.createDirectory(directory.resolve(name)), "unix:mode", 0755);
+    }
+
+    WorkerDirectory.create(directory);
+
+    for (String name : names) {
+      assertThat(Files.getPosixFilePermissions(directory.resolve(name)))
+          .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+    }
+  }
+
+  /** Runs {@code machineScript} between the start of a task and its {@code taskScript}. */
+  private static void runAfterChange(String image, String machineScript, String taskScript)
+      throws Exception {
+    String script = "touch started; while [ -e started ]; do sleep 0.05; done; " + taskScript;
+    gateway.launchTask(addHostVolume(createTask(image, script)));
+    Path startedFile = worker.dataDirectory.resolve("tasks/" + lastTaskId + "/work/started");
+    waitUntil("the task's start", () -> Files.exists(startedFile));
+    runOnMachine(machineScript);
+    Files.delete(startedFile);
+    gateway.waitForEnd(lastTaskId);
+  }
+
+  private static void runOnMachine(String script) throws IOException {
+    Programs.runProgram(
+        List.of("sh", "-ec", "umask 022; cd \"$0\"; " + script, workerDirectory.toString()));
+  }
+
+  private static TaskLaunch.Builder createTask(String image, String script) throws IOException {
+    TaskLaunch.Builder launch = createLaunch(++lastTaskId, "sh", "-c", script);
+    launch.getTemplateBuilder().setImage(image.isEmpty() ? "" : registry.getImage(image));
+    return launch;
+  }
+
+  private static TaskLaunch.Builder addSlotVolume(TaskLaunch.Builder launch, String path) {
+    launch.getTemplateBuilder().addVolumes(VolumeMount.newBuilder().setName("d").setPath(path));
+    return launch.setVolumeId(launch.getTaskId());
+  }
+
+  private static TaskLaunch.Builder addHostVolume(TaskLaunch.Builder launch) {
+    launch
+        .getTemplateBuilder()
+        .addVolumes(VolumeMount.newBuilder().setHostVolume("maps").setPath("maps"));
+    return launch;
+  }
+}
