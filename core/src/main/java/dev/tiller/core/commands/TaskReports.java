@@ -1,5 +1,6 @@
 package dev.tiller.core.commands;
 
+import dev.tiller.core.state.StateBudget;
 import com.google.common.collect.Comparators;
 import dev.tiller.core.decision.ControllerCounters;
 import dev.tiller.core.decision.JobQueue;
@@ -55,6 +56,9 @@ public final class TaskReports {
   private final FaultyWorkers faultyWorkers;
   private final ControllerCounters counters;
 
+  /** What the long texts of the current batch may still add to the state. */
+  private long allowedTextBytes;
+
   public TaskReports(
       Tip tip,
       JobQueue queue,
@@ -71,6 +75,7 @@ public final class TaskReports {
   }
 
   void recordReports(List<WorkerReports> batch) {
+    allowedTextBytes = StateBudget.getSlotGrowthAllowance(tip.getState());
     ReportPrefetcher.loadRecords(tip.getState(), batch);
     // A separate transaction gives each of these starts its event and its latency sample.
     recordTransaction(createMissingStarts(batch));
@@ -167,9 +172,18 @@ public final class TaskReports {
     }
   }
 
+  private String truncateText(String text) {
+    int length = Math.min(text.length(), MAX_DETAIL_LENGTH);
+    if (StateBudget.chargeText(length) > allowedTextBytes) {
+      length = Math.min(length, StateBudget.MIN_TEXT_LENGTH);
+    }
+    allowedTextBytes -= StateBudget.chargeText(length);
+    return text.substring(0, length);
+  }
+
   private void recordReport(JobChanges changes, Slot slot, Task task, TaskReport report) {
     String detail =
-        report.getDetail().substring(0, Math.min(report.getDetail().length(), MAX_DETAIL_LENGTH));
+        truncateText(report.getDetail());
     if (report.getStopReason() != StopReason.NONE) {
       TaskEnd.Builder end =
           TaskEnds.createEnd(task, getEndReason(changes.job, task, report), tip.getWallMillis())

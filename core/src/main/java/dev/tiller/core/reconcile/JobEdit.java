@@ -1,5 +1,6 @@
 package dev.tiller.core.reconcile;
 
+import dev.tiller.core.state.StateBudget;
 import dev.tiller.core.decision.ExpeditedStops;
 import dev.tiller.core.decision.TaskEnds;
 import dev.tiller.core.decision.Tip;
@@ -137,7 +138,7 @@ final class JobEdit {
     if (worker == null
         || mustLeave(slot, worker.id())
         || (goal.strategy().hasSlotPerWorker() && worker.id() != slot.getIndex())
-        || Slots.countLiveTasks(slot) >= MAX_LIVE_TASKS_PER_SLOT
+        || Slots.countLiveTasks(slot) >= MAX_LIVE_TASKS_PER_SLOT || (slot.getPredecessorsCount() > 0 && StateBudget.getSlotGrowthAllowance(tip.getState()) <= 0)
         || !isOnCurrentIncarnation(slot, worker)) {
       return false;
     }
