@@ -13,6 +13,7 @@ decided again item by item, so that its renewals apply.
 **Failed attempts.** A simulator test that filtered the worker's renewals passed without the fix, probably because the
 leader's own gateway bypasses those filters. It was dropped.
 
-**Tests.** `DeclinedRenewalTest` and `BatchIsolationTest`.
+**Tests.** `DeclinedRenewalTest` and `BatchIsolationTest`. The tester's reproduction on real processes passes now,
+but it depends on the trigger that O8's fix removed.
 
 **Cost.** Such a worker can still cause elections until three of five servers have led.

@@ -10,6 +10,6 @@ source.
 entry and the leader reloads. So it does for copied idempotency and audit records. Unpacking a spec, as a dispatch with
 parameters does, verifies the checksums of its content.
 
-**Tests.** `DamagedLeaderTest`, for the job definitions.
+**Tests.** `DamagedLeaderTest`, for the job definitions. The tester's reproduction on real processes passes now.
 
 **Cost.** Each job change hashes one more version on every server. A sole server has no other to check it.

@@ -1,6 +1,5 @@
 package dev.tiller.core.commands;
 
-import dev.tiller.core.state.StateBudget;
 import com.google.common.collect.Comparators;
 import dev.tiller.core.decision.ControllerCounters;
 import dev.tiller.core.decision.JobQueue;
@@ -27,6 +26,7 @@ import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.ReportPrefetcher;
+import dev.tiller.core.state.StateBudget;
 import dev.tiller.core.state.WorkerState;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -182,8 +182,7 @@ public final class TaskReports {
   }
 
   private void recordReport(JobChanges changes, Slot slot, Task task, TaskReport report) {
-    String detail =
-        truncateText(report.getDetail());
+    String detail = truncateText(report.getDetail());
     if (report.getStopReason() != StopReason.NONE) {
       TaskEnd.Builder end =
           TaskEnds.createEnd(task, getEndReason(changes.job, task, report), tip.getWallMillis())

@@ -1,6 +1,5 @@
 package dev.tiller.core.reconcile;
 
-import dev.tiller.core.state.StateBudget;
 import dev.tiller.core.decision.ExpeditedStops;
 import dev.tiller.core.decision.TaskEnds;
 import dev.tiller.core.decision.Tip;
@@ -22,6 +21,7 @@ import dev.tiller.core.placement.PlacementQueue;
 import dev.tiller.core.planner.Fit;
 import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.StateBudget;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.WorkerUsage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
@@ -138,7 +138,9 @@ final class JobEdit {
     if (worker == null
         || mustLeave(slot, worker.id())
         || (goal.strategy().hasSlotPerWorker() && worker.id() != slot.getIndex())
-        || Slots.countLiveTasks(slot) >= MAX_LIVE_TASKS_PER_SLOT || (slot.getPredecessorsCount() > 0 && StateBudget.getSlotGrowthAllowance(tip.getState()) <= 0)
+        || Slots.countLiveTasks(slot) >= MAX_LIVE_TASKS_PER_SLOT
+        || (slot.getPredecessorsCount() > 0
+            && StateBudget.getSlotGrowthAllowance(tip.getState()) <= 0)
         || !isOnCurrentIncarnation(slot, worker)) {
       return false;
     }

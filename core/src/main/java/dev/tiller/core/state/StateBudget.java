@@ -65,7 +65,8 @@ public final class StateBudget {
   }
 
   public static long getChargeBytes(ClusterState state) {
-    return state.recordChargeBytes + state.slotGrowthBytes
+    return state.recordChargeBytes
+        + state.slotGrowthBytes
         + state.contents.getByteCount()
         + state.contents.getChunkCount() * CHUNK_BYTES
         + state.tokens.size() * TOKEN_BYTES
