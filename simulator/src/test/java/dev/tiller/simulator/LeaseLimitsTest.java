@@ -41,4 +41,24 @@ class LeaseLimitsTest extends DirectedTest {
 
     assertThat(getRuns("service")).hasSize(1);
   }
+
+  @Test
+  @ExpectedToFail(
+      value = "L7: a failover can outlast a lease of 5 s",
+      withExceptions = Violation.class)
+  void shortestLeaseOutlastsAFaultyMinority() {
+    startCluster(5, 40);
+    runJob(setLease(Jobs.createService("service", 40), 5_000));
+    requireAllLeases();
+
+    for (int round = 0; round < 10; round++) {
+      Runnable repair =
+          Faults.combineUndos(
+              List.of(
+                  faults.dropBatches(getFollower()), faults.ignoreRenewals(cluster.findLeader())));
+      cluster.runFor(10 * SECOND);
+      repair.run();
+      cluster.runFor(35 * SECOND);
+    }
+  }
 }
