@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
 public final class CommandForwarder {
   private static final int MAX_MESSAGE_BYTES = 512 * 1024;
   private static final int TERM_HISTORY_LENGTH = 1 << 12;
+  private static final int LARGE_COMMAND_BYTES = 16 * 1024;
 
   /** Behind more commands, an early plan would be out of date when the leader checks it. */
   private static final int MAX_PENDING_COUNT_FOR_EARLY_PLAN = 128;
@@ -61,6 +62,9 @@ public final class CommandForwarder {
     final Completion completion;
     final long receivedNanos;
     long timeoutNanos;
+    // Its share of the congestion window, or 0, and since when it holds that.
+    int windowBytes;
+    long windowNanos;
     String timeoutReason = "no leader and quorum confirmed the request in time";
     boolean queued;
     boolean sent;
@@ -97,6 +101,7 @@ public final class CommandForwarder {
   private final EarlyPlanner earlyPlanner;
   private final Map<Long, Pending> pendingById = new LinkedHashMap<>();
   private final List<Pending> unsent = new ArrayList<>();
+  private final CongestionWindow window = new CongestionWindow();
   // In the order of their entries.
   private final ArrayDeque<Decisions> unapplied = new ArrayDeque<>();
   private final long[] appliedSequences = new long[TERM_HISTORY_LENGTH];
@@ -149,6 +154,9 @@ public final class CommandForwarder {
     leaderId = newLeaderId;
     leaderTerm = newTerm;
     unapplied.clear();
+    if (!unsent.isEmpty()) {
+      flushTask.scheduleRun();
+    }
     for (Pending pending : List.copyOf(pendingById.values())) {
       if (isCompletedTransfer(pending)) {
         completeCommand(pending, Results.APPLIED, 0);
@@ -301,6 +309,9 @@ public final class CommandForwarder {
     for (Pending pending : pendingById.values()) {
       Command command = pending.message.getCommand();
       long resendNanos = isUrgent(command) ? Timeouts.RESEND_NANOS : Timeouts.RETRY_NANOS;
+      if (pending.windowBytes > 0) {
+        resendNanos = Timeouts.MAX_QUEUE_WAIT_NANOS;
+      }
       if (!command.hasWorkerBatch() && hasExpired(pending, nowNanos)) {
         expired.add(pending);
       } else if (pending.decisions == null && nowNanos - pending.sentNanos >= resendNanos) {
@@ -321,6 +332,11 @@ public final class CommandForwarder {
 
   private void completeCommand(Pending pending, CommandResult result, long sequence) {
     pendingById.remove(pending.message.getRequestId());
+    if (pending.windowBytes > 0) {
+      window.release(pending.windowBytes, context.readNanos() - pending.windowNanos);
+      pending.windowBytes = 0;
+      flushTask.scheduleRun();
+    }
     pending.completion.acceptResult(result, sequence);
   }
 
@@ -345,13 +361,36 @@ public final class CommandForwarder {
     return copy.build();
   }
 
+  /** A large command that would arrive late stays unsent, so that it is refused. */
+  private boolean tryEnterWindow(Pending pending, long nowNanos) {
+    Command command = pending.message.getCommand();
+    if (pending.sent || isUrgent(command) || command.getSerializedSize() < LARGE_COMMAND_BYTES) {
+      return true;
+    }
+    if (leaderId == 0
+        || nowNanos - pending.acceptance.nanos()
+            > Timeouts.MAX_COMMAND_DELAY_NANOS - Timeouts.RETRY_NANOS
+        || !window.tryAcquire(command.getSerializedSize())) {
+      return false;
+    }
+    pending.windowBytes = command.getSerializedSize();
+    pending.windowNanos = nowNanos;
+    return true;
+  }
+
   private void flush() {
     long nowNanos = context.readNanos();
     ForwardedCommands.Builder batch = ForwardedCommands.newBuilder().setTerm(leaderTerm);
     int batchBytes = 0;
+    List<Pending> deferred = new ArrayList<>();
     for (Pending pending : unsent) {
       pending.queued = false;
       if (!pendingById.containsKey(pending.message.getRequestId())) {
+        continue;
+      }
+      if (!tryEnterWindow(pending, nowNanos)) {
+        pending.queued = true;
+        deferred.add(pending);
         continue;
       }
       Hop.FORWARDED.recordCommand(pending.message.getCommand());
@@ -371,6 +410,7 @@ public final class CommandForwarder {
       }
     }
     unsent.clear();
+    unsent.addAll(deferred);
     if (batch.getCommandsCount() > 0) {
       context.sendMessage(leaderId, PeerMessage.newBuilder().setCommands(batch));
     }
