@@ -13,3 +13,4 @@ reproductions with long polls and with ordered writes pass on real processes.
 
 **Not verified.** `wave --with all` was not run at full size. One run with `--scale 0.05` on six busy cores finished, with 566 retries for 10,882
 changes and no task that never started. Its checker reported 42 `healthy_task_stopped`, whose cause was not found.
+A second run also finished, without those, but with a median start of 53 s, and with one server out of service at its end.
