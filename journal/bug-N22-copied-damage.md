@@ -10,6 +10,9 @@ source.
 entry and the leader reloads. So it does for copied idempotency and audit records. Unpacking a spec, as a dispatch with
 parameters does, verifies the checksums of its content.
 
-**Tests.** `DamagedLeaderTest`, for the job definitions. The tester's reproduction on real processes passes now.
+**A further bug.** In the reproduction, the damaged server then reloaded again every 1.5 s. The scrubber had subtracted the
+hash of the damaged record from its running sum. It now confirms a mismatch with a full pass.
+
+**Tests.** `DamagedLeaderTest`, for the job definitions, and `DerivedRecordsTest.reloadedStateIsNotBlamedForDamageInThePreviousOne`. The tester's reproduction on real processes passes now.
 
 **Cost.** Each job change hashes one more version on every server. A sole server has no other to check it.

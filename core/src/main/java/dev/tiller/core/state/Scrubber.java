@@ -108,8 +108,14 @@ public final class Scrubber {
   private boolean staleSlotLists;
   private long visitedSlotCount;
 
-  @SuppressWarnings("ReferenceEquality")
   public Report scrubState(ClusterState state, boolean fullPass) {
+    Report report = runPass(state, fullPass);
+    // An ordinary pass also hashes the replaced records, and the damage may be in one of those.
+    return report.digestMismatch() && !fullPass ? runPass(state, true) : report;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private Report runPass(ClusterState state, boolean fullPass) {
     if (fullPass || staleSlotLists) {
       previous = ClusterState.EMPTY;
       digest = 0;

@@ -3,10 +3,13 @@ package dev.tiller.core.state;
 import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.UnsafeByteOperations;
 import dev.tiller.core.controller.ControllerFixture;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.Transaction;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -56,5 +59,27 @@ class DerivedRecordsTest {
     assertThat(report.hasDerivedDamage()).isTrue();
     assertThat(readDerivedRecords(rebuilt)).isEqualTo(readDerivedRecords(fixture.getState()));
     assertThat(new Scrubber().scrubState(rebuilt, true).hasDerivedDamage()).isFalse();
+  }
+
+  @Test
+  void reloadedStateIsNotBlamedForDamageInThePreviousOne() {
+    byte[] ciphertext = {1};
+    var scrubber = new Scrubber();
+    assertThat(scrubber.scrubState(createStateWithSecret(ciphertext), false).digestMismatch())
+        .isFalse();
+
+    ciphertext[0] = 2;
+
+    assertThat(scrubber.scrubState(createStateWithSecret(new byte[] {1}), false).digestMismatch())
+        .isFalse();
+  }
+
+  private static ClusterState createStateWithSecret(byte[] ciphertext) {
+    Transaction.Builder transaction = Transaction.newBuilder();
+    transaction
+        .addPutSecretsBuilder()
+        .setName("key")
+        .setCiphertext(UnsafeByteOperations.unsafeWrap(ciphertext));
+    return TransactionApplier.applyTransaction(ClusterState.EMPTY, transaction.build(), 1);
   }
 }
