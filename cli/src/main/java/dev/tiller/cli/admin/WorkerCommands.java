@@ -3,6 +3,7 @@ package dev.tiller.cli.admin;
 import static java.util.Objects.requireNonNull;
 
 import dev.tiller.cli.job.VolumeCommands;
+import dev.tiller.cli.support.AsynchronousLog;
 import dev.tiller.cli.support.ClientOptions;
 import dev.tiller.cli.support.CommandException;
 import dev.tiller.cli.support.ExitCodes;
@@ -49,9 +50,17 @@ public final class WorkerCommands implements Callable<Integer> {
           requireNonNull(command).commandLine(),
           "give a command, or --servers and --data-dir to run a worker");
     }
-    ShutdownHooks.closeOnShutdown(
-        TillerWorker.start(agentOptions.createConfig(), agentOptions.resetsHistory));
-    Thread.currentThread().join();
+    // The agent logs on the thread that renews leases, which a stalled disk must not block.
+    try (var log = new AsynchronousLog()) {
+      TillerWorker worker =
+          TillerWorker.start(agentOptions.createConfig(), agentOptions.resetsHistory);
+      ShutdownHooks.closeOnShutdown(() -> {
+        try (log) {
+          worker.close();
+        }
+      });
+      Thread.currentThread().join();
+    }
     return ExitCodes.SUCCESS;
   }
 
