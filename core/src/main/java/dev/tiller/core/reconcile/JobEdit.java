@@ -94,14 +94,10 @@ final class JobEdit {
   }
 
   void stopTask(Slot slot, StopReason reason) {
-    Slot stopped = expediteIfForced(TaskEnds.orderStop(job, slot, reason, tip.getWallMillis()));
-    putSlot(
-        reason == StopReason.UPDATED
-            ? stopped.toBuilder().clearRestoredRolloutVersion().build()
-            : stopped);
-  }
+    putSlot(expediteIfForced(TaskEnds.orderStop(job, slot, reason, tip.getWallMillis())));
+}
 
-  private Slot expediteIfForced(Slot slot) {
+private Slot expediteIfForced(Slot slot) {
     return job.job().getStopForced()
         ? ExpeditedStops.expediteStops(tip.getState(), job, slot)
         : slot;
@@ -248,9 +244,7 @@ final class JobEdit {
     if (slot.getFailureCount() == 0 || slot.getLastEnd().getRevision() != version.getRevision()) {
       slot.clearLastEnd().clearFailureCount().clearWorkerFailureCount();
     }
-    if (version.getRevision() == goal.target().getRevision()) {
-      slot.clearRestoredRolloutVersion();
-    }
+    
     Slot placed = slot.setTask(task).build();
     putSlot(placed);
     if (needsCapacity || !task.getPortsList().stream().allMatch(worker::usesPort)) {

@@ -107,8 +107,18 @@ public record JobGoal(
 
   /** See {@link SlotFlag#RESTORED}. */
   boolean isRestored(Slot slot) {
-    return slot.getRestoredRolloutVersion() == job.job().getRollout().getVersion()
-        && stable.getRevision() != target.getRevision();
+    if (!wasRestored(slot) || stable.getRevision() == target.getRevision()) {
+      return false;
+    }
+    TaskEnd end = slot.getLastEnd();
+    return slot.hasTask()
+        ? slot.getTask().getRevision() != target.getRevision()
+        : end.getReason() != StopReason.UPDATED && (end.getRevision() != target.getRevision() || slot.getFailureCount() == 0);
+  }
+
+  /** Also returns true if the rollout has updated {@code slot} again since. */
+  boolean wasRestored(Slot slot) {
+    return slot.getRestoredRolloutVersion() == job.job().getRollout().getVersion();
   }
 
   /** Returns whether the empty {@code slot} continues with the target version. */

@@ -209,10 +209,10 @@ final class Rollouts {
     return true;
   }
 
-  /** Returns false if {@code slot} cannot return to the stable version. */
+  /** Returns false if {@code slot} cannot return to the stable version, or has done so before. */
   private boolean restoreSlot(JobGoal goal, Slot slot) {
     if (slot.hasTask()
-        || goal.isRestored(slot)
+        || goal.wasRestored(slot)
         || goal.stable().getRevision() == goal.target().getRevision()
         || !FeatureLevels.hasLevel3(tip.getState())) {
       return false;

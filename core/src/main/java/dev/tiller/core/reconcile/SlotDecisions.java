@@ -347,6 +347,10 @@ final class SlotDecisions {
       return true;
     }
     table.clearFlag(index, SlotFlag.LOCAL_VACANCY);
+    if (table.hasFlag(index, SlotFlag.RETAINED) && !goal.isHeld()) {
+      // The slot is about to end, so it neither waits for capacity nor preempts.
+      table.clearFlag(index, SlotFlag.STABLE_VACANCY);
+    }
     return false;
   }
 

@@ -93,7 +93,7 @@ final class SlotTable {
     return getCount(SlotFlag.TARGET_VACANCY) + getCount(SlotFlag.STABLE_VACANCY);
   }
 
-  /** Returns the highest id of a task that has made its slot {@link SlotFlag#UPDATED}. */
+  /** Returns the highest id of a task that has made its slot {@link SlotFlag#UPDATED}, other than after a failure. */
   long getNewestUpdatedTaskId() {
     return newestUpdatedTaskId;
   }
@@ -171,7 +171,7 @@ final class SlotTable {
     staleIndexes.clear(index);
     setFlags(index, classifier.classifySlot(index, extraCount, selected));
     Slot updated = hasFlag(index, SlotFlag.UPDATED) ? classifier.getSlots().get(index) : null;
-    if (updated != null) {
+    if (updated != null && updated.getFailureCount() == 0) {
       newestUpdatedTaskId = Math.max(newestUpdatedTaskId, updated.getTask().getId());
     }
     long delayMillis = classifier.getDelayMillis();

@@ -1,5 +1,6 @@
 package dev.tiller.core.controller;
 
+import dev.tiller.core.model.Task;
 import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static dev.tiller.core.controller.RolloutFixture.HOUR_MILLIS;
 import static dev.tiller.core.controller.RolloutFixture.NAME;
@@ -126,6 +127,41 @@ class SystemRolloutTest {
       job.runSeconds(1);
     }
     assertThat(job.getJob().job().getStableVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void slotReturnsToTheStableVersionOnlyOnceInARollout() {
+    List.of(2, 3).forEach(job::removeWorker);
+    job.runRelease("v1");
+    job.submitRelease("v2");
+
+    // Each task of version 2 is healthy for a moment only while the other slot runs version 1.
+    for (int second = 0; second < 50 && job.getRollout().getFailedVersion() == 0; second++) {
+      fleet.reportEnds(fixture.findTasks(Slots::isStopping), StopReason.JOB_STOPPED);
+      for (Task task : fixture.getTasks(NAME)) {
+        if (task.getJobVersion() == 1 || job.getJob().slots().toList().stream().anyMatch(
+            slot -> slot.getRestoredRolloutVersion() != 0 && slot.getTask().getJobVersion() == 1)) {
+          fleet.reportHealth(task, true);
+        }
+        fleet.reportEnds(task.getJobVersion() == 2 ? List.of(task) : List.of(), StopReason.FAILED);
+      }
+      fixture.advanceBy(1_000);
+    }
+
+    assertThat(job.getRollout().getFailedVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void excludedWorkerGetsNoPreemptionForAPromotedRollout() {
+    fleet.runJob(createSpec("other", 4, 1000));
+    job.setDatacenter("dc*");
+    fleet.addWorkers(1, 1000, "dc2");
+    job.runRelease("v1");
+    job.setDatacenter("dc2");
+    spec.setPriority(90);
+    job.submitRelease("v2");
+
+    assertThat(fleet.getHealthyIndexes("other")).hasSize(4);
   }
 
   @Test
