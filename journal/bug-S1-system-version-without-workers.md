@@ -1,0 +1,24 @@
+# S1: a system job's version that matched no worker stopped every task
+
+**Found by** an independent tester of the scheduler (a model). With a misspelled datacenter, 4 of 4 tasks stopped at once and the
+rollout succeeded. A change from a service to a system job ignored the budget too.
+
+**Cause.** Old tasks were tested against the new version's constraints, and a rollout without slots counted as a success.
+
+**Fix.** A slot that only an earlier version matches keeps its task, and restarts it, until the rollout has succeeded. A rollout
+with only such slots, or with only unusable workers, fails at its deadline. A former service's task counts as an outdated task of
+its slot, on whichever worker it runs.
+
+**Failed attempt.** Retained slots first asked for workers like any other. In simulator seed 2653 one preempted for a task that
+was about to stop, while another job overtook the new version. In a promoted rollout they now restart only where they fit.
+
+**Left open.** The stable version cannot fill a slot of another type. So when a system job becomes a service, its empty slots
+start the unpromoted version, as does a slot whose old task ends by itself after a change in either direction.
+`CanaryTest.systemJobThatBecomesAServiceStartsOnlyItsCanary` is expected to fail.
+
+**Test.** Eight cases of `SystemRolloutTest` on excluded workers and changes of type, and
+`CanaryTest.serviceThatBecomesASystemJobStartsOnlyItsCanary`, failed without the fix. The tester's reproduction on real processes
+now holds.
+
+**Cost.** Excluded workers run the old version until the rollout ends. A change of type can stop one task more than
+`max_parallel`, because a slot's worker may be full with another slot's task.

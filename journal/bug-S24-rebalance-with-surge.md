@@ -1,0 +1,17 @@
+# S24: with max_surge, a rebalance moved nothing and succeeded
+
+**Found by** an independent tester of the scheduler (a model). Two tasks with `distinct_hosts` were in one datacenter, and the
+only other worker in a second. One task restarted where it was, and the command exited with 0.
+
+**Cause.** The extra slot took the destination.
+
+**Fix.** An extra slot may not take the last room of the destinations. If it holds that room later, it is stopped and placed
+again.
+
+**No move is possible in the reported cluster.** It has room for three tasks, and `max_surge` promises two healthy ones
+throughout. A regular slot may stop only while the extra slot runs on the third worker, and can start there only once that has
+stopped. So the job is now `blocked`, restarts nothing, and says to add capacity or set `max_surge: 0`.
+
+**Test.** `RolloutProgressTest.extraSlotLeavesTheOnlyDestinationToTheMovedSlot` and
+`rebalanceWithoutRoomForItsExtraSlotWaitsAndRestartsNothing` failed without the fix. The tester's reproduction expects a move, so
+it still fails, now with exit status 4 and that reason.
