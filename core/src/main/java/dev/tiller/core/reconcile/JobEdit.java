@@ -95,9 +95,9 @@ final class JobEdit {
 
   void stopTask(Slot slot, StopReason reason) {
     putSlot(expediteIfForced(TaskEnds.orderStop(job, slot, reason, tip.getWallMillis())));
-}
+  }
 
-private Slot expediteIfForced(Slot slot) {
+  private Slot expediteIfForced(Slot slot) {
     return job.job().getStopForced()
         ? ExpeditedStops.expediteStops(tip.getState(), job, slot)
         : slot;
@@ -244,7 +244,7 @@ private Slot expediteIfForced(Slot slot) {
     if (slot.getFailureCount() == 0 || slot.getLastEnd().getRevision() != version.getRevision()) {
       slot.clearLastEnd().clearFailureCount().clearWorkerFailureCount();
     }
-    
+
     Slot placed = slot.setTask(task).build();
     putSlot(placed);
     if (needsCapacity || !task.getPortsList().stream().allMatch(worker::usesPort)) {

@@ -113,7 +113,8 @@ public record JobGoal(
     TaskEnd end = slot.getLastEnd();
     return slot.hasTask()
         ? slot.getTask().getRevision() != target.getRevision()
-        : end.getReason() != StopReason.UPDATED && (end.getRevision() != target.getRevision() || slot.getFailureCount() == 0);
+        : end.getReason() != StopReason.UPDATED
+            && (end.getRevision() != target.getRevision() || slot.getFailureCount() == 0);
   }
 
   /** Also returns true if the rollout has updated {@code slot} again since. */

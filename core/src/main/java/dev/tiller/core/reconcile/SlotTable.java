@@ -93,7 +93,10 @@ final class SlotTable {
     return getCount(SlotFlag.TARGET_VACANCY) + getCount(SlotFlag.STABLE_VACANCY);
   }
 
-  /** Returns the highest id of a task that has made its slot {@link SlotFlag#UPDATED}, other than after a failure. */
+  /**
+   * Returns the highest id of a task that has made its slot {@link SlotFlag#UPDATED}, other than
+   * after a failure.
+   */
   long getNewestUpdatedTaskId() {
     return newestUpdatedTaskId;
   }

@@ -1,6 +1,5 @@
 package dev.tiller.core.controller;
 
-import dev.tiller.core.model.Task;
 import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static dev.tiller.core.controller.RolloutFixture.HOUR_MILLIS;
 import static dev.tiller.core.controller.RolloutFixture.NAME;
@@ -12,6 +11,7 @@ import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
+import dev.tiller.core.model.Task;
 import dev.tiller.core.reconcile.WaitReasons;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -139,8 +139,10 @@ class SystemRolloutTest {
     for (int second = 0; second < 50 && job.getRollout().getFailedVersion() == 0; second++) {
       fleet.reportEnds(fixture.findTasks(Slots::isStopping), StopReason.JOB_STOPPED);
       for (Task task : fixture.getTasks(NAME)) {
-        if (task.getJobVersion() == 1 || job.getJob().slots().toList().stream().anyMatch(
-            slot -> slot.getRestoredRolloutVersion() != 0 && slot.getTask().getJobVersion() == 1)) {
+        if (task.getJobVersion() == 1
+            || job.getJob().slots().toList().stream()
+                .anyMatch(slot ->
+                    slot.getRestoredRolloutVersion() != 0 && slot.getTask().getJobVersion() == 1)) {
           fleet.reportHealth(task, true);
         }
         fleet.reportEnds(task.getJobVersion() == 2 ? List.of(task) : List.of(), StopReason.FAILED);
