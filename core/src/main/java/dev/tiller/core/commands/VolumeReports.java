@@ -3,13 +3,16 @@ package dev.tiller.core.commands;
 import dev.tiller.core.decision.JobQueue;
 import dev.tiller.core.decision.Tip;
 import dev.tiller.core.model.HeldVolume;
+import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.VolumeManifest;
 import dev.tiller.core.model.VolumeReport;
 import dev.tiller.core.model.Volumes;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.ForgottenVolumes;
+import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.SlotVolumes;
 import dev.tiller.core.state.StateBudget;
 import dev.tiller.core.state.WorkerState;
@@ -53,7 +56,8 @@ public final class VolumeReports {
     Slot slot = slotVolumes.findSlot(manifest);
     if (slot != null) {
       confirmVolume(held, slot.getIndex());
-    } else if (edit.isDeletionDeferred(worker.info().getName(), manifest.getId())) {
+    } else if (!ForgottenVolumes.isForeign(state.getClusterInfo(), manifest)
+        && edit.isDeletionDeferred(worker.info().getName(), manifest.getId())) {
       edit.deleteDirectory(worker.info().getName(), manifest.getId());
     } else if (!Volumes.isListed(worker.worker(), manifest.getId())
         && !StateBudget.isExhausted(state)
@@ -67,12 +71,12 @@ public final class VolumeReports {
     Slot slot = edit.findSlot(manifest.getJobName(), index);
     if (slot != null
         && slot.getVolume().getId() == manifest.getId()
-        && Volumes.awaitsReport(slot.getVolume(), held)) {
+        && Volumes.awaitsReport(state.getClusterInfo(), slot.getVolume(), held)) {
       Slot.Builder confirmed = slot.toBuilder();
       confirmed
           .getVolumeBuilder()
           .clearCreationPending()
-          .setMissing(Volumes.isReleased(slot.getVolume(), manifest));
+          .setMissing(Volumes.isReleased(state.getClusterInfo(), slot.getVolume(), manifest));
       edit.putSlot(manifest.getJobName(), confirmed);
     }
   }
@@ -81,7 +85,7 @@ public final class VolumeReports {
     String jobName = manifest.getJobName();
     int index = slotVolumes.selectSlotIndex(manifest);
     Slot slot = edit.findSlot(jobName, index);
-    if (slot != null && slot.hasVolume() && (slot.hasTask() || !isSupersededBy(slot, manifest))) {
+    if (slot != null && slot.hasVolume() && !isSupersededBy(slot, manifest)) {
       return false;
     }
     edit.assignVolume(jobName, index, worker.info().getName(), manifest.getId());
@@ -96,6 +100,15 @@ public final class VolumeReports {
     long id = slot.getVolume().getId();
     return id < manifest.getId()
         && ForgottenVolumes.containsId(state.getClusterInfo(), id)
-        && slot.getLastEnd().getTaskId() < id;
+        && Slots.getLiveTasks(slot).stream()
+            .noneMatch(task -> mayMountVolumes(manifest, task.getRevision()))
+        && (slot.getLastEnd().getTaskId() < id
+            || !mayMountVolumes(manifest, slot.getLastEnd().getRevision()));
+  }
+
+  private boolean mayMountVolumes(VolumeManifest manifest, long revision) {
+    JobState job = state.findJob(manifest.getJobName());
+    JobVersion version = job == null ? null : job.findRevision(revision);
+    return version == null || Volumes.hasSlotVolume(version.getSpec());
   }
 }

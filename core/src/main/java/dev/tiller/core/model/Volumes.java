@@ -32,15 +32,16 @@ public final class Volumes {
   }
 
   /** Returns whether {@code held}, which is the directory of {@code volume}, changes its record. */
-  public static boolean awaitsReport(SlotVolume volume, HeldVolume held) {
-    return isReleased(volume, held.getManifest())
+  public static boolean awaitsReport(ClusterInfo info, SlotVolume volume, HeldVolume held) {
+    return isReleased(info, volume, held.getManifest())
         ? !volume.getMissing()
         : (volume.getCreationPending() || volume.getMissing()) && !held.getIncomplete();
   }
 
   /** Returns whether entries that a restore has dropped took the directory from its slot. */
-  public static boolean isReleased(SlotVolume volume, VolumeManifest manifest) {
-    return manifest.getReleaseSequence() > volume.getAdoptionSequence();
+  public static boolean isReleased(ClusterInfo info, SlotVolume volume, VolumeManifest manifest) {
+    return manifest.getReleaseSequence() > volume.getAdoptionSequence()
+        && manifest.getReleaseSequence() < info.getEpochSequence();
   }
 
   public static @Nullable VolumeManifest findUnclaimed(WorkerOrBuilder worker, long volumeId) {

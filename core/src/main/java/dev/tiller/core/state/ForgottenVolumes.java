@@ -24,11 +24,16 @@ public final class ForgottenVolumes {
     ClusterInfo info = state.getClusterInfo();
     return manifest.hasSlotIndex()
         && manifest.getReleaseSequence() == 0
-        && (manifest.getClusterId() == 0
-            || manifest.getClusterId() == info.getClusterId()
-            || manifest.getId() <= info.getLastUnidentifiedVolumeId())
+        && !isForeign(info, manifest)
         && containsId(info, manifest.getId())
         && SlotVolumes.isInCurrentNamespace(state, manifest);
+  }
+
+  /** Returns whether the volume is known to be another cluster's. */
+  public static boolean isForeign(ClusterInfo info, VolumeManifest manifest) {
+    return manifest.getClusterId() != 0
+        && manifest.getClusterId() != info.getClusterId()
+        && manifest.getId() > info.getLastUnidentifiedVolumeId();
   }
 
   /** Returns the cluster's info with {@code clusterId}. */

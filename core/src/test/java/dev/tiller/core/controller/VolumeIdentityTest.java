@@ -370,6 +370,44 @@ class VolumeIdentityTest {
     assertThat(getVolume().getCreationPending()).isEqualTo(reason == StopReason.START_FAILED);
   }
 
+  /** N25. */
+  @Test
+  void deferredDeletionSparesAnotherClustersDirectory() {
+    fleet.runJob(spec);
+    VolumeManifest foreign = getManifest(0).toBuilder().setClusterId(-1).build();
+    fleet.runJob(spec.setCount(0));
+    removeWorker("w0");
+    deleteVolume(DeleteVolume.newBuilder());
+    fixture.registerWorker("w0", 1000, 1);
+
+    reportVolumes("w0", foreign);
+
+    assertThat(getWorker("w0").getUnclaimedVolumesList()).containsExactly(foreign);
+  }
+
+  /** N28. */
+  @Test
+  void newerForgottenVolumeGetsASlotWhoseTasksMountNone() {
+    spec.getTaskBuilder().clearVolumes();
+    forceRecovery();
+    fleet.runJob(spec);
+
+    reportVolumes("w0", createManifest(7), createManifest(8));
+
+    assertThat(getVolume().getId()).isEqualTo(8);
+  }
+
+  /** N29: another worker has held the directory as unclaimed. */
+  @Test
+  void directoryThatWasMarkedInThisEpochReturnsToItsSlot() {
+    fleet.runJob(spec);
+    reportMissingVolume(fleet.getTask("db", 0));
+
+    reportVolumes("w0", getManifest(0).toBuilder().setReleaseSequence(90).build());
+
+    assertThat(getVolume().getMissing()).isFalse();
+  }
+
   private void reportAbsentVolumes(List<Long> ids) {
     fixture.decideBatch(
         WorkerBatch.newBuilder()

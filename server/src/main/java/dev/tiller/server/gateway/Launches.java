@@ -45,6 +45,7 @@ final class Launches {
         .setJobType(spec.getType())
         .setTemplate(spec.getTask())
         .setVolumeId(volumeId)
+        .setClusterId(volumeId == 0 ? 0 : state.getClusterInfo().getClusterId())
         // Below feature level 3 no creation is recorded, and only the first task may create it.
         .setVolumeCreated(
             volumeId != 0 && volumeId != task.getId() && !slot.getVolume().getCreationPending())

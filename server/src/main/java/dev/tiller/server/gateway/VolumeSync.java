@@ -11,6 +11,7 @@ import dev.tiller.core.model.Volumes;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.DeferredDeletions;
 import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.ForgottenVolumes;
 import dev.tiller.core.state.JobState;
@@ -79,7 +80,7 @@ public final class VolumeSync {
       heldVolumes.stream().limit(MAX_DIFFERENCE_COUNT).forEach(report::addHeldVolumes);
     } else {
       compareVolumes(state, worker, heldVolumes, report);
-      addAbsentIds(worker.worker(), report);
+      addAbsentIds(state, worker.worker(), report);
     }
     int differenceCount = report.getHeldVolumesCount() + report.getAbsentIdsCount();
     if (differenceCount == 0 || !FeatureLevels.hasLevel3(state)) {
@@ -123,10 +124,10 @@ public final class VolumeSync {
                 || manifest.getReleaseSequence() != 0
                 || manifest.getSlotIndex() != expected.getSlotIndex()
                 || manifest.getNamespaceCreationId() != expected.getNamespaceCreationId();
-        if (isOutdated && !Volumes.isReleased(slot.getVolume(), manifest)) {
+        if (isOutdated && !Volumes.isReleased(state.getClusterInfo(), slot.getVolume(), manifest)) {
           corrections.addManifests(expected);
         }
-        differs = Volumes.awaitsReport(slot.getVolume(), held);
+        differs = Volumes.awaitsReport(state.getClusterInfo(), slot.getVolume(), held);
       }
       if (differs && report.getHeldVolumesCount() < MAX_DIFFERENCE_COUNT) {
         report.addHeldVolumes(held);
@@ -137,9 +138,12 @@ public final class VolumeSync {
     }
   }
 
-  private void addAbsentIds(Worker worker, VolumeReport.Builder report) {
+  private void addAbsentIds(ClusterState state, Worker worker, VolumeReport.Builder report) {
     Stream.concat(
-            worker.getDeletedVolumeIdsList().stream().filter(id -> !jobNamesById.containsKey(id)),
+            Stream.concat(
+                    worker.getDeletedVolumeIdsList().stream(),
+                    DeferredDeletions.listIds(state.getClusterInfo(), workerName).stream())
+                .filter(id -> !jobNamesById.containsKey(id)),
             worker.getUnclaimedVolumesList().stream()
                 .filter(listed -> !jobNamesById.containsEntry(listed.getId(), listed.getJobName()))
                 .map(VolumeManifest::getId))

@@ -30,7 +30,9 @@ class VolumeSyncTest {
   private final Transaction.Builder transaction =
       Transaction.newBuilder()
           .setRepair(true)
-          .setClusterInfo(ClusterInfo.newBuilder().setFeatureLevel(3).setClusterId(55));
+          .setClusterInfo(
+              ClusterInfo.newBuilder().setFeatureLevel(3).setClusterId(55).setEpochSequence(15));
+  private final WorkerBatch.Builder batch = WorkerBatch.newBuilder();
 
   @Test
   void unclaimedDirectoryIsMarkedOnce() {
@@ -56,6 +58,21 @@ class VolumeSyncTest {
         .containsExactly(MANIFEST.toBuilder().setClusterId(55).build());
   }
 
+  /** N25. */
+  @Test
+  void inventoryWithoutTheDirectoryEndsItsDeferredDeletion() {
+    transaction
+        .getClusterInfoBuilder()
+        .addDeferredDeletionsBuilder()
+        .setWorkerName("w")
+        .addIds(7)
+        .addIds(8);
+
+    var _ = listCorrections(MANIFEST);
+
+    assertThat(batch.getVolumeReports(0).getAbsentIdsList()).containsExactly(8L);
+  }
+
   private List<VolumeManifest> listCorrections(VolumeManifest held) {
     ClusterState state =
         TransactionApplier.applyTransaction(
@@ -66,7 +83,7 @@ class VolumeSyncTest {
             "w", 1, message -> corrections.addAll(message.getVolumeManifests().getManifestsList()));
     sync.recordInventory(
         VolumeInventory.newBuilder().addVolumes(HeldVolume.newBuilder().setManifest(held)).build());
-    sync.addDifferences(state, WorkerBatch.newBuilder());
+    sync.addDifferences(state, batch);
     return corrections;
   }
 }
