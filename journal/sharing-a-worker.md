@@ -41,3 +41,4 @@ The first version lost data in two ways. After `cp -a`, the documented way to mo
 replaced the database. The volume's own directory shows that it is a copy. And any obsolete record let every new artifact overwrite, so
 adding a seed while the program changed also replaced the database. Now only a predecessor with the same target, or the same file, allows that.
 Timestamps remain a heuristic, so a replaced file that may hold changes is linked into `.tiller-artifacts/replaced` first. Only the latest of each name is kept, which bounds it.
+The heuristic still lost data, and a comparison of content has [replaced it](bug-N6-artifact-resets-data.md).

@@ -42,10 +42,17 @@ for image; do
   printf '%s\n' root:x:0: app:x:102: >"$root/etc/group"
   echo "$image" >"$root/etc/image"
   options=(--config.env=FROM_IMAGE=yes)
+  copy_options=()
   case $image in
     tools) options+=(--config.entrypoint=cat --config.cmd=/etc/image) ;;
     app) options+=(--config.user=app --config.workingdir=/srv) ;;
     no-shell) rm "$root/bin/sh" ;;
+    root-directory) options+=(--config.user=app --config.workingdir=/ --config.env=HOME=/tmp) ;;
+    large-id) options+=(--config.user=1000650000:70000) ;;
+    other-architecture) options+=(--architecture=mips) ;;
+    stop-signal) options+=(--config.stopsignal=SIGQUIT) ;;
+    zstd) copy_options=(--dest-compress-format=zstd) ;;
+    file-capability) [[ $EUID != 0 ]] || setcap cap_net_bind_service,cap_net_raw+ep "$root/bin/busybox" ;;
     # These behave like the public images of the same names.
     nginx*)
       copy_programs "$root" "$(command -v nginx)"
@@ -77,7 +84,7 @@ END
   umoci new --image "layers:$image"
   umoci --log=error insert --rootless --image "layers:$image" "$root" /
   umoci config --image "layers:$image" "${options[@]}"
-  skopeo copy --quiet --dest-tls-verify=false --digestfile "$image.digest" \
+  skopeo copy --quiet "${copy_options[@]}" --dest-tls-verify=false --digestfile "$image.digest" \
     "oci:layers:$image" "docker://$registry/test/$image:latest"
 done
 echo ready

@@ -36,6 +36,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -47,7 +48,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.AfterParameterizedClassInvocation;
 import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs images from a registry on loopback, which requires a password. */
@@ -62,7 +65,18 @@ record ContainerTest(User user) {
 
   @BeforeAll
   static void startRegistry(@TempDir Path directory) throws IOException {
-    registry = new TestRegistry(directory, "tools", "no-shell", "app");
+    registry =
+        new TestRegistry(
+            directory,
+            "tools",
+            "no-shell",
+            "app",
+            "root-directory",
+            "large-id",
+            "other-architecture",
+            "stop-signal",
+            "zstd",
+            "file-capability");
   }
 
   @AfterAll
@@ -179,6 +193,75 @@ record ContainerTest(User user) {
         .satisfiesExactly(
             detail -> assertThat(detail).contains("pulling image", "manifest unknown"),
             detail -> assertThat(detail).contains("absent", "not found"));
+  }
+
+  @Test
+  void imageWithoutACommandFailsToStart() throws Exception {
+    assertThat(gateway.runTask(createTask("app")).getDetail()).contains("no entrypoint or command");
+  }
+
+  @Test
+  void imageOfAnotherArchitectureFailsToStart() throws Exception {
+    assertThat(gateway.runTask(createTask("other-architecture", "true")).getDetail())
+        .contains("architecture mips");
+  }
+
+  @Test
+  void workingDirectoryAndHomeComeFromTheImage() throws Exception {
+    assertThat(runSuccessfully(createTask("root-directory", "sh", "-c", "echo $PWD $HOME")))
+        .isEqualTo("/ /tmp\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"zstd", "file-capability", "large-id"})
+  void validImageRuns(String image) throws Exception {
+    assertThat(runSuccessfully(createTask(image, "sh", "-c", "cp /etc/image . && cat image")))
+        .isEqualTo(image + "\n");
+  }
+
+  @Test
+  @ExpectedToFail("K34: a stored job does not tell an omitted stop_signal from SIGTERM")
+  void stopSignalComesFromTheImage() throws Exception {
+    String script =
+        "for s in TERM QUIT; do trap \"echo $s; exit\" $s; done; touch ready; while :; do usleep 50000; done";
+    gateway.launchTask(createTask("stop-signal", "sh", "-c", script));
+    waitUntil("the handlers", () -> Files.exists(getTaskDirectory().resolve("work/ready")));
+
+    gateway.stopTask(lastTaskId);
+
+    gateway.waitForEnd(lastTaskId);
+    assertThat(gateway.readStdout(lastTaskId)).isEqualTo("QUIT\n");
+  }
+
+  @Test
+  void volumeFollowsAChangeOfTheUserButKeepsTheTasksOwnChanges() throws Exception {
+    assumeTrue(user == User.ROOT);
+    String append = "echo row >>data/rows && stat -c %u:%g data data/rows";
+
+    assertThat(runWithVolume("tools", append + "; chown 7 data")).isEqualTo("0:0\n0:0\n");
+    assertThat(runWithVolume("tools", append + "; chown 0 data")).isEqualTo("7:0\n0:0\n");
+    assertThat(runWithVolume("app", append)).isEqualTo("101:102\n".repeat(2));
+    assertThat(runWithVolume("large-id", append)).isEqualTo("1000650000:70000\n".repeat(2));
+  }
+
+  private static String runWithVolume(String image, String script) throws Exception {
+    TaskLaunch.Builder launch =
+        createTask(image, "sh", "-ec", "cd /task; " + script).setVolumeId(1000).setSlotIndex(1000);
+    launch.getTemplateBuilder().addVolumes(VolumeMount.newBuilder().setName("d").setPath("data"));
+    return runSuccessfully(launch);
+  }
+
+  @Test
+  void containerCannotCreateAUserNamespace() throws Exception {
+    assertThat(runSuccessfully(createTask("tools", "sh", "-c", "! unshare -U true 2>&1")))
+        .contains("not permitted");
+  }
+
+  @Test
+  void kernelInterfacesAreMaskedOrReadOnly() throws Exception {
+    String script = "cat /proc/keys; ls /sys/firmware; grep -c ' /proc/sys proc ro' /proc/mounts";
+
+    assertThat(runSuccessfully(createTask("tools", "sh", "-c", script))).isEqualTo("1\n");
   }
 
   @Test
@@ -409,6 +492,40 @@ record ContainerTest(User user) {
                 .addAllCommand(List.of("sh", "-c", checkScript)));
     gateway.launchTask(launch);
     gateway.waitForReport(lastTaskId, TaskReport::getHealthy);
+  }
+
+  @Test
+  void supervisorDoesNotRetainExpandedCommands() throws Exception {
+    assumeTrue(user == User.ROOT);
+    long previousBytes = measureSupervisorHeap();
+    long firstTaskId = lastTaskId + 1;
+    for (int count = 0; count < 10; count++) {
+      TaskLaunch.Builder launch =
+          addVariable(createTask("tools", "sh", "-c", "exec sleep 1000"), "A", "a".repeat(60_000));
+      launch
+          .getTemplateBuilder()
+          .setStopTimeoutMs(0)
+          .addAllCommand(Collections.nCopies(25, "${A}"));
+      gateway.launchTask(launch);
+      gateway.waitForReport(lastTaskId, TaskReport::getHealthy);
+    }
+
+    long addedBytes = measureSupervisorHeap() - previousBytes;
+
+    for (long taskId = firstTaskId; taskId <= lastTaskId; taskId++) {
+      gateway.stopTask(taskId);
+      gateway.waitForEnd(taskId);
+    }
+    // The expansions have 15 MB.
+    assertThat(addedBytes).isLessThan(10_000_000);
+  }
+
+  private static long measureSupervisorHeap() throws IOException {
+    String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+    Process process =
+        new ProcessBuilder(jcmd, "" + worker.getSupervisor().pid(), "GC.class_histogram").start();
+    String histogram = new String(process.getInputStream().readAllBytes(), UTF_8).strip();
+    return Long.parseLong(histogram.substring(histogram.lastIndexOf(' ') + 1));
   }
 
   private static HealthCheck.Builder createCheck(HealthCheck.Kind kind) {

@@ -26,8 +26,10 @@ import org.junit.jupiter.params.AfterParameterizedClassInvocation;
 import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a task can see and change of the worker's machine. The image "" stands for none. */
 @ParameterizedClass
@@ -176,6 +178,42 @@ record SandboxTest(User user) {
       assertThat(Files.getPosixFilePermissions(directory.resolve(name)))
           .isEqualTo(PosixFilePermissions.fromString("rwx------"));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', file", "'', /tmp/file", "tools, /task/file", "tools, /file"})
+  void diskLimitCountsAnUnlinkedFile(String image, String path) throws Exception {
+    TaskLaunch.Builder launch =
+        createTask(
+            image,
+            "exec 3>%s; rm %s; dd if=/dev/urandom bs=1M count=6 >&3; sleep 20"
+                .formatted(path, path));
+    launch.getTemplateBuilder().getResourcesBuilder().setDiskMib(5);
+
+    assertThat(gateway.runTask(launch).getDetail()).startsWith("exceeded its disk limit");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "tools"})
+  void diskLimitCountsAnUnlinkedFileOnceAndNoneInAVolumeOrInMemory(String image) throws Exception {
+    String script =
+        "exec 3>file 4>data/file 5>/dev/shm/file 6>&3; rm file data/file /dev/shm/file;"
+            + " for n in 3 4 5; do dd if=/dev/urandom bs=1M count=3 >&$n; done; sleep 1.5";
+    TaskLaunch.Builder launch = addSlotVolume(createTask(image, script), "data");
+    launch.getTemplateBuilder().getResourcesBuilder().setDiskMib(5);
+
+    assertThat(gateway.runTask(launch).getDetail()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("L19: the kernel detaches the mounts on a file that is replaced")
+  void hiddenFileStaysHiddenWhenItIsReplaced() throws Exception {
+    runOnMachine("touch 'read only/hidden file'");
+
+    runAfterChange(
+        "", "cd 'read only'; echo secret >new; mv new 'hidden file'", "cat 'maps/hidden file'");
+
+    assertThat(gateway.readStdout(lastTaskId)).isEmpty();
   }
 
   /** Runs {@code machineScript} between the start of a task and its {@code taskScript}. */

@@ -15,8 +15,10 @@ import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskReport;
 import dev.tiller.core.model.VolumeMount;
 import dev.tiller.protocol.wire.ExecInput;
+import dev.tiller.protocol.wire.ExecOutput;
 import dev.tiller.protocol.wire.LogChunk;
 import dev.tiller.protocol.wire.LogRequest;
+import dev.tiller.protocol.wire.TaskInputs;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.TestWorker.User;
 import dev.tiller.worker.supervisor.Programs;
@@ -24,6 +26,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -92,6 +95,78 @@ record TaskFeaturesTest(User user) {
             "init command migrate: exit code 3", "sidecar proxy: exited before the task");
     assertThat(gateway.readStdout(withInit.getTaskId())).isEmpty();
     assertThat(worker.listSleepProcesses()).isEmpty();
+  }
+
+  @Test
+  void templateIsUpdatedDuringAnInitCommandWithoutASignal() throws Exception {
+    InlineFile.Builder file =
+        InlineFile.newBuilder().setPath("conf").setTemplate(true).setOnChange("SIGHUP");
+    TaskLaunch.Builder launch = createTask("sleep 1.2; cat conf");
+    launch
+        .getTemplateBuilder()
+        .addFiles(file)
+        .addInitCommands(
+            createAuxiliaryCommand("wait", "touch started; until [ -s conf ]; do sleep .02; done"));
+    gateway.launchTask(launch);
+    TaskInputs.Builder inputs = TaskInputs.newBuilder().addTaskIds(lastTaskId).addFiles(file);
+    gateway.sendInputs(inputs.setSequence(1));
+    Path startedFile = worker.dataDirectory.resolve("tasks/" + lastTaskId + "/work/started");
+    waitUntil("the init command", () -> Files.exists(startedFile));
+
+    gateway.sendInputs(inputs.setSequence(2).setFiles(0, file.setContent("database")));
+
+    gateway.waitForEnd(lastTaskId);
+    assertThat(gateway.readStdout(lastTaskId)).isEqualTo("database");
+  }
+
+  @Test
+  void execCommandCanOpenItsStandardInputByName() throws Exception {
+    gateway.launchTask(createTask("exec sleep 600"));
+    gateway.waitForReport(lastTaskId, TaskReport::getHealthy);
+
+    int exitCode = gateway.runExec(lastTaskId, "cat /dev/stdin");
+
+    gateway.stopTask(lastTaskId);
+    gateway.waitForEnd(lastTaskId);
+    assertThat(exitCode).isZero();
+  }
+
+  @Test
+  void unreadExecResultOutlastsLaterCommands() throws Exception {
+    gateway.launchTask(createTask("exec sleep 600"));
+    gateway.waitForReport(lastTaskId, TaskReport::getHealthy);
+    String script = "until [ -e end ]; do sleep .02; done; echo last; exit 3";
+    gateway.pollExec(lastTaskId, script);
+
+    for (int index = 0; index < 90; index++) {
+      gateway.runExec(lastTaskId, "touch end " + index);
+    }
+
+    ExecOutput output = gateway.pollExec(lastTaskId, script);
+    gateway.stopTask(lastTaskId);
+    gateway.waitForEnd(lastTaskId);
+    assertThat(output.getStdout().toStringUtf8()).isEqualTo("last\n");
+    assertThat(output.getExitCode()).isEqualTo(3);
+  }
+
+  @Test
+  void longestJobNameStarts() throws Exception {
+    TaskLaunch.Builder launch =
+        createTask("touch data/new && echo ran")
+            .setJobName("n".repeat(128) + "/" + "j".repeat(128))
+            .setVolumeId(1992);
+    launch.getTemplateBuilder().addVolumes(VolumeMount.newBuilder().setName("d").setPath("data"));
+
+    assertThat(gateway.runTask(launch).getDetail()).isEmpty();
+    assertThat(gateway.readStdout(lastTaskId)).isEqualTo("ran\n");
+  }
+
+  @Test
+  void volumeThatAKilledSupervisorLeftToRootBecomesWritable() throws Exception {
+    assumeTrue(user == User.ROOT);
+    Files.createDirectories(worker.dataDirectory.resolve("volumes/job.1991/d"));
+
+    assertThat(runWithVolume(1991, "touch data/new; ls data")).isEqualTo("new\n");
   }
 
   @Test
@@ -330,6 +405,24 @@ record TaskFeaturesTest(User user) {
     Path entry = cache.resolve("artifact-" + Hashing.sha256().hashBytes(content));
     Files.setOwner(Files.createDirectories(entry), Files.getOwner(cache));
     Files.setAttribute(Files.write(entry.resolve("file"), content), "unix:mode", 0444);
+  }
+
+  /** The first archive ends early, which leaves the same state as a stop. */
+  @Test
+  void interruptedUnpackingLeavesNoTruncatedFile(@TempDir Path directory) throws Exception {
+    byte[] archive = createFile(directory, "head -c 100000 /dev/zero >model; tar cf result model");
+    runWithVolume(
+        1990,
+        "true",
+        server.serveArtifact("cut.tar", Arrays.copyOf(archive, 51_200)).setPath("data"));
+    assertThat(worker.dataDirectory.resolve("volumes/job.1990/d/model")).isNotEmptyFile();
+
+    assertThat(
+            runWithVolume(
+                1990,
+                "wc -c <data/model",
+                server.serveArtifact("whole.tar", archive).setPath("data")))
+        .isEqualTo("100000\n");
   }
 
   @Test

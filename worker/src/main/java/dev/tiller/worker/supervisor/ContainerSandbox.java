@@ -1,5 +1,6 @@
 package dev.tiller.worker.supervisor;
 
+import com.google.common.collect.Iterables;
 import dev.tiller.core.model.TaskPaths;
 import dev.tiller.worker.supervisor.ContainerUsers.IdMapping;
 import dev.tiller.worker.supervisor.TaskVolumes.Volume;
@@ -25,6 +26,9 @@ final class ContainerSandbox implements Sandbox {
   /** runc stays in the task's cgroup with up to this many threads. */
   static final int RUNTIME_THREAD_COUNT = 16;
 
+  /** These mount options also identify a container's root file system. */
+  static final String OVERLAY_DIRECTORIES = "upperdir=upper,workdir=overlay";
+
   private static final Path TASK_DIRECTORY = Path.of(TaskPaths.CONTAINER_TASK_DIRECTORY);
 
   /** Where runc sees the bundle. The container's root could not search the data directory. */
@@ -35,14 +39,21 @@ final class ContainerSandbox implements Sandbox {
   private static final String DEFAULT_SEARCH_PATH =
       "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
 
-  /** The defaults of Docker that have an effect inside a user namespace. */
+  /**
+   * The defaults of Docker. Some have no effect inside a user namespace, but the kernel refuses to
+   * run a program with a file capability that is not among them.
+   */
   private static final List<String> CAPABILITIES =
       List.of(
+          "CAP_AUDIT_WRITE",
           "CAP_CHOWN",
           "CAP_DAC_OVERRIDE",
           "CAP_FOWNER",
           "CAP_FSETID",
           "CAP_KILL",
+          "CAP_MKNOD",
+          "CAP_NET_BIND_SERVICE",
+          "CAP_NET_RAW",
           "CAP_SETFCAP",
           "CAP_SETGID",
           "CAP_SETPCAP",
@@ -59,6 +70,7 @@ final class ContainerSandbox implements Sandbox {
   private final Path imageDirectory;
   private final String runtime;
   private final boolean hasShell;
+  private final ImageConfiguration image;
   private final JsonNode imageProcess;
   private final ContainerUsers users;
   private final UserIds containerIds;
@@ -76,6 +88,8 @@ final class ContainerSandbox implements Sandbox {
     this.directory = task.getSandboxDirectory(command);
     this.bundle = directory.resolve("bundle");
     this.runtime = Programs.requireProgram(task.settings(), "runc");
+    this.image = new ImageConfiguration(imageDirectory);
+    image.checkRunnable(command);
     this.imageProcess =
         JsonMapper.shared().readTree(imageDirectory.resolve("config.json")).path("process");
     this.hasShell =
@@ -94,12 +108,18 @@ final class ContainerSandbox implements Sandbox {
     return hostIds;
   }
 
+  /** Returns whether the command is a root whose capabilities cover the files of {@code owner}. */
+  boolean canOverrideOwner(UserIds owner) {
+    return containerIds.userId() == 0 && users.isMapped(owner);
+  }
+
   @Override
   public Launch prepareLaunch() throws IOException {
     Directories.createPublic(bundle);
     config.put("ociVersion", "1.0.2").putObject("root").put("path", "rootfs");
     describeProcess(config.putObject("process"));
     describeNamespaces(config.putObject("linux"));
+    ContainerRestrictions.addRestrictions(config.withObjectProperty("linux"));
     addRootFileSystem();
     addMounts();
     // runc then creates no cgroup, and the container stays in that of its task.
@@ -108,6 +128,8 @@ final class ContainerSandbox implements Sandbox {
     table.addBind(bundle, Path.of(BUNDLE), false);
     table.writeFile(directory);
     JsonMapper.shared().writeValue(bundle.resolve("config.json"), config);
+    // The sandbox lives as long as its task, and no budget covers the expanded command.
+    config.removeAll();
     Files.createFile(directory.resolve("input"));
     Files.createFile(directory.resolve("check"));
 
@@ -164,14 +186,14 @@ final class ContainerSandbox implements Sandbox {
 
   private Map<String, String> readImageVariables() {
     Map<String, String> variables = new LinkedHashMap<>(Map.of("PATH", DEFAULT_SEARCH_PATH));
-    for (JsonNode entry : imageProcess.path("env")) {
+    // umoci takes HOME from the entry of the image's user, and runc from that of the job's.
+    Iterable<JsonNode> home =
+        Iterables.filter(
+            imageProcess.path("env"),
+            entry -> command.user().isEmpty() && entry.asString().startsWith("HOME="));
+    for (JsonNode entry : Iterables.concat(home, image.getVariables())) {
       String[] nameAndValue = entry.asString().split("=", 2);
       variables.put(nameAndValue[0], nameAndValue[nameAndValue.length - 1]);
-    }
-    // umoci adds these for an interactive shell of the image's user. runc sets HOME itself.
-    variables.remove("TERM", "xterm");
-    if (!command.user().isEmpty()) {
-      variables.remove("HOME");
     }
     return variables;
   }
@@ -184,8 +206,9 @@ final class ContainerSandbox implements Sandbox {
     }
     ArrayNode env = process.putArray("env");
     environment.getVariables().forEach((name, value) -> env.add(name + "=" + value));
-    String workingDirectory = imageProcess.path("cwd").asString("/");
-    process.put("cwd", workingDirectory.equals("/") ? "" + TASK_DIRECTORY : workingDirectory);
+    process.put(
+        "cwd",
+        image.hasWorkingDirectory() ? imageProcess.path("cwd").asString("/") : "" + TASK_DIRECTORY);
     ObjectNode user = process.putObject("user");
     user.put("uid", containerIds.userId()).put("gid", containerIds.groupId()).put("umask", 0022);
     if (!task.settings().getRootless() && command.user().isEmpty()) {
@@ -235,7 +258,9 @@ final class ContainerSandbox implements Sandbox {
     table.addFileSystem(
         "overlay",
         Directories.createPublic(bundle.resolve("rootfs")),
-        "lowerdir=lower,upperdir=upper,workdir=overlay,volatile,nodev"
+        "lowerdir=lower,"
+            + OVERLAY_DIRECTORIES
+            + ",volatile,nodev"
             + (task.settings().getRootless() ? ",userxattr" : ""));
     table.addFileSystem("tmpfs", Files.createDirectory(bundle.resolve("state")), "mode=711");
     table.addFileSystem("proc", Path.of("/proc"), "nosuid,nodev,noexec");
@@ -250,7 +275,7 @@ final class ContainerSandbox implements Sandbox {
     addMount("tmpfs", "shm", "/dev/shm", "nosuid", "nodev", "mode=1777");
     addMount("mqueue", "mqueue", "/dev/mqueue", "nosuid", "nodev", "noexec");
     for (Path file : List.of(Path.of("/etc/hosts"), Path.of("/etc/resolv.conf"))) {
-      Path source = task.hasOwnNetwork() ? TaskNetwork.findSubstitute(file) : file;
+      Path source = task.hasOwnNetwork() ? TaskNetwork.createSubstitute(file, directory) : file;
       if (Files.exists(source)) {
         addBind(source.toRealPath(), file, true);
       }

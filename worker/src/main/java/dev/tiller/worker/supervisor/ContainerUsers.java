@@ -27,7 +27,12 @@ record ContainerUsers(List<IdMapping> userMappings, List<IdMapping> groupMapping
   /** Lies above the ranges that useradd and systemd assign. */
   private static final long HOST_ID_OFFSET = 1_900_000_000;
 
-  private static final int MAX_ID = 65_535;
+  private static final int MAX_SMALL_ID = 65_535;
+
+  /** For the larger ids, which would otherwise overlap the ranges of directory services. */
+  private static final long LARGE_HOST_ID_OFFSET = 1L << 31;
+
+  private static final int MAX_ID = 2_147_000_000;
   private static final int MAX_PASSWD_BYTES = 1 << 20;
 
   /** A worker that is not root has one id, which is 0 in the supervisor's user namespace. */
@@ -35,21 +40,35 @@ record ContainerUsers(List<IdMapping> userMappings, List<IdMapping> groupMapping
     if (settings.getRootless()) {
       return new ContainerUsers(List.of(new IdMapping(0, 0, 1)), List.of(new IdMapping(0, 0, 1)));
     }
-    var otherIds = new IdMapping(1, HOST_ID_OFFSET + 1, MAX_ID);
+    var otherIds = new IdMapping(1, HOST_ID_OFFSET + 1, MAX_SMALL_ID);
+    var largeIds =
+        new IdMapping(
+            MAX_SMALL_ID + 1, LARGE_HOST_ID_OFFSET + MAX_SMALL_ID + 1, MAX_ID - MAX_SMALL_ID);
     return new ContainerUsers(
-        List.of(new IdMapping(0, settings.getUserId(), 1), otherIds),
-        List.of(new IdMapping(0, settings.getGroupId(), 1), otherIds));
+        List.of(new IdMapping(0, settings.getUserId(), 1), otherIds, largeIds),
+        List.of(new IdMapping(0, settings.getGroupId(), 1), otherIds, largeIds));
   }
 
   UserIds mapToHost(UserIds ids) throws IOException {
-    if (ids.userId() > MAX_ID || ids.groupId() > MAX_ID) {
-      throw new IOException(
-          "the container's user %s:%s has an id above %s"
-              .formatted(ids.userId(), ids.groupId(), MAX_ID));
+    return new UserIds(mapId(userMappings, ids.userId()), mapId(groupMappings, ids.groupId()));
+  }
+
+  boolean isMapped(UserIds hostIds) {
+    return hasHostId(userMappings, hostIds.userId()) && hasHostId(groupMappings, hostIds.groupId());
+  }
+
+  private static boolean hasHostId(List<IdMapping> mappings, long id) {
+    return mappings.stream()
+        .anyMatch(range -> id >= range.hostId() && id < range.hostId() + range.size());
+  }
+
+  private static long mapId(List<IdMapping> mappings, long id) throws IOException {
+    for (IdMapping range : mappings) {
+      if (id >= range.containerId() && id < range.containerId() + range.size()) {
+        return range.hostId() + id - range.containerId();
+      }
     }
-    return new UserIds(
-        ids.userId() == 0 ? userMappings.getFirst().hostId() : HOST_ID_OFFSET + ids.userId(),
-        ids.groupId() == 0 ? groupMappings.getFirst().hostId() : HOST_ID_OFFSET + ids.groupId());
+    throw new IOException("the container's user or group id %s is above %s".formatted(id, MAX_ID));
   }
 
   /** Looks up a name or a number in an image's /etc/passwd. A number need not be listed. */

@@ -6,6 +6,7 @@ import dev.tiller.protocol.tls.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Creates and deletes directories whose content a task or a job's author may control. */
@@ -59,7 +60,16 @@ final class Directories {
   /** Unlike a recursive walk, rm handles any depth and paths of any length. */
   static void deleteTree(Path path) throws IOException {
     if (Files.exists(path, NOFOLLOW_LINKS)) {
-      Programs.runProgram(List.of("rm", "-rf", "--one-file-system", "--", path.toString()));
+      deleteTrees(List.of(path));
+    }
+  }
+
+  /** Uses one process, which continues after an error. */
+  static void deleteTrees(List<Path> paths) throws IOException {
+    if (!paths.isEmpty()) {
+      List<String> command = new ArrayList<>(List.of("rm", "-rf", "--one-file-system", "--"));
+      paths.forEach(path -> command.add(path.toString()));
+      Programs.runProgram(command);
     }
   }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,12 +28,14 @@ final class DiskLimit implements AutoCloseable {
   private static final String SCRIPT = "du -s -x -k -- \"$0\" 2>/dev/null | cut -f1";
 
   private final TaskContext task;
+  private final Supplier<List<Long>> initPids;
   private final Executor executor;
   private final int limitMib;
   private final CompletableFuture<String> violation = new CompletableFuture<>();
   private volatile boolean closed;
 
-  DiskLimit(TaskContext task, Executor executor) {
+  DiskLimit(TaskContext task, Supplier<List<Long>> initPids, Executor executor) {
+    this.initPids = initPids;
     this.task = task;
     this.executor = executor;
     this.limitMib = task.getTemplate().getResources().getDiskMib();
@@ -77,7 +80,10 @@ final class DiskLimit implements AutoCloseable {
 
   private void measureUsage() {
     try {
-      long usedMib = Math.ceilDiv(measureKib(task.getTaskDirectory().toString()), 1024);
+      // In the other order, a file that is unlinked in between would count twice.
+      long unlinkedKib = UnlinkedFiles.measureKib(task, initPids.get());
+      long usedMib =
+          Math.ceilDiv(unlinkedKib + measureKib(task.getTaskDirectory().toString()), 1024);
       if (usedMib > limitMib) {
         violation.complete(
             "exceeded its disk limit of %s MiB, with %s MiB".formatted(limitMib, usedMib));

@@ -97,9 +97,12 @@ final class DownloadCache {
     try (Stream<Path> paths = Files.list(directory)) {
       for (Path path : paths.toList()) {
         String name = path.getFileName().toString();
-        if (!name.startsWith(TEMPORARY_PREFIX) && !isUsed(name)) {
+        if (isUsed(name)) {
+          // A killed supervisor closes no use.
+          recordUse(name);
+        } else if (!name.startsWith(TEMPORARY_PREFIX)) {
           unused.add(new UnusedEntry(path, Files.getLastModifiedTime(path).toInstant()));
-        } else if (name.startsWith(TEMPORARY_PREFIX) && !name.startsWith(ownPrefix)) {
+        } else if (!name.startsWith(ownPrefix)) {
           Directories.deleteTree(path);
         }
       }
@@ -132,8 +135,12 @@ final class DownloadCache {
     if (--entry.useCount == 0) {
       entry.unused.complete(true);
       entriesByKey.remove(key, entry);
-      var _ = directory.resolve(key).toFile().setLastModified(System.currentTimeMillis());
+      recordUse(key);
     }
+  }
+
+  private void recordUse(String key) {
+    var _ = directory.resolve(key).toFile().setLastModified(System.currentTimeMillis());
   }
 
   private void fillEntry(Path target, Entry entry, Download download) {

@@ -61,11 +61,7 @@ record EnteredProcess(Process process) {
 
   /** Parents die first, so that no script continues with its next command. */
   private static void killTree(long rootPid) throws IOException {
-    List<Long> pids = new ArrayList<>(List.of(rootPid));
-    for (int index = 0; index < pids.size(); index++) {
-      pids.addAll(ProcessTable.listChildren(pids.get(index)));
-    }
-    for (long pid : pids) {
+    for (long pid : ProcessTable.listTree(rootPid)) {
       // The group that it leads, if any, includes its orphans.
       Linux.sendSignal(-pid, "SIGKILL");
       Linux.sendSignal(pid, "SIGKILL");

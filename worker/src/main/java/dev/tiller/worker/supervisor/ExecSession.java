@@ -49,6 +49,7 @@ final class ExecSession {
   private long polledNanos = System.nanoTime();
   private long activeNanos;
   private boolean killed;
+  private boolean resultSent;
 
   ExecSession(Process process) {
     this.process = process;
@@ -64,6 +65,15 @@ final class ExecSession {
 
   synchronized boolean isRunning() {
     return exitCode == null;
+  }
+
+  /** Returns false once the result has been sent, or the client has stopped polling. */
+  synchronized boolean isResultAwaited() {
+    return !resultSent && !isIdle();
+  }
+
+  synchronized long getPolledNanos() {
+    return polledNanos;
   }
 
   /** Blocks for at most a second. */
@@ -96,7 +106,11 @@ final class ExecSession {
             .setStdinOffset(stdin.getEndOffset())
             .setStdout(stdout.data)
             .setStderr(stderr.data);
-    return (exitCode != null && isComplete() ? output.setExitCode(exitCode) : output).build();
+    if (exitCode != null && isComplete()) {
+      output.setExitCode(exitCode);
+      resultSent = true;
+    }
+    return output.build();
   }
 
   /** Also releases the threads that copy its streams. */
@@ -200,8 +214,12 @@ final class ExecSession {
     }
   }
 
+  private boolean isIdle() {
+    return System.nanoTime() - polledNanos > IDLE_TIMEOUT.toNanos();
+  }
+
   private synchronized void killIfIdle() {
-    if (System.nanoTime() - polledNanos > IDLE_TIMEOUT.toNanos()) {
+    if (isIdle()) {
       killProcesses();
     }
   }

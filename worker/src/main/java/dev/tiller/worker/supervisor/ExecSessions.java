@@ -121,14 +121,21 @@ final class ExecSessions {
     }
   }
 
-  /** Removes the oldest ended session of the namespace that has the most sessions. */
+  /**
+   * Removes an ended session, if possible one whose result no client awaits: the least recently
+   * polled of the namespace that has the most sessions.
+   */
   private void removeEndedSession() {
     Multiset<String> namespaces = HashMultiset.create();
     sessions.keySet().forEach(key -> namespaces.add(getNamespace(key)));
     var oldest =
         sessions.entrySet().stream()
             .filter(entry -> !entry.getValue().isRunning())
-            .max(Comparator.comparingInt(entry -> namespaces.count(getNamespace(entry.getKey()))))
+            .min(
+                Comparator.comparing((Map.Entry<SessionKey, ExecSession> entry) ->
+                        entry.getValue().isResultAwaited())
+                    .thenComparingInt(entry -> -namespaces.count(getNamespace(entry.getKey())))
+                    .thenComparingLong(entry -> entry.getValue().getPolledNanos()))
             .orElseThrow();
     oldest.getValue().killProcesses();
     sessions.remove(oldest.getKey());

@@ -30,6 +30,9 @@ final class FileUpdates {
   private final Executor writeExecutor;
   private final Consumer<String> errorListener;
 
+  /** Held from the taking of an update to its last write, which keeps updates in order. */
+  private final Object updateLock = new Object();
+
   /** Held while files are written, so that the event loop never waits for the disk. */
   private final Object writeLock = new Object();
 
@@ -43,6 +46,9 @@ final class FileUpdates {
   private long mainStartNanos;
   private boolean applying;
 
+  /** From the last write that needs no signal. Later ones wait for the main command's start. */
+  private boolean needsSignals;
+
   /** {@code errorListener} gets the first of each series of failed writes. */
   FileUpdates(Executor writeExecutor, Consumer<String> errorListener) {
     this.writeExecutor = writeExecutor;
@@ -53,33 +59,35 @@ final class FileUpdates {
     pending =
         PendingFiles.mergeUpdates(
             pending, UpdateFiles.newBuilder().addAllFiles(files).addAllSignals(signals).build());
-    if (main != null && !applying) {
+    if (taskFiles != null && !applying && !pending.equals(NO_UPDATE)) {
       applying = true;
       // The caller is the event loop, which must not wait for a platform thread to start.
       Thread.startVirtualThread(this::applyUpdates);
     }
   }
 
+  /** Called once the files exist, since an init command may wait for a change. */
+  synchronized void startUpdating(TaskFiles files) {
+    taskFiles = files;
+    addUpdate(List.of(), List.of());
+  }
+
   /**
    * Writes the updates so far, which need no signal. Called just before the main command starts.
    */
   void applyEarlyUpdates(TaskFiles files) throws IOException {
-    UpdateFiles update;
-    synchronized (this) {
-      taskFiles = files;
-      update = takeUpdate();
-    }
-    for (InlineFile file : update.getFilesList()) {
-      files.replaceFile(file);
+    synchronized (updateLock) {
+      synchronized (this) {
+        needsSignals = true;
+      }
+      var _ = writeUpdate(files);
     }
   }
 
   synchronized void recordStart(CommandProcess process) {
     main = process;
     mainStartNanos = System.nanoTime();
-    if (pending.getFilesCount() > 0) {
-      addUpdate(List.of(), List.of());
-    }
+    addUpdate(List.of(), List.of());
   }
 
   /** No file is written once this has returned. */
@@ -106,8 +114,7 @@ final class FileUpdates {
         process = main;
         signalDelay = MIN_AGE_FOR_SIGNALS.minusNanos(System.nanoTime() - mainStartNanos);
         if (files == null
-            || process == null
-            || process.whenExited().isDone()
+            || (process == null ? needsSignals : process.whenExited().isDone())
             || pending.equals(NO_UPDATE)) {
           applying = false;
           return;
@@ -115,10 +122,13 @@ final class FileUpdates {
       }
       try {
         List<String> signals =
-            CompletableFuture.supplyAsync(() -> writeFiles(files), writeExecutor).join();
+            CompletableFuture.supplyAsync(() -> writeFiles(files, process != null), writeExecutor)
+                .join();
         failing = false;
-        Uninterruptibles.sleepUninterruptibly(signalDelay);
-        signals.forEach(process::sendSignal);
+        if (process != null) {
+          Uninterruptibles.sleepUninterruptibly(signalDelay);
+          signals.forEach(process::sendSignal);
+        }
       } catch (CompletionException e) {
         if (!failing) {
           String message = "cannot update a file, and will retry: " + e.getCause();
@@ -131,8 +141,23 @@ final class FileUpdates {
     }
   }
 
+  private List<String> writeFiles(TaskFiles files, boolean canSignal) {
+    synchronized (updateLock) {
+      synchronized (this) {
+        if (needsSignals && !canSignal) {
+          return List.of();
+        }
+      }
+      try {
+        return writeUpdate(files);
+      } catch (IOException e) {
+        throw new CompletionException(e);
+      }
+    }
+  }
+
   /** Returns the signals that are due. After a failure the update is pending again. */
-  private List<String> writeFiles(TaskFiles files) {
+  private List<String> writeUpdate(TaskFiles files) throws IOException {
     UpdateFiles update = takeUpdate();
     try {
       for (InlineFile file : update.getFilesList()) {
@@ -147,7 +172,7 @@ final class FileUpdates {
       synchronized (this) {
         pending = PendingFiles.mergeUpdates(update, pending);
       }
-      throw new CompletionException(e);
+      throw e;
     }
   }
 }

@@ -24,6 +24,15 @@ final class ProcessTable {
 
   private ProcessTable() {}
 
+  /** Returns {@code rootPid} and its descendants, each parent before its children. */
+  static List<Long> listTree(long rootPid) throws IOException {
+    List<Long> pids = new ArrayList<>(List.of(rootPid));
+    for (int index = 0; index < pids.size(); index++) {
+      pids.addAll(listChildren(pids.get(index)));
+    }
+    return pids;
+  }
+
   /** Returns no children for a process that has exited. */
   static List<Long> listChildren(long pid) throws IOException {
     List<Long> children = new ArrayList<>();

@@ -8,6 +8,7 @@ import dev.tiller.worker.wire.ExecSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A task, the worker's settings at its start, and the layout of its directory. */
 record TaskContext(TaskLaunch launch, ExecSettings settings, WorkerDirectory directory) {
@@ -68,8 +69,19 @@ record TaskContext(TaskLaunch launch, ExecSettings settings, WorkerDirectory dir
 
   /** Returns the task's instance of one of {@link #TEMPORARY_DIRECTORIES}. */
   Path createTemporaryDirectory(Path path) throws IOException {
-    return Directories.createTemporary(
-        getTaskDirectory().resolve(path.toString().substring(1).replace('/', '-')));
+    return Directories.createTemporary(getTemporaryDirectory(path));
+  }
+
+  /** Returns the subdirectories of the task's directory that its commands can write. */
+  List<Path> listWritableDirectories() {
+    return Stream.concat(
+            Stream.of(getWorkDirectory()),
+            TEMPORARY_DIRECTORIES.stream().map(this::getTemporaryDirectory))
+        .toList();
+  }
+
+  private Path getTemporaryDirectory(Path path) {
+    return getTaskDirectory().resolve(path.toString().substring(1).replace('/', '-'));
   }
 
   /** RLIMIT_NPROC counts per user namespace, so it can replace a missing pids cgroup. */

@@ -2,6 +2,7 @@ package dev.tiller.worker.supervisor;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,6 +30,7 @@ final class TaskDirectoryCollector {
   static final int MAX_ENDED_TASK_COUNT = 200;
   static final Duration MAX_AGE = Duration.ofDays(3);
 
+  private static final int DELETION_BATCH_SIZE = 100;
   private static final long MAX_SMALL_LOG_KIB = 1024;
 
   private record EndedTask(long id, Instant endedAt) {}
@@ -51,11 +53,16 @@ final class TaskDirectoryCollector {
     runningTaskIds.add(taskId);
   }
 
+  void releaseDirectory(long taskId) {
+    recordEnd(taskId);
+    runningTaskIds.remove(taskId);
+  }
+
   /**
    * Deletes the sandboxes, and records the end of the task as the modification time of its
    * directory.
    */
-  void releaseDirectory(long taskId) {
+  private void recordEnd(long taskId) {
     try {
       Directories.deleteTree(directory.getSandboxesDirectory(taskId));
       Files.setLastModifiedTime(directory.getTaskDirectory(taskId), FileTime.from(Instant.now()));
@@ -64,7 +71,6 @@ final class TaskDirectoryCollector {
     } catch (IOException e) {
       logger.warn("cannot record the end of task {}: {}", taskId, e.toString());
     }
-    runningTaskIds.remove(taskId);
   }
 
   /**
@@ -136,6 +142,10 @@ final class TaskDirectoryCollector {
       for (Path path : paths.toList()) {
         Long taskId = Longs.tryParse(path.getFileName().toString());
         if (taskId != null && !runningTaskIds.contains(taskId)) {
+          if (Files.exists(directory.getSandboxesDirectory(taskId))) {
+            // The task ended with its supervisor.
+            recordEnd(taskId);
+          }
           endedTasks.add(new EndedTask(taskId, Files.getLastModifiedTime(path).toInstant()));
         }
       }
@@ -146,18 +156,22 @@ final class TaskDirectoryCollector {
   synchronized void deleteOldDirectories(Instant now) throws IOException {
     List<EndedTask> endedTasks = listEndedTasks();
     endedTasks.sort(Comparator.comparing(EndedTask::endedAt).reversed());
+    List<Long> expiredIds = new ArrayList<>();
     for (int index = 0; index < endedTasks.size(); index++) {
       EndedTask task = endedTasks.get(index);
+      if (index >= MAX_ENDED_TASK_COUNT || task.endedAt().plus(MAX_AGE).isBefore(now)) {
+        expiredIds.add(task.id());
+      } else {
+        // A killed supervisor leaves them behind.
+        RenderedFiles.deleteFiles(directory, task.id());
+      }
+    }
+    for (List<Long> taskIds : Lists.partition(expiredIds, DELETION_BATCH_SIZE)) {
       try {
-        if (index >= MAX_ENDED_TASK_COUNT || task.endedAt().plus(MAX_AGE).isBefore(now)) {
-          directory.deleteTaskDirectory(task.id());
-        } else {
-          // A killed supervisor leaves them behind.
-          RenderedFiles.deleteFiles(directory, task.id());
-          Directories.deleteTree(directory.getSandboxesDirectory(task.id()));
-        }
+        directory.deleteTaskDirectories(
+            taskIds.stream().filter(id -> !runningTaskIds.contains(id)).toList());
       } catch (IOException e) {
-        logger.warn("cannot delete the directory of task {}: {}", task.id(), e.toString());
+        logger.warn("cannot delete the directories of ended tasks: {}", e.toString());
       }
     }
   }

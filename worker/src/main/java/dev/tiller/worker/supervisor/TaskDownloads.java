@@ -135,6 +135,8 @@ final class TaskDownloads implements AutoCloseable {
       throws IOException {
     List<String> copy = new ArrayList<>(List.of("skopeo", "--command-timeout=1h", "copy"));
     Collections.addAll(copy, "--quiet", "--retry-times=2", "--remove-signatures");
+    // umoci 0.4 cannot read zstd.
+    copy.add("--dest-compress-format=gzip");
     copy.addAll(image.listSkopeoArguments("--src-tls-verify"));
     copy.add("oci:layers:image");
     runProgram(copy, directory, cancellation);
@@ -160,6 +162,7 @@ final class TaskDownloads implements AutoCloseable {
             "config.json"),
         directory,
         cancellation);
+    ImageConfiguration.copyFromLayout(directory.resolve("layers"), directory);
     Directories.deleteTree(directory.resolve("layers"));
   }
 

@@ -61,6 +61,8 @@ record TaskEntrance(
     Process process = new ProcessBuilder(arguments).redirectErrorStream(mergeOutput).start();
     try {
       CommandProcess.shareOutputPipes(process.pid());
+      // The command may reopen its input as /dev/stdin.
+      Files.setAttribute(Path.of("/proc/" + process.pid() + "/fd/0"), "unix:mode", 0644);
       cgroup.addProcess(process.pid());
       process.getOutputStream().write('\n');
       process.getOutputStream().flush();

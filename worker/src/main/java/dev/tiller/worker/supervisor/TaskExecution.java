@@ -74,7 +74,7 @@ final class TaskExecution implements TaskProcess {
     this.logs = new TaskLogs(task);
     this.downloads = new TaskDownloads(task, services.downloadCache());
     this.processes = new TaskProcesses(task, cgroup, logs, services.secrets());
-    this.diskLimit = new DiskLimit(task, services.blockingExecutor());
+    this.diskLimit = new DiskLimit(task, processes::listInitPids, services.blockingExecutor());
     this.memoryMonitor = new OutOfMemoryMonitor(task, cgroup, logs);
     this.classifier = new TaskExit.Classifier(task, cgroup, logs, services.secrets());
     this.fileUpdates = new FileUpdates(services.fileWriteExecutor(), logs::appendError);
@@ -195,6 +195,7 @@ final class TaskExecution implements TaskProcess {
     Prepared prepared = waitForSetup(commands);
     memoryMonitor.startPolling(services.blockingExecutor());
     healthProbe = new HealthProbe(task, prepared.entrance(), services);
+    fileUpdates.startUpdating(prepared.files());
     diskLimit.startMeasuring();
     var _ =
         diskLimit

@@ -1,10 +1,14 @@
 package dev.tiller.worker.supervisor;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * The network namespace of a task that listens on fixed ports. pasta connects it to the worker's
@@ -20,6 +24,12 @@ public final class TaskNetwork {
       List.of("--quiet", "--runas=0", "--ipv4-only", "--tcp-ns=none", "--udp-ns=none");
 
   private static final Path UPSTREAM_RESOLVERS = Path.of("/run/systemd/resolve/resolv.conf");
+
+  /** pasta forwards the gateway's address to the worker's 127.0.0.1, but to no other one. */
+  private static final String GATEWAY_ADDRESS = "169.254.77.1";
+
+  private static final Pattern LOOPBACK_RESOLVER =
+      Pattern.compile("(?m)^nameserver[ \\t]+127\\.0\\.0\\.1\\b");
 
   private TaskNetwork() {}
 
@@ -43,10 +53,26 @@ public final class TaskNetwork {
     return new Sandbox.Launch(directory, command, null);
   }
 
-  /** Returns {@code file}, unless it names the resolver of systemd on the worker's loopback. */
-  static Path findSubstitute(Path file) {
-    return file.endsWith("resolv.conf") && Files.exists(UPSTREAM_RESOLVERS)
-        ? UPSTREAM_RESOLVERS
-        : file;
+  /**
+   * Returns {@code file}, unless it names a resolver on the worker's loopback. A changed copy is
+   * put in {@code directory}.
+   */
+  static Path createSubstitute(Path file, Path directory) throws IOException {
+    if (!file.endsWith("resolv.conf")) {
+      return file;
+    }
+    return rewriteResolvers(
+        Files.exists(UPSTREAM_RESOLVERS) ? UPSTREAM_RESOLVERS : file, directory);
+  }
+
+  static Path rewriteResolvers(Path file, Path directory) throws IOException {
+    Matcher resolver =
+        LOOPBACK_RESOLVER.matcher(Files.exists(file) ? Files.readString(file, ISO_8859_1) : "");
+    if (!resolver.find()) {
+      return file;
+    }
+    String text = resolver.replaceAll("nameserver " + GATEWAY_ADDRESS);
+    return Files.setAttribute(
+        Files.writeString(directory.resolve("resolv.conf"), text, ISO_8859_1), "unix:mode", 0644);
   }
 }

@@ -46,7 +46,7 @@ final class TaskProcesses {
     }
     Sandbox mainSandbox = List.copyOf(sandboxes.values()).getLast();
     var files = new TaskFiles(task, mainSandbox.getHostIds());
-    createDirectories(files);
+    createDirectories(files, mainSandbox);
     cgroup.create(
         task.getTemplate().getResources().toBuilder()
             .setProcessCount(task.getProcessRlimit())
@@ -76,6 +76,13 @@ final class TaskProcesses {
     processes.forEach(CommandProcess::killProcesses);
   }
 
+  List<Long> listInitPids() {
+    return processes.stream()
+        .filter(process -> !process.hasProgramExited())
+        .map(CommandProcess::getInitPid)
+        .toList();
+  }
+
   void waitForExits() {
     processes.forEach(process -> process.whenExited().join());
   }
@@ -102,13 +109,13 @@ final class TaskProcesses {
         : new ContainerSandbox(task, command, downloads.getImageDirectory(command.image()));
   }
 
-  private void createDirectories(TaskFiles files) throws IOException {
+  private void createDirectories(TaskFiles files, Sandbox mainSandbox) throws IOException {
     // Only another cluster's task can have had this id.
     task.directory().deleteTaskDirectory(task.getId());
     Files.createDirectory(task.getTaskDirectory());
     task.directory().createLogDirectory(task.launch());
     files.createWorkDirectory();
-    TaskVolumes.createSlotVolumes(task, files.owner());
+    TaskVolumes.createSlotVolumes(task, mainSandbox);
   }
 
   private CommandProcess startNetwork() throws IOException {

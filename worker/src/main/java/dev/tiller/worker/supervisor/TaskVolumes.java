@@ -70,15 +70,21 @@ final class TaskVolumes {
     return volumes;
   }
 
-  /** Creates the slot's volumes that do not exist yet, for {@code owner}. */
-  static void createSlotVolumes(TaskContext task, UserIds owner) throws IOException {
+  /**
+   * Creates the slot's volumes that do not exist yet, and gives them to the user of {@code main}.
+   */
+  static void createSlotVolumes(TaskContext task, Sandbox main) throws IOException {
     // The agent has checked it, but a download may have taken long since.
     if (task.launch().getVolumeCreated() && !Files.isDirectory(getSlotDirectory(task))) {
       throw new IOException("the directory of the slot's volume has disappeared");
     }
     for (VolumeMount mount : task.getTemplate().getVolumesList()) {
-      if (mount.hasName() && !Files.exists(getSlotVolume(task, mount))) {
-        owner.changeOwner(task.settings(), Directories.createPublic(getSlotVolume(task, mount)));
+      if (mount.hasName()) {
+        Path volume = getSlotVolume(task, mount);
+        if (!Files.exists(volume)) {
+          main.getHostIds().changeOwner(task.settings(), Directories.createPublic(volume));
+        }
+        VolumeOwnership.updateOwner(task, main, volume);
       }
     }
   }

@@ -1,5 +1,8 @@
 package dev.tiller.worker.supervisor;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import dev.tiller.protocol.tls.PrivateFiles;
 import dev.tiller.protocol.wire.TaskLaunch;
 import java.io.IOException;
@@ -9,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +21,11 @@ import org.jspecify.annotations.Nullable;
 public record WorkerDirectory(Path root) {
   public static final String SOCKET_NAME = "supervisor.sock";
 
+  /** Occurs only in the name of a directory whose job's name is shortened. */
+  public static final String HASH_SEPARATOR = "~";
+
+  private static final int MAX_NAME_LENGTH = 255;
+  private static final int SHORTENED_NAME_LENGTH = 150;
   private static final String LOGS = "logs";
   private static final long MAX_SUPERVISOR_LOG_BYTES = 10 << 20;
 
@@ -84,7 +93,7 @@ public record WorkerDirectory(Path root) {
 
   /** The job's name keeps apart the volumes of two clusters, whose ids may be equal. */
   public Path getSlotVolumesDirectory(String jobName, long volumeId) {
-    return getVolumesDirectory().resolve(formatJobName(jobName) + "." + volumeId);
+    return getVolumesDirectory().resolve(formatName(jobName, "." + volumeId));
   }
 
   void deleteSlotVolumes(long volumeId) throws IOException {
@@ -99,9 +108,8 @@ public record WorkerDirectory(Path root) {
   Path getLogDirectory(TaskLaunch launch) {
     return getLogsDirectory()
         .resolve(
-            "%s.%s.%s"
-                .formatted(
-                    formatJobName(launch.getJobName()), launch.getSlotIndex(), launch.getTaskId()));
+            formatName(
+                launch.getJobName(), "." + launch.getSlotIndex() + "." + launch.getTaskId()));
   }
 
   void createLogDirectory(TaskLaunch launch) throws IOException {
@@ -124,11 +132,21 @@ public record WorkerDirectory(Path root) {
   }
 
   void deleteTaskDirectory(long taskId) throws IOException {
-    Path link = getTaskDirectory(taskId).resolve(LOGS);
-    if (Files.isSymbolicLink(link)) {
-      Directories.deleteTree(link.resolveSibling(Files.readSymbolicLink(link)));
+    deleteTaskDirectories(List.of(taskId));
+  }
+
+  void deleteTaskDirectories(List<Long> taskIds) throws IOException {
+    List<Path> paths = new ArrayList<>();
+    for (long taskId : taskIds) {
+      Path link = getTaskDirectory(taskId).resolve(LOGS);
+      if (Files.isSymbolicLink(link)) {
+        paths.add(link.resolveSibling(Files.readSymbolicLink(link)));
+      }
+      if (Files.exists(getTaskDirectory(taskId))) {
+        paths.add(getTaskDirectory(taskId));
+      }
     }
-    Directories.deleteTree(getTaskDirectory(taskId));
+    Directories.deleteTrees(paths);
   }
 
   /** Holds nothing but logs, so that it can be a host volume. */
@@ -140,8 +158,16 @@ public record WorkerDirectory(Path root) {
     return root.resolve("volumes");
   }
 
-  private static String formatJobName(String jobName) {
-    return jobName.replace('/', '+');
+  /** Replaces the end of {@code jobName} with its hash, if the name would be too long. */
+  private static String formatName(String jobName, String suffix) {
+    String name = jobName.replace('/', '+');
+    if (name.length() + suffix.length() > MAX_NAME_LENGTH) {
+      name =
+          name.substring(0, SHORTENED_NAME_LENGTH)
+              + HASH_SEPARATOR
+              + Hashing.sha256().hashString(jobName, UTF_8);
+    }
+    return name + suffix;
   }
 
   /** Returns the job that {@code text}, a part of a directory's name, stands for. */

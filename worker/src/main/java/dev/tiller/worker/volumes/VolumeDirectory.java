@@ -33,6 +33,9 @@ record VolumeDirectory(Path path, String jobName, long id) {
   private static final Pattern NAME = Pattern.compile("(.+)\\.([1-9]\\d{0,17})");
   private static final int FORMAT_VERSION = 1;
 
+  /** No named volume can start with a dot. */
+  private static final String FILE_NAME = ".manifest";
+
   static VolumeDirectory of(WorkerDirectory worker, String jobName, long id) {
     return new VolumeDirectory(worker.getSlotVolumesDirectory(jobName, id), jobName, id);
   }
@@ -40,10 +43,26 @@ record VolumeDirectory(Path path, String jobName, long id) {
   /** Returns null unless {@code path} has the name of a volume's directory. */
   static @Nullable VolumeDirectory parse(Path path) {
     Matcher name = NAME.matcher(path.getFileName().toString());
-    return name.matches()
-        ? new VolumeDirectory(
-            path, WorkerDirectory.parseJobName(name.group(1)), Long.parseLong(name.group(2)))
-        : null;
+    if (!name.matches()) {
+      return null;
+    }
+    String jobName =
+        name.group(1).contains(WorkerDirectory.HASH_SEPARATOR)
+            ? readJobName(path)
+            : WorkerDirectory.parseJobName(name.group(1));
+    return jobName == null
+        ? null
+        : new VolumeDirectory(path, jobName, Long.parseLong(name.group(2)));
+  }
+
+  private static @Nullable String readJobName(Path path) {
+    try {
+      VolumeFile file = parseFile(path);
+      return file == null || !file.hasManifest() ? null : file.getManifest().getJobName();
+    } catch (IOException e) {
+      logger.warn("cannot read {}: {}", path, e.toString());
+      return null;
+    }
   }
 
   /** Returns null if the directory is absent or empty. Records new names in the manifest. */
@@ -116,6 +135,15 @@ record VolumeDirectory(Path path, String jobName, long id) {
 
   /** Returns null if the file is absent or damaged, or is that of another volume. */
   private @Nullable VolumeFile readFile() throws IOException {
+    VolumeFile file = parseFile(path);
+    return file != null
+            && file.getManifest().getId() == id
+            && file.getManifest().getJobName().equals(jobName)
+        ? file
+        : null;
+  }
+
+  private static @Nullable VolumeFile parseFile(Path path) throws IOException {
     if (!Files.isDirectory(path)) {
       return null;
     }
@@ -124,12 +152,11 @@ record VolumeDirectory(Path path, String jobName, long id) {
       TextFormat.Parser.newBuilder()
           .setAllowUnknownFields(true)
           .build()
-          .merge(Files.readString(getFile()), file);
+          .merge(Files.readString(path.resolve(FILE_NAME)), file);
     } catch (NoSuchFileException | CharacterCodingException | TextFormat.ParseException _) {
       return null;
     }
-    VolumeManifest manifest = file.getManifest();
-    return manifest.getId() == id && manifest.getJobName().equals(jobName) ? file.build() : null;
+    return file.build();
   }
 
   private SortedSet<String> listNames() throws IOException {
@@ -148,9 +175,8 @@ record VolumeDirectory(Path path, String jobName, long id) {
     return VolumeManifest.newBuilder().setId(id).setJobName(jobName);
   }
 
-  /** No named volume can start with a dot. */
   private Path getFile() {
-    return path.resolve(".manifest");
+    return path.resolve(FILE_NAME);
   }
 
   private static VolumeFile createFile(VolumeManifest manifest, Collection<String> names) {

@@ -50,6 +50,19 @@ final class DownloadCacheTest {
   }
 
   @Test
+  void entryThatWasInUseSurvivesAKilledSupervisor() throws IOException {
+    Path entry = Files.createDirectory(directory.resolve("entry"));
+    var cache = new DownloadCache(directory, Runnable::run);
+    var _ = cache.openEntry("entry", (_, _) -> {});
+    Files.setLastModifiedTime(entry, FileTime.from(Instant.EPOCH));
+    cache.deleteOldEntries(Instant.now(), () -> EMPTY_DISK);
+
+    new DownloadCache(directory, Runnable::run).deleteOldEntries(Instant.now(), () -> EMPTY_DISK);
+
+    assertThat(entry).exists();
+  }
+
+  @Test
   void failedDownloadLeavesNothingAndIsRepeated() {
     var cache = new DownloadCache(directory, Runnable::run);
 

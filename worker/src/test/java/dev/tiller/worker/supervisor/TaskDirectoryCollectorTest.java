@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.List;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,6 +37,41 @@ final class TaskDirectoryCollectorTest {
     collector.deleteOldDirectories(start.plus(MAX_AGE).plusSeconds(1000));
     assertThat(directory.getTasksDirectory().toFile().list()).containsExactly("1");
     assertThat(key).exists();
+  }
+
+  @Test
+  void taskOfAKilledSupervisorCountsAsJustEnded(@TempDir Path root) throws IOException {
+    var directory = new WorkerDirectory(root);
+    Files.createDirectories(directory.getSandboxesDirectory(1));
+    Files.setLastModifiedTime(directory.getTaskDirectory(1), FileTime.from(Instant.EPOCH));
+
+    new TaskDirectoryCollector(directory).deleteOldDirectories(Instant.now());
+
+    assertThat(directory.getTaskDirectory(1)).isEmptyDirectory();
+  }
+
+  /** With a process for each directory, one thread deletes fewer than the others create. */
+  @Test
+  void deletesManyDirectoriesWithFewProcesses(@TempDir Path root) throws IOException {
+    var directory = new WorkerDirectory(root);
+    for (int taskId = 1; taskId <= 500; taskId++) {
+      Files.createDirectories(directory.getWorkDirectory(taskId));
+    }
+    Path events = root.resolve("events.jfr");
+
+    try (var recording = new Recording()) {
+      recording.enable("jdk.ProcessStart");
+      recording.start();
+      new TaskDirectoryCollector(directory).deleteOldDirectories(Instant.MAX);
+      recording.dump(events);
+    }
+
+    assertThat(directory.getTasksDirectory()).isEmptyDirectory();
+    assertThat(
+            RecordingFile.readAllEvents(events).stream()
+                .filter(event -> event.getString("command").contains(root.toString()))
+                .count())
+        .isBetween(1L, 10L);
   }
 
   @Test

@@ -102,6 +102,21 @@ class DiskVolumeStoreTest {
         .containsExactly("deleted." + deletionId);
   }
 
+  @Test
+  void volumesOfTheLongestJobNamesAreListedApartAndDeleted() {
+    String prefix = "n".repeat(128) + "/" + "j".repeat(127);
+    for (String suffix : List.of("a", "b")) {
+      launch.setJobName(prefix + suffix);
+      assertThat(prepareVolume(false)).isEqualTo(TaskReport.getDefaultInstance());
+    }
+
+    assertThat(readInventory())
+        .map(held -> held.getManifest().getJobName())
+        .containsExactlyInAnyOrder(prefix + "a", prefix + "b");
+    useStore(store -> store.deleteVolumes(List.of(5L)));
+    assertThat(deletedIds).hasSize(2);
+  }
+
   private TaskReport prepareVolume(boolean created) {
     List<TaskReport> reports = new ArrayList<>();
     useStore(store -> store.prepareVolume(launch.setVolumeCreated(created).build(), reports::add));

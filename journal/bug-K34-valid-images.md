@@ -1,0 +1,17 @@
+# K34: several valid images failed
+
+**Found by** an independent check of release 0.2.0 (a model). It listed seven cases.
+
+**Cause.** A file capability was outside the bounding set. umoci cannot read zstd. Only 65,536 ids were mapped. A resolver on the worker's
+loopback was unreachable from a task's own network. A volume kept its first user. Nothing read `architecture` or `StopSignal`.
+
+**Fix.** The bounding set is Docker's. skopeo converts layers to gzip. Larger ids are mapped above 2^31. A resolver at 127.0.0.1 is named by
+the gateway's address. When the main command's user changes, the files of the volume's owner pass to it. An image of another architecture
+fails to start. `StopSignal` is still ignored: servers store SIGTERM for an omitted `stop_signal`, so a worker cannot tell it from an
+explicit one, and I did not change that record.
+
+**Test.** `ContainerTest.validImageRuns`, `volumeFollowsAChangeOfTheUserButKeepsTheTasksOwnChanges` and
+`imageOfAnotherArchitectureFailsToStart` failed without the fix. `TaskNetworkTest` covers the resolver, and
+`ContainerTest.stopSignalComesFromTheImage` is expected to fail.
+
+**Cost.** A change of the user walks the whole volume. An image of another architecture is refused even where an emulator could run it.

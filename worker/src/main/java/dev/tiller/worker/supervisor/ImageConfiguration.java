@@ -1,0 +1,77 @@
+package dev.tiller.worker.supervisor;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** An image's own configuration, without the defaults that umoci adds to its runtime one. */
+final class ImageConfiguration {
+  private static final String FILE_NAME = "image.json";
+  private static final Pattern DIGEST = Pattern.compile("[a-z0-9]+:[0-9a-f]+");
+
+  /** The architectures of OCI that a machine runs, where they differ from Java's os.arch. */
+  private static final Map<String, Set<String>> ARCHITECTURES_BY_MACHINE =
+      Map.of(
+          "amd64", Set.of("x86_64", "386"),
+          "aarch64", Set.of("arm64", "arm"),
+          "loongarch64", Set.of("loong64"));
+
+  private final String architecture;
+  private final boolean hasCommand;
+  private final boolean hasWorkingDirectory;
+  private final JsonNode variables;
+
+  ImageConfiguration(Path imageDirectory) {
+    JsonNode root = JsonMapper.shared().readTree(imageDirectory.resolve(FILE_NAME));
+    architecture = root.path("architecture").asString("");
+    hasCommand = !root.at("/config/Entrypoint").isEmpty() || !root.at("/config/Cmd").isEmpty();
+    hasWorkingDirectory = !root.at("/config/WorkingDir").asString("").isEmpty();
+    variables = root.at("/config/Env");
+  }
+
+  /** Copies the configuration of the only image of an OCI {@code layout}. */
+  static void copyFromLayout(Path layout, Path imageDirectory) throws IOException {
+    JsonNode index = JsonMapper.shared().readTree(layout.resolve("index.json"));
+    JsonNode manifest =
+        JsonMapper.shared().readTree(findBlob(layout, index.path("manifests").path(0)));
+    Files.copy(findBlob(layout, manifest.path("config")), imageDirectory.resolve(FILE_NAME));
+  }
+
+  void checkRunnable(TaskCommand command) throws IOException {
+    String machine = System.getProperty("os.arch");
+    if (!architecture.isEmpty()
+        && !architecture.equals(machine)
+        && !ARCHITECTURES_BY_MACHINE.getOrDefault(machine, Set.of()).contains(architecture)) {
+      throw new IOException(
+          "%sthe image has the architecture %s, and the worker has %s"
+              .formatted(command.getMessagePrefix(), architecture, machine));
+    }
+    if (command.arguments().isEmpty() && !hasCommand) {
+      throw new IOException(
+          command.getMessagePrefix()
+              + "the image has no entrypoint or command, and the job sets no command");
+    }
+  }
+
+  boolean hasWorkingDirectory() {
+    return hasWorkingDirectory;
+  }
+
+  /** Each element is "NAME=VALUE". */
+  Iterable<JsonNode> getVariables() {
+    return variables;
+  }
+
+  private static Path findBlob(Path layout, JsonNode descriptor) throws IOException {
+    String digest = descriptor.path("digest").asString("");
+    if (!DIGEST.matcher(digest).matches()) {
+      throw new IOException("the image has the invalid digest " + digest);
+    }
+    return layout.resolve("blobs").resolve(digest.replace(':', '/'));
+  }
+}
