@@ -54,6 +54,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JavaType;
 
 /** Creates the requests of the HTTP API, for a {@link TillerClient}. A null filter matches all. */
@@ -74,6 +75,8 @@ public final class Api {
 
   private static final Duration ADMINISTRATION_TIME = Duration.ofSeconds(60);
 
+  private static final String CLUSTER_PATH = "/v1/cluster";
+
   private static final List<String> NAMESPACED_PATHS =
       List.of(
           "/v1/jobs",
@@ -91,6 +94,19 @@ public final class Api {
   /** Returns whether the requests for {@code path} take the parameter "namespace". */
   public static boolean isNamespaced(String path) {
     return NAMESPACED_PATHS.stream().anyMatch(path::startsWith);
+  }
+
+  /** Returns whether the server of {@code reply} lacks events or a quorum that another may have. */
+  static boolean isServerSpecific(ApiRequest<?> request, HttpReply reply) {
+    if (reply.status() != 200 || !request.target.equals(CLUSTER_PATH)) {
+      return reply.status() == 410;
+    }
+    try {
+      return !ApiJson.MAPPER.readTree(reply.body()).path("linearizable").asBoolean(true);
+    } catch (JacksonException _) {
+      // The request's decoder reports the invalid body.
+      return false;
+    }
   }
 
   public static ApiRequest<JobChange> putJob(JobDefinition job) {
@@ -155,7 +171,7 @@ public final class Api {
   }
 
   public static ApiRequest<JobChange> rebalanceJob(String name) {
-    return createWrite("POST", getJobPath(name) + "/rebalance", null, JobChange.class);
+    return createJobChange("POST", name, "/rebalance", null);
   }
 
   public static ApiRequest<JobChange> dispatchJob(String name, Map<String, String> parameters) {
@@ -294,9 +310,9 @@ public final class Api {
     return createWrite("POST", getWorkerPath(name) + "/revoke", null, Acknowledgement.class);
   }
 
-  /** Also answers without a quorum; see {@link ClusterStatus#linearizable}. */
+  /** Also answers if no server has a quorum; see {@link ClusterStatus#linearizable}. */
   public static ApiRequest<ClusterStatus> getCluster() {
-    return createRead("/v1/cluster", createDecoder(ClusterStatus.class));
+    return createRead(CLUSTER_PATH, createDecoder(ClusterStatus.class));
   }
 
   public static ApiRequest<ClusterActivity> getActivity() {
@@ -360,6 +376,7 @@ public final class Api {
   /** Deletes the data of a slot that has no live task. */
   public static ApiRequest<Acknowledgement> deleteVolume(String job, int slot) {
     return createWrite("DELETE", getJobPath(job) + "/volumes", null, Acknowledgement.class)
+        .withChangedJob(job)
         .withParameter("slot", slot);
   }
 

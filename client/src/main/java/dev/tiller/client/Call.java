@@ -48,7 +48,10 @@ final class Call {
   private boolean behindUnknownOutcome;
   private boolean endedAttemptMayTakeEffect;
   private int certificateFailureCount;
-  private int goneCount;
+  private @Nullable ServerSearch search;
+
+  /** How long servers may have worked on the attempts that have ended. */
+  private long endedAttemptNanos;
 
   /** The longest time that a server took to report that a registry is unavailable, or 0. */
   private long registryFailureNanos;
@@ -112,6 +115,7 @@ final class Call {
   private boolean isExemptFromFailover(Attempt attempt) {
     // In a slow cluster, a resend would join the end of the queue that the attempt may be in.
     return !dispatcher.pool.hasHealthyRoute()
+        || search != null
         || dispatcher.clock.getAsLong() - getWaitStartNanos(attempt)
             < flow.hedgePolicy.getLatencyNanos();
   }
@@ -179,6 +183,9 @@ final class Call {
   }
 
   private ServerRoute selectRoute(long nowNanos) {
+    if (search != null) {
+      return search.selectRoute(this::isInFlightOn);
+    }
     ServerRoute answered = sequence.answeredRoute;
     return answered != null && isInFlight() && !answered.isAvoided() && !isInFlightOn(answered)
         ? answered
@@ -236,9 +243,9 @@ final class Call {
   private void updateWindowSlot() {
     boolean needsSlot = isWindowed() && isInFlight() && !finished;
     if (needsSlot && !occupiesWindow) {
-      flow.window.acquireSlot();
+      flow.window.acquireSlot(request);
     } else if (!needsSlot && occupiesWindow) {
-      flow.window.releaseSlot();
+      flow.window.releaseSlot(request);
     }
     occupiesWindow = needsSlot;
   }
@@ -263,12 +270,14 @@ final class Call {
       return;
     }
     long remainingNanos = getRemainingNanos(nowNanos);
-    if (remainingNanos <= 0) {
+    if (remainingNanos <= 0 && search != null) {
+      finishSearch(search.fallbackReply);
+    } else if (remainingNanos <= 0) {
       failCall(
           "%s timed out after %d ms: %s"
               .formatted(
                   request,
-                  dispatcher.timeout.plusNanos(serverTimeNanos).toMillis(),
+                  dispatcher.timeout.plusNanos(getExtensionNanos()).toMillis(),
                   getLastFailure().message()),
           mayTakeEffect());
     } else if (request.write
@@ -284,7 +293,14 @@ final class Call {
   }
 
   private long getRemainingNanos(long nowNanos) {
-    return startNanos + dispatcher.timeout.toNanos() + serverTimeNanos - nowNanos;
+    return startNanos + dispatcher.timeout.toNanos() + getExtensionNanos() - nowNanos;
+  }
+
+  /** {@link #serverTimeNanos} extends the timeout only as far as a server has had the request. */
+  private long getExtensionNanos() {
+    return inFlight.stream().anyMatch(attempt -> attempt.route.transport.isConnected())
+        ? serverTimeNanos
+        : Math.min(serverTimeNanos, endedAttemptNanos);
   }
 
   void handleTimers(long nowNanos) {
@@ -326,7 +342,8 @@ final class Call {
     }
     ServerRoute route =
         dispatcher.pool.selectHedgeRoute(
-            this::isInFlightOn, flow.hedgePolicy::getNewestAnsweredNanos);
+            other -> isInFlightOn(other) || (search != null && !search.isRemaining(other)),
+            flow.hedgePolicy::getNewestAnsweredNanos);
     if (route == null) {
       return;
     }
@@ -346,6 +363,7 @@ final class Call {
     }
     updateWindowSlot();
     long nowNanos = dispatcher.clock.getAsLong();
+    endedAttemptNanos += nowNanos - attempt.sentNanos;
     if (reply.status() == 429 || reply.status() >= 500) {
       handleTransientProblem(attempt, reply, nowNanos);
     } else {
@@ -408,7 +426,7 @@ final class Call {
     }
     dispatcher.retryBudget.recordAnswer(attempt.resend && !duplicated);
     if (isWindowed()) {
-      flow.window.recordAnswer();
+      flow.window.recordAnswer(request, nowNanos - attempt.sentNanos);
     }
   }
 
@@ -428,7 +446,13 @@ final class Call {
   @SuppressWarnings("ReferenceEquality")
   private void handleAnswer(Attempt attempt, HttpReply reply) {
     int status = reply.status();
-    if (status < 300) {
+    if (Api.isServerSpecific(request, reply)) {
+      if (search == null) {
+        search = new ServerSearch(dispatcher.pool.routes, reply);
+      }
+      search.removeRoute(attempt.route);
+      return;
+    } else if (status < 300) {
       finishCall(false);
       result.complete(reply);
       return;
@@ -439,9 +463,19 @@ final class Call {
     } else if (reply.headers().contains(ApiHeaders.FINAL_REFUSAL, "true")) {
       pendingRefusal = null;
       failCall(problem.detail(), false);
-    } else if (status != 410 || ++goneCount >= dispatcher.pool.routes.size()) {
-      // After a 410 another server may retain more events.
+    } else {
       pendingRefusal = new AttemptFailure(problem.detail(), problem);
+    }
+  }
+
+  private void finishSearch(HttpReply fallbackReply) {
+    if (fallbackReply.status() < 300) {
+      finishCall(false);
+      result.complete(fallbackReply);
+    } else {
+      Problem problem = AttemptFailure.parseProblem(fallbackReply);
+      pendingRefusal = new AttemptFailure(problem.detail(), problem);
+      failCall(problem.detail(), mayTakeEffect());
     }
   }
 
@@ -466,6 +500,7 @@ final class Call {
     updateWindowSlot();
     long nowNanos = dispatcher.clock.getAsLong();
     endedAttemptMayTakeEffect |= transmitted;
+    endedAttemptNanos += transmitted ? nowNanos - attempt.sentNanos : 0;
     if (lastFailure == null || lastFailure.problem() == null) {
       lastFailure = AttemptFailure.fromException(attempt.route, cause);
     }
@@ -490,9 +525,18 @@ final class Call {
       dispatcher.pool.markFailed(attempt.route, nowNanos);
     }
     backoff.recordServerFailure(nowNanos);
+    if (search != null) {
+      search.recordFailure(attempt.route);
+      if (search.isRemaining(attempt.route)) {
+        backoff.recordOwnRefusal(nowNanos);
+      }
+    }
   }
 
   private void sendReadyCalls() {
+    if (!finished && search != null && search.isExhausted()) {
+      finishSearch(search.fallbackReply);
+    }
     if (pendingRefusal != null && !(request.write && isInFlight())) {
       failCall(pendingRefusal.message(), mayTakeEffect());
     }

@@ -38,10 +38,12 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.UnknownHostException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -79,16 +81,22 @@ final class Http2Transport implements Transport {
       connection = new Connection();
       connection.openConnection();
     }
-    Promise<Channel> ready = connection.ready;
+    Connection current = connection;
+    Promise<Channel> ready = current.ready;
     var handler = new StreamHandler(listener);
     handlersByListener.put(listener, handler);
     ready.addListener(_ -> {
       if (!ready.isSuccess()) {
         handler.failRequest(ready.cause(), false);
       } else if (!handler.finished) {
-        openStream(ready.getNow(), request, idempotencyKey, handler);
+        current.enqueueRequest(new QueuedRequest(request, idempotencyKey, handler));
       }
     });
+  }
+
+  @Override
+  public boolean isConnected() {
+    return connection != null && connection.ready.isSuccess();
   }
 
   @Override
@@ -110,19 +118,21 @@ final class Http2Transport implements Transport {
   }
 
   private void openStream(
-      Channel parent,
+      Connection parent,
       ApiRequest<?> request,
       @Nullable String idempotencyKey,
       StreamHandler handler) {
     Future<? extends Channel> opened =
-        new Http2StreamChannelBootstrap(parent).handler(handler).open();
+        new Http2StreamChannelBootstrap(parent.ready.getNow()).handler(handler).open();
     opened.addListener(_ -> {
       if (!opened.isSuccess()) {
         handler.failRequest(opened.cause(), false);
+        parent.releaseStream();
         return;
       }
       Channel stream = opened.getNow();
       handler.stream = stream;
+      stream.closeFuture().addListener(_ -> parent.releaseStream());
       byte[] body = request.body;
       stream
           .write(
@@ -167,11 +177,50 @@ final class Http2Transport implements Transport {
     return headers;
   }
 
+  private record QueuedRequest(
+      ApiRequest<?> request, @Nullable String idempotencyKey, StreamHandler handler) {}
+
   /** Ready once the server's settings arrive, so no request is sent to a server that never ran. */
   private final class Connection extends SimpleChannelInboundHandler<Object> {
     private final Promise<Channel> ready = eventLoop.newPromise();
     private @Nullable Channel channel;
     private boolean retired;
+
+    /** The requests that exceed {@link #maxStreamCount}, which the peer sets. */
+    private final ArrayDeque<QueuedRequest> queue = new ArrayDeque<>();
+
+    private long maxStreamCount = Long.MAX_VALUE;
+    private int streamCount;
+
+    void enqueueRequest(QueuedRequest queued) {
+      // A probe measures the server, not this queue.
+      if (queued.request().equals(ReadinessProber.PROBE)) {
+        queue.addFirst(queued);
+      } else {
+        queue.addLast(queued);
+      }
+      drainQueue();
+    }
+
+    void releaseStream() {
+      // The codec counts a stream until after its channel has closed.
+      eventLoop.execute(() -> {
+        streamCount--;
+        drainQueue();
+      });
+    }
+
+    private void drainQueue() {
+      while (!queue.isEmpty() && (retired || streamCount < maxStreamCount)) {
+        QueuedRequest next = queue.remove();
+        if (retired) {
+          next.handler().failRequest(new IOException("connection closed"), false);
+        } else if (!next.handler().finished) {
+          streamCount++;
+          openStream(this, next.request(), next.idempotencyKey(), next.handler());
+        }
+      }
+    }
 
     void openConnection() {
       int port = server.getPort() >= 0 ? server.getPort() : sslContext == null ? 80 : 443;
@@ -252,6 +301,7 @@ final class Http2Transport implements Transport {
     void close(Throwable cause) {
       retired = true;
       ready.tryFailure(cause);
+      drainQueue();
       if (channel != null) {
         // Bypasses the codec, whose GOAWAY would wait for a server that does not read.
         ChannelHandlerContext first = channel.pipeline().firstContext();
@@ -268,11 +318,14 @@ final class Http2Transport implements Transport {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, Object frame) {
-      if (frame instanceof Http2SettingsFrame) {
+      if (frame instanceof Http2SettingsFrame settings) {
+        maxStreamCount =
+            Objects.requireNonNullElse(settings.settings().maxConcurrentStreams(), maxStreamCount);
         ready.trySuccess(context.channel());
       } else if (frame instanceof Http2GoAwayFrame) {
         retired = true;
       }
+      drainQueue();
     }
 
     @Override

@@ -21,7 +21,7 @@ final class ReadinessProber {
   /** One prompt answer is likely from a server that loses packets too. */
   private static final int REQUIRED_PASS_COUNT = 4;
 
-  private static final ApiRequest<Integer> PROBE =
+  static final ApiRequest<Integer> PROBE =
       new ApiRequest<>("GET", "/health/ready", null, HttpReply::status, false);
 
   private final ServerPool pool;

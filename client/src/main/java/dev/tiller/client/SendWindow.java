@@ -22,10 +22,21 @@ final class SendWindow {
   /** Beyond this, more writes only lengthen the servers' queues, so the limit grows slowly. */
   private static final long BACKLOG_LATENCY_NANOS = MILLISECONDS.toNanos(300);
 
+  /** The limit on the number of writes is sufficient for this much of each body. */
+  private static final int UNCOUNTED_BODY_BYTES = 1024;
+
+  private static final long MIN_BYTE_LIMIT = 256 << 10;
+  private static final long MAX_BYTE_LIMIT = 64 << 20;
+
+  /** The byte limit grows below this latency, and falls above twice as much. */
+  private static final long TARGET_TRANSFER_NANOS = MILLISECONDS.toNanos(500);
+
   private final PriorityQueue<Call> queue =
       new PriorityQueue<>(Comparator.comparingLong(call -> call.number));
   private double limit = INITIAL_LIMIT;
   private int inFlightCount;
+  private long byteLimit = MIN_BYTE_LIMIT;
+  private long inFlightBytes;
   private long increaseStartNanos;
   private long decreasedNanos = -1;
   private boolean isBacklogged;
@@ -57,16 +68,23 @@ final class SendWindow {
     sendQueuedCalls();
   }
 
-  void acquireSlot() {
+  void acquireSlot(ApiRequest<?> request) {
+    inFlightBytes += countBytes(request);
     inFlightCount++;
   }
 
-  void releaseSlot() {
+  void releaseSlot(ApiRequest<?> request) {
+    inFlightBytes -= countBytes(request);
     inFlightCount--;
   }
 
   /** A full window doubles with each round trip until the first refusal. An unused one recovers. */
-  void recordAnswer() {
+  void recordAnswer(ApiRequest<?> request, long latencyNanos) {
+    if (latencyNanos > 2 * TARGET_TRANSFER_NANOS) {
+      byteLimit = Math.max(byteLimit - countBytes(request) / 2, MIN_BYTE_LIMIT);
+    } else if (latencyNanos < TARGET_TRANSFER_NANOS && !queue.isEmpty()) {
+      byteLimit = Math.min(byteLimit + countBytes(request), MAX_BYTE_LIMIT);
+    }
     if (queue.isEmpty() ? limit < INITIAL_LIMIT : decreasedNanos < 0) {
       increaseLimit(1);
     }
@@ -87,6 +105,10 @@ final class SendWindow {
   }
 
   private boolean hasCapacity() {
-    return inFlightCount + 1 <= limit;
+    return inFlightCount + 1 <= limit && inFlightBytes < byteLimit;
+  }
+
+  private static int countBytes(ApiRequest<?> request) {
+    return request.body == null ? 0 : Math.max(0, request.body.length - UNCOUNTED_BODY_BYTES);
   }
 }

@@ -10,6 +10,11 @@ interface Transport {
   /** Tells the server that nobody waits for the attempt of {@code listener}, which then fails. */
   default void cancelRequest(Listener listener) {}
 
+  /** Returns false while attempts wait for a connection, so that no server has received them. */
+  default boolean isConnected() {
+    return true;
+  }
+
   /** Closes the connection, which fails its attempts. The next attempt connects again. */
   void closeConnection();
 

@@ -3,6 +3,7 @@ package dev.tiller.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.client.json.ApiJson;
+import dev.tiller.client.model.ClusterStatus;
 import dev.tiller.client.model.Problem;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import java.io.IOException;
@@ -50,6 +51,7 @@ class DispatcherTest {
     final List<String> receivedKeys = new ArrayList<>();
     long latencyMillis = 3;
     int status = 200;
+    byte[] body;
     int maxPendingCount = Integer.MAX_VALUE;
     boolean paused;
     boolean answersProbesAtOnce;
@@ -95,6 +97,8 @@ class DispatcherTest {
         Transport.Listener listener = pending.removeFirst().listener();
         if (refusesConnections || dropsConnections) {
           listener.onFailure(new IOException("connection failed"), dropsConnections);
+        } else if (body != null) {
+          listener.onReply(new HttpReply(status, new DefaultHttp2Headers(), body));
         } else {
           listener.onReply(createReply(status, null));
         }
@@ -322,6 +326,102 @@ class DispatcherTest {
 
     assertThat(runFailingWrite().getStatus()).isEqualTo(410);
     assertThat(servers).allSatisfy(server -> assertThat(server.receivedKeys).hasSize(1));
+  }
+
+  @Test
+  void concurrentReadsFindTheOnlyServerThatHasTheEvents() {
+    servers.subList(1, 5).forEach(server -> server.status = 410);
+    var replies = IntStream.range(0, 20).mapToObj(_ -> startEventRead(Duration.ZERO)).toList();
+    runLoad(1000, 0);
+
+    assertThat(replies).allSatisfy(reply -> assertThat(reply).isCompleted());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void cursorExpiresOnlyIfAnUnreachableServerDoesNotReturn(boolean returns) {
+    servers.subList(1, 5).forEach(server -> server.status = 410);
+    servers.getFirst().refusesConnections = true;
+    var reply = startEventRead(Duration.ZERO);
+    runLoad(1000, 0);
+    servers.getFirst().refusesConnections = !returns;
+    runLoad(TIMEOUT_MILLIS, 0);
+
+    assertThat(servers.getFirst().receivedKeys).hasSizeLessThan(20);
+    if (returns) {
+      assertThat(reply).isCompleted();
+    } else {
+      assertThat(((TillerException) reply.exceptionNow()).getStatus()).isEqualTo(410);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void clusterStatusLacksAQuorumOnlyIfNoServerHasOne(boolean hasQuorum) {
+    servers.getFirst().refusesConnections = true;
+    for (FakeServer server : servers) {
+      boolean linearizable = hasQuorum && server.equals(servers.getLast());
+      server.body =
+          ApiJson.MAPPER.writeValueAsBytes(
+              new ClusterStatus(1, linearizable, 1, 1, 3, List.of(), 0, 0L, 0, 0, 0, false, null));
+    }
+    for (int index = 0; index < servers.size(); index++) {
+      var reply = startRequest(Api.getCluster());
+      runLoad(200, 0);
+
+      assertThat(Api.getCluster().decoder.apply(reply.resultNow()).linearizable())
+          .isEqualTo(hasQuorum);
+    }
+  }
+
+  @Test
+  void serverTimeDoesNotExtendTheTimeoutWhileNoServerHasTheRequest() {
+    servers.forEach(server -> server.refusesConnections = true);
+    var reply = startRequest(Api.getBackup());
+    runLoad(TIMEOUT_MILLIS + 20, 0);
+
+    assertThat(reply).isCompletedExceptionally();
+  }
+
+  @Test
+  void longPollIsRetriedIfItsServerFailsAfterTheTimeout() {
+    servers.forEach(server -> server.latencyMillis = 2 * TIMEOUT_MILLIS);
+    var reply = startEventRead(Duration.ofSeconds(30));
+    servers.forEach(server -> server.dropsConnections = !server.receivedKeys.isEmpty());
+    runLoad(5 * TIMEOUT_MILLIS, 0);
+
+    assertThat(reply).isCompleted();
+  }
+
+  @Test
+  void rebalanceAndVolumeDeletionAreOrderedWithTheirJobsChanges() {
+    assertThat(List.of(Api.rebalanceJob("web"), Api.deleteVolume("web", 0)))
+        .extracting(ApiRequest::getOrderingKey)
+        .containsOnly(Api.scaleJob("web", 1).getOrderingKey());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2000, 1, 20", "50, 500, 500"})
+  void bytesInFlightGrowOnlyWhileAnswersArePrompt(int latencyMillis, int minCount, int maxCount) {
+    servers.forEach(server -> server.latencyMillis = latencyMillis);
+    ApiRequest<?> request = Api.putSecret("large", "x".repeat(50_000));
+    for (int index = 0; index < 500; index++) {
+      dispatcher.start(request, "key-" + index, new CompletableFuture<>());
+    }
+    runLoad(500, 0);
+
+    assertThat(servers.stream().flatMap(server -> server.receivedKeys.stream()).distinct().count())
+        .isBetween((long) minCount, (long) maxCount);
+  }
+
+  private CompletableFuture<HttpReply> startEventRead(Duration wait) {
+    return startRequest(Api.readEvents("1", null, null, wait));
+  }
+
+  private CompletableFuture<HttpReply> startRequest(ApiRequest<?> request) {
+    var reply = new CompletableFuture<HttpReply>();
+    dispatcher.start(request, null, reply);
+    return reply;
   }
 
   @Test

@@ -53,7 +53,7 @@ public final class EventsCommand implements Runnable {
               cursor == null ? request : request.withPage(Api.MAX_BUFFERED_PAGE_SIZE, null));
       page.events().forEach(event -> output.printMessage(event, describeEvent(event)));
       cursor = page.cursor();
-    } while (follow || (resuming && !page.events().isEmpty()));
+    } while (follow || (resuming && page.events().size() == Api.MAX_BUFFERED_PAGE_SIZE));
   }
 
   private static String describeEvent(Event event) {

@@ -5,18 +5,20 @@ import dev.tiller.cli.support.ExitCodes;
 import dev.tiller.cli.support.Failures;
 import dev.tiller.cli.support.Output;
 import dev.tiller.client.Api;
-import dev.tiller.client.TillerClient;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.model.ExecRequest;
 import dev.tiller.client.model.ExecResponse;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 
 /** Connects this process's streams to a command in a task. */
 final class ExecClient {
   private static final int INPUT_CHUNK_BYTES = 64 << 10;
+  private static final int KILL_TIMEOUT_SECONDS = 10;
 
   private final ClientOptions client;
   private final long taskId;
@@ -29,19 +31,18 @@ final class ExecClient {
 
   /** Returns the command's exit code. */
   int runCommand(List<String> command, boolean forwardInput) {
-    // The key does not depend on the task, so a repeat is refused if the job's task has changed.
-    ExecResponse response =
-        client.execute(
-            Api.execInTask(taskId, ExecRequest.startCommand(command, forwardInput))
-                .withIdempotencyKey(client.idempotency.getKey()));
-    String session = response.session();
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> killUnlessExited(session)));
+    var started = new CompletableFuture<String>();
+    client.setShutdownAction(() -> killUnlessExited(started));
+    String session = startSession(command, forwardInput);
+    started.complete(session);
     if (forwardInput) {
       Thread.ofPlatform().daemon().name("stdin").start(() -> forwardInput(session));
     }
     long stdoutOffset = 0;
     long stderrOffset = 0;
     while (true) {
+      ExecResponse response =
+          sendRequest(ExecRequest.readOutput(session, stdoutOffset, stderrOffset));
       Output.writeBytes(response.stdout());
       System.err.writeBytes(response.stderr());
       if (response.exitCode() != null) {
@@ -50,7 +51,20 @@ final class ExecClient {
       }
       stdoutOffset += response.stdout().length;
       stderrOffset += response.stderr().length;
-      response = sendRequest(ExecRequest.readOutput(session, stdoutOffset, stderrOffset));
+    }
+  }
+
+  private String startSession(List<String> command, boolean keepStdinOpen) {
+    try {
+      // The key does not depend on the task, so a repeat is refused if the job's task has changed.
+      return client
+          .execute(
+              Api.execInTask(taskId, ExecRequest.openSession(command, keepStdinOpen))
+                  .withIdempotencyKey(client.idempotency.getKey()))
+          .session();
+    } catch (RuntimeException failure) {
+      exited = true;
+      throw failure;
     }
   }
 
@@ -73,20 +87,26 @@ final class ExecClient {
     }
   }
 
-  /** Uses its own client, because another shutdown hook closes the command's. */
-  private void killUnlessExited(String session) {
+  /** Waits for {@code session}, because a start that is in flight cannot be recalled. */
+  private void killUnlessExited(CompletableFuture<String> session) {
     if (exited) {
       return;
     }
-    try (var killer = new TillerClient(client.createConfig().withTimeout(Duration.ofSeconds(1)))) {
-      killer.execute(Api.execInTask(taskId, ExecRequest.killCommand(session)));
-    } catch (TillerException failure) {
+    try {
+      session
+          .thenAcceptAsync(id -> sendRequest(ExecRequest.killCommand(id)))
+          .orTimeout(KILL_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+          .join();
+    } catch (CompletionException failure) {
       Output.printProgress(
-          "tiller: the command may run for another minute: " + failure.getMessage());
+          "tiller: the command may run for another minute: "
+              + (failure.getCause() instanceof TillerException cause
+                  ? cause.getMessage()
+                  : "no response within %d s".formatted(KILL_TIMEOUT_SECONDS)));
     }
   }
 
   private ExecResponse sendRequest(ExecRequest request) {
-    return client.execute(Api.execInTask(taskId, request));
+    return client.continueStream(Api.execInTask(taskId, request));
   }
 }

@@ -169,16 +169,14 @@ public final class JobCommands {
             changes.stream()
                 .map(change -> describeStop(change, purge))
                 .collect(Collectors.joining()));
-    if (detach || purge || exitCode != ExitCodes.SUCCESS) {
+    if (detach || exitCode != ExitCodes.SUCCESS) {
       return exitCode;
     }
     return new JobWatcher(client, Goal.STOPPED)
-        .waitForChanges(
-            changes.stream().filter(change -> change.version() > 0).toList(),
-            new DeploySummary(names.size()));
+        .waitForChanges(changes, new DeploySummary(names.size()));
   }
 
-  @Command(name = "delete", description = "Stop and delete jobs, like `job stop --purge`.")
+  @Command(name = "delete", description = "Stop and delete jobs, like `job stop --purge --detach`.")
   int deleteJobs(
       @Parameters(paramLabel = "JOB", arity = "1..*") List<String> names,
       @Mixin ClientOptions client,

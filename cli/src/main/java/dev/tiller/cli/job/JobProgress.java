@@ -35,7 +35,9 @@ record JobProgress(Phase phase, String description) {
    */
   static JobProgress evaluateJob(@Nullable JobSummary job, long version, Goal goal) {
     if (job == null) {
-      return new JobProgress(goal == Goal.STOPPED ? Phase.SUCCEEDED : Phase.FAILED, "deleted");
+      return goal == Goal.STOPPED
+          ? new JobProgress(Phase.SUCCEEDED, "no tasks")
+          : new JobProgress(Phase.FAILED, "deleted");
     }
     RolloutProgress rollout = job.rollout();
     if (rollout != null && Objects.equals(rollout.failedVersion(), version)) {

@@ -1,5 +1,6 @@
 package dev.tiller.cli.job;
 
+import com.google.common.collect.Range;
 import dev.tiller.cli.job.JobProgress.Goal;
 import dev.tiller.cli.job.JobProgress.Phase;
 import dev.tiller.cli.support.ClientOptions;
@@ -8,9 +9,13 @@ import dev.tiller.cli.support.ExitCodes;
 import dev.tiller.cli.support.Output;
 import dev.tiller.cli.support.PollTimer;
 import dev.tiller.client.Api;
+import dev.tiller.client.ApiRequest;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.model.JobChange;
+import dev.tiller.client.model.JobDetail;
+import dev.tiller.client.model.JobRevision;
 import dev.tiller.client.model.JobSummary;
+import dev.tiller.client.model.Page;
 import dev.tiller.client.model.TaskInfo;
 import dev.tiller.client.model.TaskState;
 import java.time.Duration;
@@ -39,9 +44,14 @@ final class JobWatcher {
     final Set<Long> reportedTaskIds = new HashSet<>();
     JobProgress progress = new JobProgress(Phase.IN_PROGRESS, "");
     long progressNanos;
+    int maxPlacedCount;
+
+    /** The newest version that has the definition of {@link #change}, apart from its count. */
+    long followedVersion;
 
     Watch(JobChange change) {
       this.change = change;
+      this.followedVersion = change.version();
     }
   }
 
@@ -87,21 +97,90 @@ final class JobWatcher {
                 .toList());
     for (int index = 0; index < watches.size(); index++) {
       TillerException failure = ClientOptions.getFailure(results.get(index));
-      if (failure != null && failure.getStatus() != 404) {
-        throw new CommandException(
-            "the change is saved, but its progress cannot be read: " + failure.getMessage());
+      if (failure != null) {
+        checkNotFound(failure);
       }
-      recordState(watches.get(index), failure == null ? results.get(index).join().summary() : null);
+      recordState(watches.get(index), failure == null ? results.get(index).join() : null);
     }
   }
 
-  private void recordState(Watch watch, @Nullable JobSummary job) {
-    JobProgress progress = JobProgress.evaluateJob(job, watch.change.version(), goal);
+  private JobProgress evaluateChange(Watch watch, @Nullable JobDetail detail) {
+    if (detail == null) {
+      return goal == Goal.STOPPED && hasLiveTask(watch)
+          ? new JobProgress(Phase.IN_PROGRESS, "deleted; its tasks are stopping")
+          : JobProgress.evaluateJob(null, watch.followedVersion, goal);
+    }
+    JobSummary job = detail.summary();
+    if (goal == Goal.STOPPED) {
+      return JobProgress.evaluateJob(job, watch.followedVersion, goal);
+    }
+    if (job.version() > watch.followedVersion) {
+      followScalesAndRestarts(watch, job.version());
+    }
+    Range<Long> versions = Range.closed(watch.change.version(), watch.followedVersion);
+    Long failedVersion = job.rollout() == null ? null : job.rollout().failedVersion();
+    if (failedVersion != null && versions.contains(failedVersion)) {
+      return JobProgress.evaluateJob(job, failedVersion, goal);
+    }
+    Long stableVersion = detail.stableVersion();
+    if (job.version() > watch.followedVersion
+        && stableVersion != null
+        && versions.contains(stableVersion)) {
+      return new JobProgress(
+          Phase.SUCCEEDED,
+          "version %d was rolled out before version %d".formatted(stableVersion, job.version()));
+    }
+    return JobProgress.evaluateJob(job, watch.followedVersion, goal);
+  }
+
+  private void followScalesAndRestarts(Watch watch, long maxVersion) {
+    List<JobRevision> history = listIfPresent(watch, Api.listJobVersions(watch.change.name()));
+    for (int index = history.size() - 2; index >= 0; index--) {
+      JobRevision revision = history.get(index);
+      if (history.get(index + 1).version() == watch.followedVersion
+          && revision.version() <= maxVersion
+          && revision.revertedToVersion() == null
+          && revision.changes().stream().allMatch(change -> change.field().equals("count"))) {
+        watch.followedVersion = revision.version();
+      }
+    }
+  }
+
+  private boolean hasLiveTask(Watch watch) {
+    return listIfPresent(watch, Api.listTasks(watch.change.name(), null, null)).stream()
+        .anyMatch(task -> task.state() != TaskState.STOPPED);
+  }
+
+  /** Returns an empty list if the job of {@code watch} does not exist. */
+  private <T> List<T> listIfPresent(Watch watch, ApiRequest<Page<T>> request) {
+    try {
+      return client.listAll(request.withNamespace(watch.change.namespace()));
+    } catch (TillerException failure) {
+      checkNotFound(failure);
+      return List.of();
+    }
+  }
+
+  private static void checkNotFound(TillerException failure) {
+    if (failure.getStatus() != 404) {
+      throw new CommandException(
+          "the change is saved, but its progress cannot be read: " + failure.getMessage());
+    }
+  }
+
+  private void recordState(Watch watch, @Nullable JobDetail detail) {
+    JobProgress progress = evaluateChange(watch, detail);
+    JobSummary job = detail == null ? null : detail.summary();
+    int placedCount =
+        job == null ? 0 : job.tasks().starting() + job.tasks().running() + job.tasks().completed();
+    if (progress.phase() != watch.progress.phase() || placedCount > watch.maxPlacedCount) {
+      watch.progressNanos = System.nanoTime();
+      watch.maxPlacedCount = placedCount;
+    }
     if (progress.equals(watch.progress)) {
       return;
     }
     watch.progress = progress;
-    watch.progressNanos = System.nanoTime();
     if (job != null
         && goal != Goal.STOPPED
         && (job.tasks().failed() > 0 || progress.phase() == Phase.FAILED)) {

@@ -157,10 +157,12 @@ public final class TaskCommands {
     long id = resolveTaskId(client, task, "started", info -> info.state() != TaskState.STARTING);
     long offset = tailBytes == null ? 0 : -tailBytes;
     var decoder = new ChunkDecoder();
+    long endOffset =
+        follow ? Long.MAX_VALUE : client.execute(Api.readTaskLog(id, stderr, -1)).nextOffset();
+    LogData log = client.execute(Api.readTaskLog(id, stderr, offset));
     while (true) {
-      LogData log = client.execute(Api.readTaskLog(id, stderr, offset));
-      offset = log.nextOffset();
-      boolean last = log.complete() || (log.data().length == 0 && !follow);
+      boolean last =
+          log.complete() || log.nextOffset() >= endOffset || (log.data().length == 0 && !follow);
       if (output.isJson()) {
         String text = decoder.decodeChunk(log.data(), last);
         if (!text.isEmpty()) {
@@ -175,6 +177,7 @@ public final class TaskCommands {
       if (log.data().length == 0) {
         Thread.sleep(FOLLOW_INTERVAL);
       }
+      log = client.continueStream(Api.readTaskLog(id, stderr, log.nextOffset()));
     }
   }
 

@@ -3,6 +3,7 @@ package dev.tiller.cli.support;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tiller.client.ApiRequest;
 import dev.tiller.client.ClientConfig;
 import dev.tiller.client.TillerClient;
@@ -25,6 +26,7 @@ import picocli.CommandLine.Option;
 /** The options of every command that calls the HTTP API, and the client that they describe. */
 public final class ClientOptions {
   private static final int MAX_CONCURRENT_REQUESTS = 64;
+  private static final Duration WORKER_RETRY_DELAY = Duration.ofMillis(250);
 
   /** A new JVM needs about half of this for a TLS handshake, which a hedge would only slow down. */
   private static final Duration MIN_HEDGE_DELAY = Duration.ofMillis(400);
@@ -62,14 +64,37 @@ public final class ClientOptions {
   @Mixin public final IdempotencyOption idempotency = new IdempotencyOption();
 
   private @Nullable TillerClient client;
+  private volatile Runnable shutdownAction = () -> {};
 
   public <T> T execute(ApiRequest<T> request) {
-    try {
-      return getClient().execute(addKey(request));
-    } catch (TillerException failure) {
-      idempotency.printKeyIfOutcomeUnknown(failure);
-      throw failure;
+    return execute(request, Duration.ZERO);
+  }
+
+  /** Repeats {@code request} after status 502, for up to {@code workerTimeout}. */
+  private <T> T execute(ApiRequest<T> request, Duration workerTimeout) {
+    long startNanos = System.nanoTime();
+    while (true) {
+      try {
+        return getClient().execute(addKey(request));
+      } catch (TillerException failure) {
+        if (failure.getStatus() != 502
+            || System.nanoTime() - startNanos >= workerTimeout.toNanos()) {
+          idempotency.printKeyIfOutcomeUnknown(failure);
+          throw failure;
+        }
+      }
+      Uninterruptibles.sleepUninterruptibly(WORKER_RETRY_DELAY);
     }
+  }
+
+  /** Continues a log or an exec session, also across a restart of its worker's agent. */
+  public <T> T continueStream(ApiRequest<T> request) {
+    return execute(request, requestTimeout);
+  }
+
+  /** {@code action} runs on SIGTERM, SIGINT and exit, before the client is closed. */
+  public void setShutdownAction(Runnable action) {
+    shutdownAction = action;
   }
 
   private <T> ApiRequest<T> addKey(ApiRequest<T> request) {
@@ -135,7 +160,10 @@ public final class ClientOptions {
     if (client == null) {
       client = new TillerClient(createConfig());
       // The JVM delays its exit by 300 ms while a thread is in a system call, as the client's is.
-      ShutdownHooks.closeOnShutdown(client);
+      ShutdownHooks.closeOnShutdown(() -> {
+        shutdownAction.run();
+        getClient().close();
+      });
     }
     return client;
   }

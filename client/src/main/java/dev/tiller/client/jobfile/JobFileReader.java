@@ -11,6 +11,8 @@ import java.io.InputStream;
 import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,8 @@ public final class JobFileReader {
   /** JSON starts with a quoted field name. The YAML parser rejects its tabs and its comments. */
   private static final Pattern JSON_START =
       Pattern.compile("(?:[\\s\\[]++|//.*+){0,200}+\\{(?:\\s++|//.*+){0,200}+\"");
+
+  private static final Pattern DOCUMENT_SEPARATOR = Pattern.compile("(?<![^\\r\\n])---(?!\\S)");
 
   private static final ObjectReader DEFINITION_READER =
       ApiJson.createStrictReader(JobDefinition.class);
@@ -49,10 +53,7 @@ public final class JobFileReader {
 
   public static List<JobFileEntry> parseJobs(byte[] content, String sourceName) {
     String text = decodeText(content, sourceName);
-    List<SourceDocument> documents =
-        JSON_START.matcher(text).lookingAt() && !text.contains("\n---")
-            ? JsonSource.parseDocuments(text, sourceName)
-            : YamlSource.parseDocuments(text, sourceName);
+    List<SourceDocument> documents = parseDocuments(text, sourceName);
     if (documents.isEmpty()) {
       throw new JobFileException(sourceName, 0, "the file defines no job");
     }
@@ -69,6 +70,39 @@ public final class JobFileReader {
       }
     }
     return List.copyOf(entries.values());
+  }
+
+  /** Selects the parser for each document. The YAML ones share a parser, and so their anchors. */
+  private static List<SourceDocument> parseDocuments(String text, String sourceName) {
+    String[] parts = DOCUMENT_SEPARATOR.splitWithDelimiters(text, -1);
+    if (parts.length == 1 && JSON_START.matcher(text).lookingAt()) {
+      return JsonSource.parseDocuments(text, sourceName);
+    }
+    List<SourceDocument> documents = new ArrayList<>();
+    var yaml = new StringBuilder();
+    int lineCount = 0;
+    for (String part : parts) {
+      int lineOffset = lineCount;
+      lineCount += (int) (part + " ").lines().count() - 1;
+      List<SourceDocument> json = parseIfJson(part, sourceName);
+      json.forEach(document -> document.fieldLines().replaceAll((_, line) -> line + lineOffset));
+      documents.addAll(json);
+      yaml.append(json.isEmpty() ? part : "\n".repeat(lineCount - lineOffset));
+    }
+    documents.addAll(YamlSource.parseDocuments(yaml.toString(), sourceName));
+    documents.sort(Comparator.comparing(document -> document.fieldLines().getOrDefault("", 0)));
+    return documents;
+  }
+
+  /** Returns an empty list unless {@code text} is JSON. YAML's flow style can start like JSON. */
+  private static List<SourceDocument> parseIfJson(String text, String sourceName) {
+    try {
+      return JSON_START.matcher(text).lookingAt()
+          ? JsonSource.parseDocuments(text, sourceName)
+          : List.of();
+    } catch (JobFileException _) {
+      return List.of();
+    }
   }
 
   private static String decodeText(byte[] content, String sourceName) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.snakeyaml.engine.v2.api.LoadSettings;
 import org.snakeyaml.engine.v2.api.lowlevel.Parse;
 import org.snakeyaml.engine.v2.events.AliasEvent;
@@ -41,6 +42,7 @@ final class YamlSource {
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
   private static final Set<String> NULL_LITERALS = Set.of("", "~", "null", "Null", "NULL");
   private static final String MERGE_KEY = "<<";
+  private static final Pattern JSON_COMMENT = Pattern.compile("^/[/*].*\\s|\\s(?://|/\\*\\s)");
 
   private record AnchoredValue(JsonNode value, long expandedSize) {}
 
@@ -49,6 +51,7 @@ final class YamlSource {
   private final Map<String, AnchoredValue> anchors = new HashMap<>();
   private Map<String, Integer> fieldLines = new HashMap<>();
   private long expandedSize;
+  private boolean isFlowDocument;
 
   private YamlSource(String text, String sourceName) {
     LoadSettings settings =
@@ -106,6 +109,7 @@ final class YamlSource {
 
   private SourceDocument parseDocument(Event first) {
     fieldLines = new HashMap<>();
+    isFlowDocument = first instanceof MappingStartEvent mapping && mapping.isFlow();
     return new SourceDocument(parseValue(first, "", 0), fieldLines);
   }
 
@@ -147,7 +151,22 @@ final class YamlSource {
     return value;
   }
 
+  /** YAML would join a JSON comment and the adjacent value into one unquoted string. */
+  private void checkNoJsonComment(ScalarEvent scalar) {
+    String value = scalar.getValue();
+    boolean isMultiline = getLine(scalar.getStartMark()) != getLine(scalar.getEndMark());
+    if (scalar.isPlain()
+        && (isFlowDocument || (isMultiline && value.startsWith("//")))
+        && JSON_COMMENT.matcher(value).find()) {
+      throw createFailure(
+          scalar,
+          "this job is YAML, not valid JSON, so its comments start with #; if %s is a value, quote it"
+              .formatted(quoteValue(value)));
+    }
+  }
+
   private JsonNode parseScalar(ScalarEvent scalar) {
+    checkNoJsonComment(scalar);
     addExpandedSize(scalar, scalar.getValue().length());
     return scalar.isPlain()
             && scalar.getTag().isEmpty()

@@ -27,6 +27,11 @@ public record ExecRequest(
     return new ExecRequest(command, keepStdinOpen, null, null, null, null, null, null, null);
   }
 
+  /** Like {@link #startCommand}, but the response has no output, and does not wait for any. */
+  public static ExecRequest openSession(List<String> command, boolean keepStdinOpen) {
+    return new ExecRequest(command, keepStdinOpen, null, null, null, 0L, null, null, null);
+  }
+
   public static ExecRequest readOutput(String session, long stdoutOffset, long stderrOffset) {
     return new ExecRequest(null, null, session, stdoutOffset, stderrOffset, null, null, null, null);
   }

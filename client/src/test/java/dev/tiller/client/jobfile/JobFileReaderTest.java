@@ -92,6 +92,33 @@ class JobFileReaderTest {
   }
 
   @Test
+  void commentsOfAJsonDocumentAreIgnoredBesideOtherDocuments() {
+    String json = "{\"name\": \"b\", \"command\": [\"run\",\n // remove\n \"--dry-run\",]}\n";
+    for (String lineEnding : List.of("\n", "\r\n", "\r")) {
+      List<JobFileEntry> jobs =
+          parseJobs(("name: a\n---\n" + json + "---\nname: c\n").replace("\n", lineEnding));
+
+      assertThat(jobs.get(1).definition().command()).containsExactly("run", "--dry-run");
+      assertThat(jobs)
+          .extracting(job -> job.locateField("name"))
+          .containsExactly("job:1", "job:3", "job:7");
+    }
+  }
+
+  @Test
+  void jsonCommentInAYamlDocumentIsRefused() {
+    for (String text :
+        List.of(
+            "# title\n{\"name\": \"a\", \"command\": [\n // remove\n \"--dry-run\"]}",
+            "{name: a, env: {RETRIES: 1 // at most\n }}",
+            "name: a\ncommand: [run,\n // remove\n --dry-run]")) {
+      assertThatThrownBy(() -> parseJobs(text)).hasMessageContaining("comments start with #");
+    }
+    assertThat(parseJobs("{name: a, command: [//host/share]}").getFirst().definition().command())
+        .containsExactly("//host/share");
+  }
+
+  @Test
   void aliasesAndMergeKeysAreResolved() {
     List<JobFileEntry> jobs =
         parseJobs("- &base {name: a, count: 2, command: [run]}\n- {<<: *base, name: b}\n");

@@ -50,7 +50,8 @@ public final class TaskEndpoints {
   }
 
   private static final Parameter<String> JOB =
-      new Parameter<>("job", String.class, "Only this job's tasks.");
+      new Parameter<>(
+          "job", String.class, "Only this job's tasks, also while they stop after a purge.");
   private static final Parameter<String> WORKER =
       new Parameter<>("worker", String.class, "Only this worker's tasks.");
   private static final Parameter<TaskState> STATE =
@@ -96,7 +97,9 @@ public final class TaskEndpoints {
                 "listJobTasks",
                 "List a job's live and recently stopped tasks, by id")
             .withParameters(STATE, NEWEST_FIRST)
-            .buildPaged(TaskInfo.class, exchange -> listTasks(exchange, exchange.getJobName())),
+            .buildPaged(
+                TaskInfo.class,
+                exchange -> listTasks(exchange, exchange.getJobName(), /* includePurged= */ false)),
         Route.defineRoute(
                 "GET",
                 "/v1/tasks",
@@ -104,7 +107,10 @@ public final class TaskEndpoints {
                 "listTasks",
                 "List live and recently stopped tasks, by id")
             .withParameters(JOB, WORKER, STATE, NEWEST_FIRST)
-            .buildPaged(TaskInfo.class, exchange -> listTasks(exchange, exchange.findJobName(JOB))),
+            .buildPaged(
+                TaskInfo.class,
+                exchange ->
+                    listTasks(exchange, exchange.findJobName(JOB), /* includePurged= */ true)),
         Route.defineRoute("GET", "/v1/tasks/{id}", READ, "getTask", "Get a task")
             .buildJson(TaskInfo.class, this::getTask),
         Route.defineRoute(
@@ -121,7 +127,8 @@ public final class TaskEndpoints {
             .buildContent(Content.TEXT, this::readLog));
   }
 
-  private CompletableFuture<Page<TaskInfo>> listTasks(Exchange exchange, @Nullable String jobName) {
+  private CompletableFuture<Page<TaskInfo>> listTasks(
+      Exchange exchange, @Nullable String jobName, boolean includePurged) {
     var paging = new Paging(exchange);
     String workerName = exchange.findParameter(WORKER);
     TaskState taskState = exchange.findParameter(STATE);
@@ -131,7 +138,10 @@ public final class TaskEndpoints {
     return exchange.readState(
         state -> countRecords(state, jobName),
         state -> {
-          JobState job = jobName == null ? null : JobReadEndpoints.requireJob(state, jobName);
+          JobState job = jobName != null && includePurged ? state.findJob(jobName) : null;
+          if (job == null && jobName != null) {
+            job = JobReadEndpoints.requireJob(state, jobName);
+          }
           WorkerState worker =
               workerName == null ? null : WorkerEndpoints.requireWorker(state, workerName);
           Stream<TaskEntry> tasks =

@@ -1,0 +1,234 @@
+package dev.tiller.cli;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.cli.support.ExitCodes;
+import dev.tiller.client.Api;
+import dev.tiller.client.ClientConfig;
+import dev.tiller.client.TillerClient;
+import io.vertx.core.Handler;
+import io.vertx.core.Vertx;
+import io.vertx.core.http.Http2Settings;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpServerRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs the CLI and the client against a mock server, which fixes the order of events. */
+class MockApiTest {
+  private static final String CHANGE =
+      "{'name':'web','version':2,'outcome':'updated','namespace':'default'}";
+
+  @TempDir Path directory;
+
+  private final Vertx vertx = Vertx.vertx();
+  private final AtomicInteger requestCount = new AtomicInteger();
+
+  @AfterEach
+  void stopServer() {
+    vertx.close().await();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"count, 0", "'', 0", "command, 1"})
+  void rolloutIsSupersededOnlyByAnotherDefinition(String changedField, int expectedExitCode)
+      throws Exception {
+    String history =
+        """
+        {'total':2,'items':[
+          {'version':3,'stable':true,'deleted_version_count':0,'restart':%s,'changes':[%s]},
+          {'version':2,'stable':false,'deleted_version_count':0,'restart':false,'changes':[]}]}
+        """
+            .formatted(
+                changedField.isEmpty(),
+                changedField.isEmpty() ? "" : "{'field':'%s'}".formatted(changedField));
+    Cli cli =
+        createCli(request ->
+            sendJson(
+                request,
+                switch (request.path()) {
+                  case "/v1/jobs/web" -> formatJob("running", 3, "");
+                  case "/v1/jobs/web/versions" -> history;
+                  case "/v1/jobs/web/tasks" -> "{'total':0,'items':[]}";
+                  default -> CHANGE;
+                }));
+
+    Cli.Result result = cli.runCommand("job", "revert", "web", 1);
+
+    assertThat(result.stderr()).contains(expectedExitCode == 0 ? "[done]" : "superseded");
+    assertThat(result.exitCode()).isEqualTo(expectedExitCode);
+  }
+
+  @Test
+  void changingReasonDoesNotExtendTheWaitForABlockedJob() throws Exception {
+    Cli cli =
+        createCli(request -> {
+          int count = requestCount.incrementAndGet();
+          // The poll intervals before request 60 add up to 20 s.
+          String job = formatJob(count < 60 ? "blocked" : "running", 2, "reason " + count);
+          sendJson(request, request.path().endsWith("/scale") ? CHANGE : job);
+        });
+
+    assertThat(cli.runCommand("job", "scale", "web", 2).exitCode()).isEqualTo(ExitCodes.BLOCKED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stopWaitsForTheTasksOfAPurgedJob(boolean purge) throws Exception {
+    Cli cli =
+        createCli(request -> {
+          if (request.method().name().equals("DELETE")) {
+            sendJson(request, CHANGE);
+          } else if (request.path().equals("/v1/tasks")) {
+            sendJson(
+                request,
+                """
+                {'total':1,'items':[
+                  {'id':1,'slot':0,'job_version':1,'healthy':false,'failure_count':0,'state':'%s'}]}
+                """
+                    .formatted(requestCount.incrementAndGet() < 3 ? "stopping" : "stopped"));
+          } else {
+            sendProblem(request, 404);
+          }
+        });
+
+    cli.runSuccessfully("job", "stop", "--purge=" + purge, "web");
+
+    assertThat(requestCount).hasValueGreaterThanOrEqualTo(3);
+  }
+
+  @Test
+  void signalBeforeTheFirstResponseKillsTheExecCommand() throws Exception {
+    var start = new CompletableFuture<HttpServerRequest>();
+    String response = "{'session':'one','stdout':'','stderr':'','stdin_offset':0}";
+    Cli cli =
+        createCli(request ->
+            request.bodyHandler(body -> {
+              if (body.toJsonObject().containsKey("command")) {
+                start.complete(request);
+              } else if (body.toJsonObject().getBoolean("kill", false)) {
+                requestCount.incrementAndGet();
+                sendJson(request, response);
+              }
+            }));
+    try (Cli.Invocation exec = cli.startCommand("task", "exec", 1, "sleep", 60)) {
+      HttpServerRequest request = start.get(Cli.TIMEOUT.toSeconds(), SECONDS);
+
+      exec.process().destroy();
+      exec.process().waitFor(1, SECONDS);
+      sendJson(request, response);
+
+      assertThat(exec.waitForResult().stderr()).isEmpty();
+      assertThat(requestCount).hasValue(1);
+    }
+  }
+
+  @Test
+  void logsWithoutFollowEndAlthoughTheTaskKeepsWriting() throws Exception {
+    Cli cli = createCli(request -> sendLog(request, requestCount.incrementAndGet(), 100));
+
+    assertThat(cli.runSuccessfully("task", "logs", 1)).hasSizeBetween(1, 5);
+  }
+
+  @Test
+  void followedLogContinuesAfterItsWorkerReconnects() throws Exception {
+    Cli cli =
+        createCli(request -> {
+          if (requestCount.incrementAndGet() == 2) {
+            sendProblem(request, 502);
+          } else {
+            sendLog(request, requestCount.get(), 4);
+          }
+        });
+
+    assertThat(cli.runSuccessfully("task", "logs", "-f", 1)).isEqualTo("xxxx");
+  }
+
+  @Test
+  void eventsWithoutFollowEndAlthoughNewOnesKeepArriving() throws Exception {
+    String event = "{'time':'2020-01-01T00:00:00Z','type':'job.updated','message':'text'}";
+    Cli cli =
+        createCli(request ->
+            sendJson(
+                request,
+                "{'cursor':'2','events':[%s]}"
+                    .formatted(requestCount.incrementAndGet() < 100 ? event : "")));
+
+    assertThat(cli.runSuccessfully("events", "--after=1")).hasLineCount(1);
+  }
+
+  @Test
+  void requestsBeyondThePeersStreamLimitWaitForAStream() {
+    String address = startServer(request -> request.bodyHandler(_ -> sendJson(request, CHANGE)));
+    try (var client =
+        new TillerClient(ClientConfig.of(address, "token", null).withTimeout(Cli.TIMEOUT))) {
+      IntStream.range(0, 100)
+          .mapToObj(index -> client.executeAsync(Api.scaleJob("job-" + index, 1)))
+          .toList()
+          .forEach(CompletableFuture::join);
+
+      assertThat(client.getStatistics().retryCount()).isZero();
+    }
+  }
+
+  private Cli createCli(Handler<HttpServerRequest> handler) throws IOException {
+    String variables = "export TILLER_TOKEN=token TILLER_ADDR=" + startServer(handler);
+    return new Cli(directory, Files.writeString(directory.resolve("env"), variables));
+  }
+
+  /** Returns the server's URL. */
+  private String startServer(Handler<HttpServerRequest> handler) {
+    var settings = new Http2Settings().setMaxConcurrentStreams(4);
+    return "http://127.0.0.1:"
+        + vertx
+            .createHttpServer(new HttpServerOptions().setInitialSettings(settings))
+            .requestHandler(request -> {
+              if (request.path().equals("/health/ready")) {
+                sendJson(request, "{}");
+              } else {
+                handler.handle(request);
+              }
+            })
+            .listen(0, "127.0.0.1")
+            .await()
+            .actualPort();
+  }
+
+  private static String formatJob(String status, int version, String blockedReason) {
+    return """
+    {'summary':{'name':'web','type':'service','status':'%s','version':%d,'blocked_reason':'%s',
+      'priority':50,'count':1,
+      'tasks':{'starting':0,'running':1,'healthy':1,'stopping':0,'completed':0,'failed':0}}}
+    """
+        .formatted(status, version, blockedReason);
+  }
+
+  private static void sendLog(HttpServerRequest request, int byteCount, int finalByteCount) {
+    int offset = Integer.parseInt(request.getParam("offset"));
+    request
+        .response()
+        .putHeader("Tiller-Next-Offset", Integer.toString(byteCount))
+        .putHeader("Tiller-Complete", Boolean.toString(byteCount >= finalByteCount))
+        .end("x".repeat(offset < 0 ? -offset : byteCount - offset));
+  }
+
+  private static void sendProblem(HttpServerRequest request, int status) {
+    request.response().setStatusCode(status);
+    sendJson(request, "{'status':%d,'detail':'text','outcome':'refused'}".formatted(status));
+  }
+
+  private static void sendJson(HttpServerRequest request, String singleQuotedJson) {
+    request.response().end(singleQuotedJson.replace('\'', '"'));
+  }
+}
