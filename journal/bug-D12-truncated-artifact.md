@@ -6,7 +6,7 @@
 
 **Fix.** The records of K20 list the files that are about to be written, and the next start deletes them.
 
-**Test.** `TaskFeaturesTest.interruptedUnpackingLeavesNoTruncatedFile` failed without the fix. The tester's reproduction on real processes
-passes.
+**Test.** `TaskFeaturesTest.interruptedUnpackingLeavesNoTruncatedFile` fails without that deletion. The tester's reproduction on real
+processes passes.
 
 **Cost.** Syncs when an artifact is first unpacked into a volume.

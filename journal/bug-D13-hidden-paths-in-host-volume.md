@@ -12,4 +12,5 @@ precedes the mount, so it leaves a race.
 **Test.** `SandboxTest.hostVolumeShowsNoHiddenPath` and `hostVolumeThatBecameALinkIsNotMounted` failed without the fix. The tester's
 reproduction on real processes passes.
 
-**Cost.** One more mount for each such path.
+**Cost.** One more mount for each such path. In a writable volume its ancestors are mount points too, so that a task cannot rename them
+(`taskCannotRenameTheParentOfAHiddenPathInAVolume`).

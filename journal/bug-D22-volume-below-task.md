@@ -8,6 +8,8 @@ accepted, and had no such file.
 **Fix.** In a job with a container, `/task/conf` counts as `conf`. A conflict with a file is refused by servers and workers, and artifacts
 are unpacked into the volume.
 
+**Failed attempts.** The first version hid those artifacts from a main command without an image. Such a command now has the volume at both paths.
+
 **Test.** `JobPathsTest.volumeInTheTaskDirectoryOfAContainerHidesNoFile` and
 `SandboxTest.volumeInTheTaskDirectoryGetsArtifactsAndHidesNoFile` failed without the fix. The tester's reproduction on real processes
 passes.

@@ -166,6 +166,37 @@ record SandboxTest(User user) {
   }
 
   @Test
+  void commandWithoutAnImageSeesTheArtifactsInTheVolumeOfAContainer() throws Exception {
+    TaskLaunch.Builder launch =
+        addSlotVolume(createTask("", "cat conf/app /task/conf/app"), "/task/conf");
+    launch
+        .getTemplateBuilder()
+        .addInitCommands(
+            Launches.createAuxiliaryCommand("init", "cat conf/app")
+                .setImage(registry.getImage("tools")))
+        .addArtifacts(
+            server.serveArtifact(lastTaskId + "app", "x".getBytes(UTF_8)).setPath("conf/app"));
+
+    gateway.runTask(launch);
+
+    assertThat(gateway.readStdout(lastTaskId)).isEqualTo("xxx");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "tools"})
+  void taskCannotRenameTheParentOfAHiddenPathInAVolume(String image) throws Exception {
+    runOnMachine(
+        "rm -rf exposed/keys exposed/moved; mkdir exposed/keys; touch exposed/keys/hidden");
+    TaskLaunch.Builder launch = createTask(image, "mv shared/keys shared/moved");
+    launch
+        .getTemplateBuilder()
+        .addVolumes(VolumeMount.newBuilder().setHostVolume("shared").setPath("shared"));
+
+    assertThat(gateway.runTask(launch).getExitCode()).isOne();
+    assertThat(workerDirectory.resolve("exposed/keys/hidden")).exists();
+  }
+
+  @Test
   void existingDirectoriesBecomePrivate(@TempDir Path directory) throws Exception {
     List<String> names = List.of("run", "tasks", "cache", "volumes");
     for (String name : names) {

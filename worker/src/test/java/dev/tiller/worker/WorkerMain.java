@@ -31,6 +31,7 @@ public final class WorkerMain {
                     null,
                     List.of(
                         tokenFile,
+                        tokenFile.resolveSibling("exposed/keys/hidden"),
                         tokenFile.resolveSibling("read only/hidden file"),
                         tokenFile.resolveSibling("read only/hidden directory"),
                         tokenFile.resolveSibling("read only/hidden directory/file")),

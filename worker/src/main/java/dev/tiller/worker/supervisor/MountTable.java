@@ -6,7 +6,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,19 @@ final class MountTable {
 
   void addVolume(TaskVolumes.Volume volume, Path target) throws IOException {
     addBind(volume.source(), target, volume.readOnly());
+    if (!volume.readOnly()) {
+      // A mount point cannot be renamed, which would show the hidden path to the next task.
+      Set<Path> ancestors = new TreeSet<>();
+      for (Path hidden : volume.hiddenPaths()) {
+        Path relative = volume.source().relativize(hidden);
+        for (int count = 1; count < relative.getNameCount(); count++) {
+          ancestors.add(target.resolve(relative.subpath(0, count)));
+        }
+      }
+      for (Path ancestor : ancestors) {
+        addBind(ancestor, ancestor, false);
+      }
+    }
     for (Path hidden : volume.hiddenPaths()) {
       Path mountPoint = target.resolve(volume.source().relativize(hidden));
       if (Files.isDirectory(hidden)) {

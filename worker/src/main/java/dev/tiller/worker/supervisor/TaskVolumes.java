@@ -44,11 +44,9 @@ final class TaskVolumes {
     checkPaths(task.getTemplate());
     List<Volume> volumes = new ArrayList<>();
     for (VolumeMount mount : task.getTemplate().getVolumesList()) {
+      Path normalizedPath = Path.of(VolumeMounts.normalizePath(task.getTemplate(), mount));
       Path path =
-          Path.of(
-              command.role() == TaskCommand.Role.ARTIFACT
-                  ? VolumeMounts.normalizePath(task.getTemplate(), mount)
-                  : mount.getPath());
+          command.role() == TaskCommand.Role.ARTIFACT ? normalizedPath : Path.of(mount.getPath());
       if (mount.hasHostVolume()) {
         HostPath declared = task.settings().getHostVolumesMap().get(mount.getHostVolume());
         if (declared == null) {
@@ -65,6 +63,12 @@ final class TaskVolumes {
         volumes.add(new Volume(source, path, readOnly, HostPaths.listHiddenPaths(task, source)));
       } else {
         volumes.add(new Volume(getSlotVolume(task, mount), path, mount.getReadOnly(), List.of()));
+      }
+      if (command.image().isEmpty() && !path.equals(normalizedPath)) {
+        // The task's containers see the volume in the directory that all of its commands share.
+        Volume volume = volumes.getLast();
+        volumes.add(
+            new Volume(volume.source(), normalizedPath, volume.readOnly(), volume.hiddenPaths()));
       }
     }
     return volumes;

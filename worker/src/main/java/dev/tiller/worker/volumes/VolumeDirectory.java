@@ -89,7 +89,7 @@ record VolumeDirectory(Path path, String jobName, long id) {
     VolumeFile file = readFile();
     VolumeManifest manifest =
         createManifest()
-            .setClusterId(file == null ? 0 : file.getManifest().getClusterId())
+            .setClusterId(launch.getClusterId())
             .setSlotIndex(launch.getSlotIndex())
             .setNamespaceCreationId(launch.getNamespaceCreationId())
             .setPerWorker(launch.getJobType() == JobType.SYSTEM)

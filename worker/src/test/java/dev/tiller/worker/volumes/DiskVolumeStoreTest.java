@@ -23,6 +23,7 @@ class DiskVolumeStoreTest {
   private static final VolumeManifest MANIFEST =
       VolumeManifest.newBuilder()
           .setId(5)
+          .setClusterId(7)
           .setJobName("team/db.1")
           .setSlotIndex(2)
           .setNamespaceCreationId(9)
@@ -33,6 +34,7 @@ class DiskVolumeStoreTest {
           .setJobName("team/db.1")
           .setSlotIndex(2)
           .setVolumeId(5)
+          .setClusterId(7)
           .setNamespaceCreationId(9);
   private final List<Long> deletedIds = new ArrayList<>();
   private WorkerDirectory directory;

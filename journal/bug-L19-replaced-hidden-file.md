@@ -1,0 +1,14 @@
+# L19: a hidden file becomes visible once it is replaced
+
+**Found by** the project's own documentation. A test confirms it: a running task reads the new content.
+
+**Cause.** The kernel detaches the mounts of other namespaces from a file that is deleted or replaced. A path that does not exist at the
+task's start has no mount at all.
+
+**Fix.** None. Hiding the file's directory avoids it.
+
+**Failed attempts.** I covered the file's directory with an overlay whose top layer held an empty file of that name. The replaced file
+stayed hidden. But a replaced sibling kept its old content, an added one stayed absent, and a mount below the directory disappeared. For a
+file in `/etc`, that would freeze `resolv.conf`. Hiding the whole directory instead would remove `/etc` from every task.
+
+**Test.** `SandboxTest.hiddenFileStaysHiddenWhenItIsReplaced` is expected to fail.
