@@ -7,7 +7,7 @@
 **Fix.** The file `history` also holds the members that a serving server has named last. A new agent, and each request for a certificate, uses them
 beside `--servers`. The file names the cluster's CA, so a worker that joins another cluster ignores them.
 
-**Limit.** The worker's own address is still detected from `--servers`. If none of those names resolves, the agent exits and asks for `--address`.
+The first version missed [N31](bug-N31-renewal-after-move.md) and [N32](bug-N32-address-after-move.md).
 
 **Test.** `AgentRestartTest.restartedAgentReachesTheServersThatReplacedItsSeeds`, which failed without the fix, and `HistoryFileTest`.
 

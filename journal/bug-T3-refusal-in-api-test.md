@@ -19,7 +19,9 @@ server that much. `ApiFixture` sent every request once, to server 1. Which of th
 | The fixture follows the documented contract | Chosen |
 
 **Fix.** While every server runs, `ApiFixture` repeats a request, on the same server, whose answer is 503 with
-`outcome: refused` and one of the reasons that a delay can cause. Any other 503 reaches the test, and so does a server that stays out of service for 90 s.
+`outcome: refused`: for up to 90 s if the server is slow, and for up to 3 s if it lags or has missed its peers. Any other 503 reaches the test.
+
+**A first version** accepted five reasons for 90 s. An independent tester (a model) judged it weaker than the old test, because a request that stalls a leader or a replica thread would pass. Those two reasons now fail.
 
 **Test.** The API tests no longer show by accident that a healthy cluster refuses nothing.
 `ConsistencyTest.healthyServersRefuseNothingDuringABurst` now checks that in simulated time, with 5,000 writes to one server and 5,000 reads.

@@ -17,6 +17,20 @@ import java.util.List;
 final class AddressDetector {
   private AddressDetector() {}
 
+  /**
+   * Uses {@code storedServers} once the configured ones have been replaced and lost their names.
+   */
+  static String detectAddress(
+      List<GatewayAddress> configuredServers, List<GatewayAddress> storedServers)
+      throws IOException {
+    boolean hasMoved =
+        !storedServers.isEmpty()
+            && configuredServers.stream()
+                .allMatch(
+                    server -> new InetSocketAddress(server.host(), server.port()).isUnresolved());
+    return detectAddress(hasMoved ? storedServers : configuredServers);
+  }
+
   /** Returns a loopback address only if every server is given as one, or as "localhost". */
   static String detectAddress(List<GatewayAddress> servers) throws IOException {
     boolean isLocalCluster = servers.stream().allMatch(server -> namesLoopback(server.host()));

@@ -60,6 +60,13 @@ final class HistoryFile implements HistoryStore, Closeable {
     return opened;
   }
 
+  /** Returns no servers unless the worker has enrolled. */
+  static List<GatewayAddress> readGateways(WorkerDirectory directory) throws IOException {
+    return Credentials.existIn(directory.getTlsDirectory())
+        ? new HistoryFile(directory).getGateways()
+        : List.of();
+  }
+
   static void deleteFile(WorkerDirectory directory) throws IOException {
     Files.deleteIfExists(getFile(directory));
     FileSync.syncPath(directory.root());

@@ -8,6 +8,7 @@ import dev.tiller.core.model.Capabilities;
 import dev.tiller.core.model.HostVolumes;
 import dev.tiller.core.model.Variable;
 import dev.tiller.core.model.WorkerInfo;
+import dev.tiller.worker.agent.GatewayConnector.GatewayAddress;
 import dev.tiller.worker.exec.ExecDriver;
 import dev.tiller.worker.supervisor.Linux;
 import dev.tiller.worker.supervisor.Programs;
@@ -38,7 +39,8 @@ final class MachineDetector {
 
   private MachineDetector() {}
 
-  static ExecSettings detectSettings(WorkerConfig config) throws IOException {
+  static ExecSettings detectSettings(WorkerConfig config, List<GatewayAddress> storedServers)
+      throws IOException {
     boolean root = Linux.isRoot();
     String ownUser = root ? DEFAULT_TASK_USER : System.getProperty("user.name");
     String user = requireNonNullElse(config.isolation().taskUser(), ownUser);
@@ -56,7 +58,9 @@ final class MachineDetector {
         ExecSettings.newBuilder()
             .setWorkerName(config.name())
             .setWorkerAddress(
-                address != null ? address : AddressDetector.detectAddress(config.servers()))
+                address != null
+                    ? address
+                    : AddressDetector.detectAddress(config.servers(), storedServers))
             .setSearchPath(requireNonNullElse(System.getenv("PATH"), DEFAULT_SEARCH_PATH))
             .setUserId(ids.userId())
             .setGroupId(ids.groupId())

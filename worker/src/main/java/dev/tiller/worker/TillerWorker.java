@@ -66,7 +66,7 @@ public final class TillerWorker implements AutoCloseable {
     }
     resources.register(lock);
     diskMonitor = new DiskMonitor(directory);
-    settings = MachineDetector.detectSettings(config);
+    settings = MachineDetector.detectSettings(config, HistoryFile.readGateways(directory));
     var transport = new Transport("worker", 1);
     resources.register(transport::close);
     // The history file can be opened only after the enrolment.
@@ -90,6 +90,7 @@ public final class TillerWorker implements AutoCloseable {
       HistoryFile.deleteFile(directory);
     }
     historyFile = resources.register(HistoryFile.open(directory));
+    historyStore.set(historyFile);
     loop = new ExecutorEventLoop((EventExecutor) transport.selectEventLoop(), Linux::readBootNanos);
     connector = new TlsConnector(transport, credentials.getTlsContext(), loop);
     ExecDriver firstDriver = attachFirstDriver();

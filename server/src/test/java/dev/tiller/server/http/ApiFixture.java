@@ -2,6 +2,7 @@ package dev.tiller.server.http;
 
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Stopwatch;
 import dev.tiller.client.Api;
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.model.JobDefinition;
@@ -36,10 +37,9 @@ final class ApiFixture implements AutoCloseable {
   /** Exceeds the 64 s for which a slow server can stay out of service. */
   private static final Duration SERVICE_TIMEOUT = Duration.ofSeconds(90);
 
-  private static final Pattern DELAY_REASON =
-      Pattern.compile(
-          "is not serving: (%s|catching up|no quorum|its replica thread|no leader has applied)"
-              .formatted(SlowExclusion.REASON));
+  private static final Duration LAG_TIMEOUT = Duration.ofSeconds(3);
+  private static final Pattern LAG_REASON =
+      Pattern.compile("is not serving: (catching up|no quorum)");
 
   final TestCluster cluster;
   final String adminToken;
@@ -132,12 +132,12 @@ final class ApiFixture implements AutoCloseable {
     if (headers.length > 0) {
       request.headers(headers);
     }
-    long deadlineNanos = System.nanoTime() + SERVICE_TIMEOUT.toNanos();
+    Stopwatch stopwatch = Stopwatch.createStarted();
     try {
       while (true) {
         HttpResponse<String> response =
             http.send(request.build(), HttpResponse.BodyHandlers.ofString());
-        if (!isRefusalOfDelayedServer(response) || System.nanoTime() - deadlineNanos > 0) {
+        if (!isRefusalOfDelayedServer(response, stopwatch.elapsed())) {
           return response;
         }
         Thread.sleep(20);
@@ -151,12 +151,14 @@ final class ApiFixture implements AutoCloseable {
    * A server leaves service while other processes keep it from the processors. {@code
    * ConsistencyTest} checks, in simulated time, that servers without such a delay refuse nothing.
    */
-  private boolean isRefusalOfDelayedServer(HttpResponse<String> response) {
+  private boolean isRefusalOfDelayedServer(HttpResponse<String> response, Duration elapsed) {
     return response.statusCode() == 503
         && cluster.getMembers().stream()
             .allMatch(member -> cluster.getServer(member.getId()) != null)
         && parseBody(response).path("outcome").asString().equals("refused")
-        && DELAY_REASON.matcher(parseBody(response).path("detail").asString()).find();
+        && (response.body().contains(SlowExclusion.REASON)
+            ? elapsed.compareTo(SERVICE_TIMEOUT) < 0
+            : LAG_REASON.matcher(response.body()).find() && elapsed.compareTo(LAG_TIMEOUT) < 0);
   }
 
   @Override
