@@ -16,4 +16,4 @@ another PID 1, and the documentation promises that the program is PID 1.
 
 **Test.** `ContainerTest.checkThatTimesOutLeavesNoZombie` failed without the fix. The tester's reproduction on real processes passes.
 
-**Cost.** A check's script can continue for up to 2 s after its timeout, without forking.
+**Cost.** A check's script can continue for up to 2 s after its timeout, without forking, running a program or opening a file.

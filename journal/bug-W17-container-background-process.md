@@ -4,12 +4,14 @@
 
 **Cause.** `runc exec` copies the output through its own pipes, and waits for their end.
 
-**Fix.** The image's `/bin/sh` replaces those pipes with the supervisor's, and then becomes the command.
+**Fix.** The supervisor reads the exit code from runc's debug log, which is on a tmpfs, and kills runc once that is idle and its output has
+been read.
 
-**Open** for an image without `/bin/sh`; `backgroundProcessWithholdsNoResultInAnImageWithoutAShell` is expected to fail. `runc exec
---detach` would avoid the pipes, but gives no exit code.
+**Failed attempt.** The image's `/bin/sh` first replaced runc's pipes, which caused [N27](bug-N27-image-shell.md). `runc exec --detach`
+would avoid the pipes, but gives no exit code.
 
 **Test.** `ContainerTest.backgroundProcessWithholdsTheResultOfNoCheckOrExecCommand` failed without the fix. The tester's reproduction on
 real processes passes.
 
-**Cost.** Checks and exec commands pass through the image's shell, which sets `PWD` and may drop variables whose names are not identifiers.
+**Cost.** A read of the log every 100 ms while a command runs. The log's format is that of runc 1.1.5; with one that lacks the entry, the
+result would wait as before.

@@ -69,7 +69,6 @@ record ContainerTest(User user) {
         new TestRegistry(
             directory,
             "tools",
-            "no-shell",
             "app",
             "root-directory",
             "large-id",
@@ -311,32 +310,44 @@ record ContainerTest(User user) {
   }
 
   @Test
-  @ExpectedToFail("W17: without /bin/sh in the image, runc waits for the background process")
-  void backgroundProcessWithholdsNoResultInAnImageWithoutAShell() throws Exception {
-    TaskLaunch.Builder launch = createTask("no-shell", "sleep", "1000");
+  void checkDoesNotDependOnTheShellOfTheImage() throws Exception {
+    TaskLaunch.Builder launch = createTask("tools", "ash", "-c", "rm /bin/sh; exec sleep 1000");
     launch
         .getTemplateBuilder()
         .setStopTimeoutMs(0)
         .setHealthCheck(
             createCheck(HealthCheck.Kind.COMMAND)
-                .setStartPeriodMs(0)
-                .setFailureThreshold(1)
-                .addAllCommand(List.of("ash", "-c", "sleep 1000 & exit 0")));
+                .setTimeoutMs(30_000)
+                .addAllCommand(
+                    List.of(
+                        "ash",
+                        "-c",
+                        "[ -e /deleted ] && { sleep 1000 & exit 0; }; [ -e /bin/sh ] || touch /deleted; exit 1")));
     gateway.launchTask(launch);
 
-    TaskReport report =
-        gateway.waitForReport(
-            lastTaskId, latest -> latest.getHealthy() || latest.getStopReason() != StopReason.NONE);
+    gateway.waitForReport(lastTaskId, TaskReport::getHealthy);
 
     gateway.stopTask(lastTaskId);
     gateway.waitForEnd(lastTaskId);
-    assertThat(report.getHealthy()).as(report.getDetail()).isTrue();
   }
 
   @Test
   @ExpectedToFail("K36: the container's PID 1 inherits a child that the check never waits for")
   void checkThatTimesOutWithABackgroundProcessLeavesNoZombie() throws Exception {
     assertLeavesNoZombie("[ -e /hung ] || { sleep 1000 & touch /hung; exec sleep 1000; }");
+  }
+
+  @Test
+  void checkThatTimesOutLeavesNoLiveProcessAndRunsNoFurtherCommand() throws Exception {
+    launchCheckedTask(
+        "[ -e /hung ] && exit; (sleep 1000 &); touch /hung; sleep 1000; echo >/task/late; exec /bin/mkdir /task/late",
+        1500);
+
+    waitUntil("the orphan's exit", () -> worker.listSleepProcesses().size() == 1);
+
+    gateway.stopTask(lastTaskId);
+    gateway.waitForEnd(lastTaskId);
+    assertThat(getTaskDirectory().resolve("work/late")).doesNotExist();
   }
 
   /** A full disk would fail a check that did. */

@@ -6,7 +6,6 @@ import dev.tiller.worker.supervisor.ContainerUsers.IdMapping;
 import dev.tiller.worker.supervisor.TaskVolumes.Volume;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -60,16 +59,10 @@ final class ContainerSandbox implements Sandbox {
           "CAP_SETUID",
           "CAP_SYS_CHROOT");
 
-  /** Passes standard output and standard error also as descriptors 3 and 4. */
-  private static final String SAVE_OUTPUT_SCRIPT = "exec \"$@\" 3>&1 4>&2";
-
-  private static final String RESTORE_OUTPUT_SCRIPT = "exec \"$@\" >&3 2>&4 3>&- 4>&-";
-
   private final TaskContext task;
   private final TaskCommand command;
   private final Path imageDirectory;
   private final String runtime;
-  private final boolean hasShell;
   private final ImageConfiguration image;
   private final JsonNode imageProcess;
   private final ContainerUsers users;
@@ -92,8 +85,6 @@ final class ContainerSandbox implements Sandbox {
     image.checkRunnable(command);
     this.imageProcess =
         JsonMapper.shared().readTree(imageDirectory.resolve("config.json")).path("process");
-    this.hasShell =
-        Files.exists(imageDirectory.resolve("rootfs/bin/sh"), LinkOption.NOFOLLOW_LINKS);
     this.users = ContainerUsers.forWorker(task.settings());
     this.containerIds = findContainerIds();
     this.hostIds =
@@ -140,34 +131,29 @@ final class ContainerSandbox implements Sandbox {
   }
 
   @Override
-  public List<String> createCheckCommand() {
+  public List<String> createCheckCommand(long execId) {
     return createExecCommand(
-        environment.expandCommand(task.getTemplate().getHealthCheck().getCommandList()));
+        environment.expandCommand(task.getTemplate().getHealthCheck().getCommandList()), execId);
   }
 
   @Override
-  public List<String> prepareExec(List<String> arguments, Path input) {
+  public List<String> prepareExec(List<String> arguments, Path input, long execId) {
     List<String> exec =
         new ArrayList<>(List.of("/bin/sh", "-c", "exec \"$@\" <&3 3<&-", "tiller-exec"));
-    exec.addAll(createExecCommand(arguments));
+    exec.addAll(createExecCommand(arguments, execId));
     return exec;
   }
 
-  /**
-   * runc copies the output through pipes, and exits only once every background process has closed
-   * them. So the image's shell, if it has one, replaces them with the supervisor's.
-   */
-  private List<String> createExecCommand(List<String> arguments) {
+  /** Returns the log of one "runc exec", which is on a tmpfs, as runc sees it. */
+  static String getExecLog(long execId) {
+    return BUNDLE + "/state/exec-" + execId + ".log";
+  }
+
+  private List<String> createExecCommand(List<String> arguments, long execId) {
     List<String> exec =
-        new ArrayList<>(List.of("/bin/sh", "-c", SAVE_OUTPUT_SCRIPT, "tiller-exec"));
-    Collections.addAll(
-        exec, "env", "--default-signal", runtime, "--rootless=true", STATE_OPTION, "exec");
-    if (hasShell) {
-      Collections.addAll(
-          exec, "--preserve-fds=2", CONTAINER_ID, "/bin/sh", "-c", RESTORE_OUTPUT_SCRIPT, "sh");
-    } else {
-      exec.add(CONTAINER_ID);
-    }
+        new ArrayList<>(List.of("env", "--default-signal", runtime, "--rootless=true"));
+    Collections.addAll(exec, "--debug", "--log-format=json", "--log=" + getExecLog(execId));
+    Collections.addAll(exec, STATE_OPTION, "exec", CONTAINER_ID);
     exec.addAll(arguments);
     return exec;
   }

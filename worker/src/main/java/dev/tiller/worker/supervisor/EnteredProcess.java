@@ -4,7 +4,9 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,18 +26,19 @@ record EnteredProcess(Process process) {
 
   /**
    * The same, but lets each process reap its children first, since a container's PID 1 may reap no
-   * orphan. Meanwhile no process of the command can fork.
+   * orphan. Meanwhile no process of the command can fork, run a program or open a file.
    */
   void killContainerCommand() {
     Thread.startVirtualThread(() -> killUntilExit(MAX_LEAF_ROUND_COUNT));
   }
 
   private void killUntilExit(int leafRoundCount) {
+    Set<Long> seenPids = new HashSet<>();
     for (int round = 0; process.isAlive(); round++) {
       try {
         for (long pid : ProcessTable.listChildren(process.pid())) {
           if (round < leafRoundCount) {
-            killLeaves(pid);
+            seenPids.addAll(killLeaves(pid));
           } else {
             killTree(pid);
           }
@@ -45,18 +48,22 @@ record EnteredProcess(Process process) {
       }
       Uninterruptibles.sleepUninterruptibly(KILL_INTERVAL);
     }
+    // The groups that they led, if any, include their orphans.
+    seenPids.forEach(pid -> Linux.sendSignal(-pid, "SIGKILL"));
   }
 
-  private static void killLeaves(long rootPid) throws IOException {
+  /** Returns the PIDs of the whole tree. */
+  private static List<Long> killLeaves(long rootPid) throws IOException {
     List<Long> pids = new ArrayList<>(List.of(rootPid));
     for (int index = 0; index < pids.size(); index++) {
       List<Long> children = ProcessTable.listChildren(pids.get(index));
       if (children.isEmpty()) {
         Linux.sendSignal(pids.get(index), "SIGKILL");
       }
-      children.forEach(Linux::forbidForks);
+      children.forEach(Linux::revokeResources);
       pids.addAll(children);
     }
+    return pids;
   }
 
   /** Parents die first, so that no script continues with its next command. */

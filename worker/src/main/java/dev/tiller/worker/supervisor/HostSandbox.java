@@ -79,12 +79,13 @@ final class HostSandbox implements Sandbox {
   }
 
   @Override
-  public List<String> createCheckCommand() {
+  public List<String> createCheckCommand(long execId) {
     return createUnprivilegedShell();
   }
 
   @Override
-  public List<String> prepareExec(List<String> arguments, Path input) throws IOException {
+  public List<String> prepareExec(List<String> arguments, Path input, long execId)
+      throws IOException {
     Files.writeString(input, createEnvironment().createExecScript(arguments));
     return createUnprivilegedShell();
   }

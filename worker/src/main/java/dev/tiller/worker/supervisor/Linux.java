@@ -28,7 +28,10 @@ public final class Linux {
   private static final short F_WRLCK = 1;
   private static final int FLOCK_BYTES = 32;
   private static final int FLOCK_PID_OFFSET = 24;
+  private static final int RLIMIT_CORE = 4;
   private static final int RLIMIT_NPROC = 6;
+  private static final int RLIMIT_NOFILE = 7;
+  private static final int RLIMIT_AS = 9;
 
   // The size of struct statvfs and the indexes of its fields, in longs.
   private static final int STATVFS_LENGTH = 14;
@@ -147,11 +150,13 @@ public final class Linux {
     return callFunction(KILL, (int) pid, 0) == 0;
   }
 
-  /** Makes every later fork of an unprivileged process fail. */
-  static void forbidForks(long pid) {
+  /** Leaves an unprivileged process unable to fork, run a program or open a file. */
+  static void revokeResources(long pid) {
     try (var arena = Arena.ofConfined()) {
       MemorySegment rlimit = arena.allocate(JAVA_LONG, 2);
-      var _ = callFunction(PRLIMIT, (int) pid, RLIMIT_NPROC, rlimit, MemorySegment.NULL);
+      for (int resource : new int[] {RLIMIT_NPROC, RLIMIT_CORE, RLIMIT_NOFILE, RLIMIT_AS}) {
+        var _ = callFunction(PRLIMIT, (int) pid, resource, rlimit, MemorySegment.NULL);
+      }
     }
   }
 

@@ -23,14 +23,14 @@ interface Sandbox {
 
   /**
    * Returns the command that runs the health check in the namespaces of task-init.sh. Its standard
-   * input is the sandbox's file "check".
+   * input is the sandbox's file "check". {@code execId} is unique among checks and exec commands.
    */
-  List<String> createCheckCommand();
+  List<String> createCheckCommand(long execId);
 
   /**
    * Returns the command that runs {@code arguments}, unexpanded, in the namespaces of task-init.sh.
    * Its standard input is the file {@code input}, which this may write, and the user's input is its
    * descriptor 3.
    */
-  List<String> prepareExec(List<String> arguments, Path input) throws IOException;
+  List<String> prepareExec(List<String> arguments, Path input, long execId) throws IOException;
 }

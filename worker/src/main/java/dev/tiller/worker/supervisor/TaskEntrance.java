@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Starts further processes in the namespaces and the cgroup of a task's {@code main} command. */
 record TaskEntrance(
@@ -16,6 +17,8 @@ record TaskEntrance(
     Sandbox sandbox,
     TaskCgroup cgroup,
     Set<Process> runningProcesses) {
+  private static final AtomicLong lastExecId = new AtomicLong();
+
   TaskEntrance(TaskContext task, TaskProcesses.Step main, Sandbox sandbox, TaskCgroup cgroup) {
     this(task, main, sandbox, cgroup, ConcurrentHashMap.newKeySet());
   }
@@ -23,7 +26,8 @@ record TaskEntrance(
   /** Starts the health check, with both of its streams as the process's standard output. */
   Process startCheck() throws IOException {
     Path input = task.getSandboxDirectory(main.command()).resolve("check");
-    return startProcess(input, sandbox.createCheckCommand(), /* mergeOutput= */ true);
+    long execId = lastExecId.incrementAndGet();
+    return startProcess(input, sandbox.createCheckCommand(execId), execId, /* mergeOutput= */ true);
   }
 
   /** They exit after the main command, and the cgroup cannot be deleted until then. */
@@ -33,14 +37,16 @@ record TaskEntrance(
 
   Process startCommand(List<String> arguments) throws IOException {
     Path input = Files.createTempFile(task.getSandboxDirectory(main.command()), "exec-", "");
+    long execId = lastExecId.incrementAndGet();
     Process process =
-        startProcess(input, sandbox.prepareExec(arguments, input), /* mergeOutput= */ false);
+        startProcess(
+            input, sandbox.prepareExec(arguments, input, execId), execId, /* mergeOutput= */ false);
     var _ = process.onExit().thenRun(() -> input.toFile().delete());
     return process;
   }
 
   /** The process waits for one line, so that it forks nothing before it is in the cgroup. */
-  private Process startProcess(Path input, List<String> command, boolean mergeOutput)
+  private Process startProcess(Path input, List<String> command, long execId, boolean mergeOutput)
       throws IOException {
     // The PID that names the namespaces may then be reused.
     if (main.process().hasProgramExited()) {
@@ -72,6 +78,14 @@ record TaskEntrance(
     }
     runningProcesses.add(process);
     var _ = process.onExit().thenRun(() -> runningProcesses.remove(process));
-    return process;
+    return sandbox instanceof ContainerSandbox
+        ? ContainerExec.watchProcess(
+            process,
+            Path.of(
+                "/proc",
+                "" + main.process().getInitPid(),
+                "root",
+                ContainerSandbox.getExecLog(execId)))
+        : process;
   }
 }
