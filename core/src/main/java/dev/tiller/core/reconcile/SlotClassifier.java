@@ -50,6 +50,7 @@ import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.RestartPolicy;
+import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
@@ -102,6 +103,7 @@ final class SlotClassifier {
       long stableRevision,
       boolean limitedToCanaries,
       boolean retainsSlots,
+      boolean awaitsManualPromotion,
       long rolloutVersion,
       RestartPolicy restart,
       boolean surgesAfterSilence,
@@ -142,6 +144,8 @@ final class SlotClassifier {
             goal.stable().getRevision(),
             goal.isLimitedToCanaries(),
             strategy.hasSlotPerWorker() && goal.isTargetUnproven(),
+            job.job().getRollout().getStatus() == Rollout.Status.AWAITING_PROMOTION
+                && !spec.getUpdate().getAutoPromote(),
             job.job().getRollout().getVersion(),
             spec.getRestart(),
             spec.getSurgeAfterMs() > 0,
@@ -249,9 +253,12 @@ final class SlotClassifier {
       return RETAINED.mask | (classifyRestart(index, slot, goal.stable()) & ~REGULAR_ONLY_FLAGS);
     }
     WorkerState worker = state.findWorker(index);
-    return surplus
-        | UNPLACEABLE.maskIf(
-            worker != null && Fit.matchesPlacement(worker, JobSpecs.getEffectivePlacement(spec)));
+    if (worker == null || !Fit.matchesPlacement(worker, JobSpecs.getEffectivePlacement(spec))) {
+      return surplus;
+    }
+    // A canary keeps its record until its worker returns, so that no further slot is updated.
+    boolean isCanary = inputs.awaitsManualPromotion() && slot != null && goal.isUpdating(slot);
+    return UNPLACEABLE.mask | (isCanary ? UPDATE_BEGUN.mask : surplus);
   }
 
   private boolean mayRetainTask(Task task) {

@@ -60,6 +60,17 @@ class CanaryTest {
   }
 
   @Test
+  void systemCanaryStaysInItsSlotIfItsWorkerReturnsLast() {
+    job.makeSystemJob();
+    runCanary();
+    loseAllTasks();
+    List.of(2, 1, 0).forEach(fleet::renewWorker);
+
+    assertOneCanaryWaits();
+    assertThat(job.listCommands()).startsWith("v2");
+  }
+
+  @Test
   void failedSystemRolloutOutlastsAnOutageOfAllWorkers() {
     job.makeSystemJob();
     spec.getUpdateBuilder().setCanary(0).setAutoRevert(false);
