@@ -65,6 +65,9 @@ public final class JobVersions {
     if (previous == null || !hasSameLaunchTimes(previous.getSpec(), spec)) {
       job.setLastLaunchAtMs(spec.hasSchedule() ? tip.getWallMillis() : 0);
     }
+    if (previous != null && JobSpecs.isTemplate(previous.getSpec()) != JobSpecs.isTemplate(spec)) {
+      job.clearBlockedReason().clearWaitingSinceUs();
+    }
     if (!spec.hasSchedule()) {
       job.clearWaitingLaunchesAtMs();
     }

@@ -231,11 +231,14 @@ final class Preemptions {
 
   private void stopVictim(AssignedSlot victim) {
     JobState job = Objects.requireNonNull(tip.getState().findJob(victim.jobName()));
-    tip.commitTransaction(
-        JobWrite.newBuilder()
-            .setName(job.name())
-            .addPutSlots(
-                TaskEnds.orderStop(job, victim.slot(), StopReason.PREEMPTED, tip.getWallMillis())));
+    Slot.Builder stopped =
+        TaskEnds.orderStop(job, victim.slot(), StopReason.PREEMPTED, tip.getWallMillis())
+            .toBuilder();
+    if (victim.slot().getTask().getHealthy()) {
+      // A system job's slot cannot move, so it must not count against that job's rollout.
+      stopped.clearInterruptedVersion();
+    }
+    tip.commitTransaction(JobWrite.newBuilder().setName(job.name()).addPutSlots(stopped));
     onVictimStopped.accept(job.name());
   }
 }

@@ -1,6 +1,5 @@
 package dev.tiller.core.reconcile;
 
-import com.google.common.base.Strings;
 import dev.tiller.core.decision.JobQueue;
 import dev.tiller.core.decision.JobVersions;
 import dev.tiller.core.decision.Lane;
@@ -167,12 +166,12 @@ public final class Templates {
   static Choice chooseChild(
       ClusterState state, JobState template, long scheduledAtMillis, long nowMillis) {
     Job record = template.job();
-    String lastName = Strings.emptyToNull(record.getLastChild());
+    String lastName =
+        state.findVisibleJob(record.getLastChild()) == null ? null : record.getLastChild();
     if (scheduledAtMillis == 0 || !template.getSpec().hasSchedule()) {
       return new Choice(lastName, null);
     }
-    long dueMillis =
-        CronSchedule.findLatestLaunchMillis(template.getSpec().getSchedule(), 0, scheduledAtMillis);
+    long dueMillis = findDueMillis(state, template, scheduledAtMillis);
     String dueName = getChildName(template, formatSuffix(dueMillis));
     if (state.findVisibleJob(dueName) != null) {
       return new Choice(dueName, null);
@@ -184,6 +183,20 @@ public final class Templates {
     }
     String skipReason = findSkipReason(state, record, dueMillis);
     return new Choice(skipReason == null ? lastName : null, skipReason);
+  }
+
+  /**
+   * Returns the latest scheduled time up to {@code endMillis}, which an earlier cron may have set.
+   */
+  private static long findDueMillis(ClusterState state, JobState template, long endMillis) {
+    if (state.findVisibleJob(getChildName(template, formatSuffix(endMillis))) != null) {
+      return endMillis;
+    }
+    return template.job().getWaitingLaunchesAtMsList().stream()
+        .filter(millis -> millis <= endMillis)
+        .reduce(
+            CronSchedule.findLatestLaunchMillis(template.getSpec().getSchedule(), 0, endMillis),
+            Math::max);
   }
 
   /** Returns null if a later run, scheduled or dispatched, stands in for that of dueMillis. */

@@ -92,9 +92,17 @@ public final class JobLinks {
     return new JobLinks(result);
   }
 
+  /** Returns whether {@code job} is purged, and still has a live task. */
+  static boolean isBeingPurged(JobState job) {
+    return job.job().getPurged() && job.getSummary().getLiveSlotCount() > 0;
+  }
+
   private static List<Link> getLinks(JobState job) {
     if (!job.isVisible()) {
-      return List.of();
+      String parentName = isBeingPurged(job) ? JobSpecs.findTemplateName(job.name()) : null;
+      return parentName == null
+          ? List.of()
+          : List.of(new Link(Relation.UNFINISHED_CHILD.name(), parentName));
     }
     if (job.getSpec().getDependsOnCount() + job.job().getAwaitedChildrenCount() == 0
         && JobSpecs.findTemplateName(job.name()) == null) {

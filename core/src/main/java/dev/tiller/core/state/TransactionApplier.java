@@ -246,6 +246,7 @@ public final class TransactionApplier {
             || write.hasJob()
             || versions != old.versions()
             || updated.hasVolumes() != old.hasVolumes()
+            || JobLinks.isBeingPurged(updated) != JobLinks.isBeingPurged(old)
             || updated.slots().size() != old.slots().size());
   }
 

@@ -117,4 +117,27 @@ class PreemptionRulesTest {
 
     assertThat(fixture.getTasks("low")).filteredOn(Slots::isStopping).hasSize(expectedVictimCount);
   }
+
+  @Test
+  void preemptedSystemTaskDoesNotHoldItsJobsRollout() {
+    for (int index = 0; index < 4; index++) {
+      fixture.registerWorker("w" + index, 100, index + 1);
+    }
+    JobSpec.Builder agent = createSpec("agent", 0, 100).setType(JobType.SYSTEM);
+    agent.getUpdateBuilder().setMaxParallel(1);
+    fixture.putJob(agent);
+    fixture.reportAssignedChanges();
+    agent.getTaskBuilder().setCommand(0, "v2");
+    fixture.putJob(agent);
+    JobSpec.Builder urgent = createSpec("urgent", 1, 100).setPriority(90);
+    urgent.getPlacementBuilder().addConstraintsBuilder().setAttribute("name").addValues("w3");
+    fixture.putJob(urgent);
+
+    for (int round = 0; round < 10; round++) {
+      fixture.reportAssignedChanges();
+    }
+
+    assertThat(fixture.getTasks("urgent")).hasSize(1);
+    assertThat(fixture.getJob("agent").job().getStableVersion()).isEqualTo(2);
+  }
 }

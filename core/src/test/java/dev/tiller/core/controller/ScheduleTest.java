@@ -325,4 +325,54 @@ class ScheduleTest {
     advanceMinutes(1);
     assertThat(fixture.getJob(getLastChild("team/import")).getSpec().getPriority()).isEqualTo(60);
   }
+
+  @Test
+  void dependentKeepsWaitingForItsLaunchWhenTheCronChanges() {
+    fixture.putJob(createTemplate("import", "* * * * *", Overlap.WAIT));
+    fixture.putJob(createTemplate("plan", "2 * * * *", Overlap.SKIP).addDependsOn("import"));
+    advanceMinutes(2);
+    fixture.putJob(createTemplate("import", "30 * * * *", Overlap.WAIT));
+    completeJob(getLastChild("import"));
+    assertThat(fixture.getTasks(getLastChild("plan"))).isEmpty();
+
+    completeJob(getLastChild("import"));
+    assertThat(fixture.getTasks(getLastChild("plan"))).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void launchWaitsUntilTheTaskOfAPurgedChildHasExited(boolean hasVolume) {
+    JobSpec.Builder spec = createTemplate("import", "* * * * *", Overlap.WAIT);
+    if (hasVolume) {
+      spec.getTaskBuilder().addVolumesBuilder().setName("data").setPath("data");
+    }
+    fixture.putJob(spec);
+    advanceMinutes(2);
+    String first = getLastChild("import");
+    fixture.stopJob(first, true);
+    assertThat(getLastChild("import")).isEqualTo(first);
+
+    fixture.reportAssignedChanges();
+    assertThat(getLastChild("import")).isEqualTo("import@20270115T080200Z");
+  }
+
+  @Test
+  void reasonOfABlockedJobThatBecomesATemplateFailsNoDependent() {
+    fixture.putJob(createSpec("import", 1, 5000).setType(JobType.BATCH));
+    fixture.putJob(createTemplate("import", "30 * * * *", Overlap.SKIP));
+    fixture.putJob(createTemplate("plan", "1 * * * *", Overlap.SKIP).addDependsOn("import"));
+    advanceMinutes(1);
+
+    assertThat(getRecord(getLastChild("plan")).getFailed()).isFalse();
+  }
+
+  @Test
+  void stoppedTemplateWithoutItsLastChildFailsADependent() {
+    fixture.putJob(createTemplate("import", "30 * * * *", Overlap.SKIP));
+    fixture.stopJob(dispatchChild("import").getJobName(), true);
+    fixture.stopJob("import", false);
+    fixture.putJob(createBatchSpec("plan").addDependsOn("import"));
+
+    assertThat(getRecord("plan").getFailed()).isTrue();
+  }
 }
