@@ -66,10 +66,6 @@ class BenchMainTest {
     assertThat(result.at("/readers/responses").asInt()).isPositive();
     assertThat(result.at("/readers/failed").asInt()).isZero();
     assertThat(result.get("plans_by_server")).hasSize(5);
-    JsonNode hops = result.at("/hops_ms/update");
-    assertThat(Stream.of("accepted", "started").map(hop -> hops.at("/" + hop + "/p50").asDouble()))
-        .as("hops over a link of 1 ms each way")
-        .allMatch(millis -> millis >= 1);
     assertThat(result.at("/start_ms/p50").asDouble())
         .as("client, peer and worker links are delayed")
         .isGreaterThan(4);
@@ -83,6 +79,22 @@ class BenchMainTest {
         .filteredOn(line -> line.contains("\"type\":\"fault\""))
         .hasSize(8);
     assertThat(directory.resolve("work")).isEmptyDirectory();
+  }
+
+  /** T4: a server that is killed loses its recording, so this trace kills none. */
+  @Test
+  void hopsIncludeTheDelayOfTheLinks() throws IOException {
+    String delay =
+        """
+        {"at_ms":0,"phase":"setup","op":"configure","scenario":"custom","round_trip_ms":2}
+        """;
+
+    JsonNode result = replayTrace(SETUP + delay + createLoad(60), "--hops");
+
+    JsonNode hops = result.at("/hops_ms/update");
+    assertThat(Stream.of("accepted", "started").map(hop -> hops.at("/" + hop + "/p50").asDouble()))
+        .as("hops over a link of 1 ms each way")
+        .allMatch(millis -> millis >= 1);
   }
 
   @Test

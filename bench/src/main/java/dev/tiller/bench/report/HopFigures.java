@@ -65,6 +65,7 @@ final class HopFigures {
       Expectation first = firstByChange.get(change);
       if (first != null
           && change.event.phase() == MEASURE
+          && times.countServersRecordingAt(change.sendUs) >= history.voterCount
           && (index == 0 || change.sendUs - changes.get(index - 1).ackUs > MIN_DISTANCE_US)) {
         listPath(change, first.tasks.getFirst())
             .ifPresent(path ->

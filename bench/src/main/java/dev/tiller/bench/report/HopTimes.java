@@ -23,10 +23,12 @@ public final class HopTimes {
       ArrayListMultimap.create();
   private final Table<Hop, Integer, NavigableMap<Long, Passage>> passagesByNumber =
       HashBasedTable.create();
+  private final Map<Integer, Long> firstTimesUsByServer = new TreeMap<>();
 
   public void addPassage(
       Hop hop, int serverId, long timeUs, String jobName, long number, long secondNumber) {
     var passage = new Passage(serverId, timeUs, secondNumber);
+    firstTimesUsByServer.merge(serverId, timeUs, Math::min);
     if (!jobName.isEmpty()) {
       passagesByJob.put(Map.entry(hop, jobName), passage);
     } else {
@@ -35,6 +37,11 @@ public final class HopTimes {
           .computeIfAbsent(serverId, _ -> new TreeMap<>())
           .merge(number, passage, BinaryOperator.minBy(Comparator.comparingLong(Passage::timeUs)));
     }
+  }
+
+  /** A server that is killed loses what it has recorded until then. */
+  long countServersRecordingAt(long timeUs) {
+    return firstTimesUsByServer.values().stream().filter(firstUs -> firstUs <= timeUs).count();
   }
 
   /** Returns the job's first passage in the interval, on any server. */
