@@ -6,7 +6,7 @@ year forwards and back, nothing launched.
 **Cause.** A schedule launches only after its last launch time, which was in the future.
 
 **Fix.** From feature level 3 a template records an interval of times that it has missed. If the clock returns into that
-interval, the schedule resumes there. After any other step back, including one after a submission under the wrong clock,
+interval, the schedule resumes there, and later skips the times that had passed early. After any other step back, including one after a submission under the wrong clock,
 the template says until when it launches nothing.
 
 **Failed attempts.** Resuming after every large step back relied on a time's child to prevent a second launch. A clock

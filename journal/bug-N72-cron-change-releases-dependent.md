@@ -11,3 +11,4 @@ dependent waiting.
 
 **Tests.** `ScheduleTest.dependentKeepsWaitingForItsLaunchWhenTheCronChanges`,
 `reasonOfABlockedJobThatBecomesATemplateFailsNoDependent` and `stoppedTemplateWithoutItsLastChildFailsADependent`.
+The tester's reproduction on real processes passes now.

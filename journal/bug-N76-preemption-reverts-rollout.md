@@ -9,3 +9,4 @@ the rollout.
 **Fix.** The slot of a healthy task that is preempted is exempt, like one that was unavailable before the rollout.
 
 **Tests.** `PreemptionRulesTest.preemptedSystemTaskDoesNotHoldItsJobsRollout`.
+The tester's reproduction on real processes passes now.

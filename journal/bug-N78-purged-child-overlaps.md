@@ -8,3 +8,4 @@ while the purged one's task was still stopping.
 **Fix.** It counts until its last task has exited.
 
 **Tests.** `ScheduleTest.launchWaitsUntilTheTaskOfAPurgedChildHasExited`.
+The tester's reproduction on real processes passes now.

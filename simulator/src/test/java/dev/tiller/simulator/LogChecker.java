@@ -39,6 +39,7 @@ final class LogChecker {
   private final AvailabilityChecker availability;
   private final Map<String, Set<Completion>> completionsByJob = new HashMap<>();
   private final Map<String, Long> launchTimesByTemplate = new HashMap<>();
+  private final Set<String> launchedNames = new HashSet<>();
   private final List<Incident> incidents = new ArrayList<>();
   private final Map<StopReason, Integer> endCounts = new EnumMap<>(StopReason.class);
   private boolean damageInjected;
@@ -57,6 +58,7 @@ final class LogChecker {
   /** Forgets what a history that was cut back to {@code state} may repeat. */
   void restartAt(ClusterState state) {
     completionsByJob.clear();
+    launchedNames.clear();
     fairness.forgetBlockedJobs();
     state
         .getJobs()
@@ -145,6 +147,9 @@ final class LogChecker {
     }
     if (write.getPutVersionsCount() > 0) {
       checkLaunch(write);
+    } else if (write.getJob().getLastEarlyLaunchAtMs() > write.getJob().getLastLaunchAtMs()) {
+      // The schedule has resumed after a clock that ran ahead.
+      launchTimesByTemplate.put(write.getName(), getPassedMillis(write.getJob()));
     }
   }
 
@@ -199,17 +204,27 @@ final class LogChecker {
     }
   }
 
-  /** The scheduled times of one template only increase, until a user submits it again. */
+  /**
+   * Until a user changes its template, no time launches twice, and times decrease only when a clock
+   * that ran ahead is corrected.
+   */
   private void checkLaunch(JobWrite write) {
     int separatorIndex = write.getName().indexOf(JobSpecs.CHILD_SEPARATOR);
     long scheduledAtMillis = write.getJob().getScheduledAtMs();
     if (separatorIndex < 0) {
+      if (!write.getPutVersions(0).getSpec().hasSchedule()
+          || getPassedMillis(write.getJob())
+              != launchTimesByTemplate.getOrDefault(write.getName(), 0L)) {
+        launchedNames.removeIf(name -> write.getName().equals(JobSpecs.findTemplateName(name)));
+      }
       launchTimesByTemplate.put(write.getName(), getPassedMillis(write.getJob()));
     } else if (scheduledAtMillis != 0) {
       long previous =
           launchTimesByTemplate.put(
               write.getName().substring(0, separatorIndex), scheduledAtMillis);
-      if (previous >= scheduledAtMillis || write.getJob().getVersion() != 1) {
+      if (!launchedNames.add(write.getName())
+          || previous >= scheduledAtMillis
+          || write.getJob().getVersion() != 1) {
         throw new Violation(
             "job=%s is launched again, or after scheduledAtMillis=%d", write.getName(), previous);
       }

@@ -45,6 +45,8 @@ final class ClockSteps {
     if (needsRewind(record, nowMillis)) {
       adjusted
           .setLastLaunchAtMs(record.getMissedAfterMs())
+          .setFirstEarlyLaunchAtMs(record.getMissedBeforeMs())
+          .setLastEarlyLaunchAtMs(record.getLastLaunchAtMs())
           .clearMissedAfterMs()
           .clearMissedBeforeMs()
           .clearWaitingLaunchesAtMs();

@@ -133,6 +133,9 @@ public final class Templates {
       Tip tip, JobQueue queue, JobState template, Job.Builder templateJob, long dueMillis) {
     if (template.getSpec().getCount() == 0) {
       return "the count is 0";
+    } else if (template.job().getFirstEarlyLaunchAtMs() <= dueMillis
+        && dueMillis <= template.job().getLastEarlyLaunchAtMs()) {
+      return "that time had already passed while the clock ran ahead";
     }
     Tip.Savepoint savepoint = tip.createSavepoint();
     commitChild(tip, queue, template, templateJob, formatSuffix(dueMillis), List.of(), dueMillis);

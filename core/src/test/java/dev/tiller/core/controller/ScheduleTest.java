@@ -375,4 +375,17 @@ class ScheduleTest {
 
     assertThat(getRecord("plan").getFailed()).isTrue();
   }
+
+  @Test
+  void timeThatLaunchedWhileTheClockRanAheadDoesNotLaunchAgain() {
+    fixture.putJob(createTemplate("import", "* * * * *", Overlap.ALLOW));
+    fixture.stepWallClock(9 * MINUTE_MILLIS);
+    advanceMinutes(1);
+    fixture.stopJob(getLastChild("import"), true);
+    fixture.reportAssignedChanges();
+    fixture.stepWallClock(-9 * MINUTE_MILLIS);
+    advanceMinutes(10);
+
+    assertThat(listLaunchMinutes()).endsWith(8L, 9L, 11L);
+  }
 }
