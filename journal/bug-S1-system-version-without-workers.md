@@ -6,7 +6,7 @@ rollout succeeded. A change from a service to a system job ignored the budget to
 **Cause.** Old tasks were tested against the new version's constraints, and a rollout without slots counted as a success.
 
 **Fix.** A slot that only an earlier version matches keeps its task, and restarts it, until the rollout has succeeded. A rollout
-with only such slots, or with only unusable workers, fails at its deadline. A former service's task counts as an outdated task of
+with only such slots fails at its deadline. A former service's task counts as an outdated task of
 its slot, on whichever worker it runs.
 
 **Failed attempt.** Retained slots first asked for workers like any other. In simulator seed 2653 one preempted for a task that

@@ -8,6 +8,8 @@ version and secret after `job run` or `job restart` had exited with 0.
 **Fix.** Pinned and system tasks are replaced in place until the drain's deadline, once the version is healthy in another slot, if
 there is one. A pinned slot also restarts there when the new version fails, so that it is reverted.
 
+[N73](bug-N73-oversized-update-during-drain.md) and [N74](bug-N74-bad-system-update-during-drain.md) were regressions of this fix.
+
 **Rejected.** Waiting for the drain, which lasts an hour, would revert a healthy version at `progress_deadline`.
 
 **Test.** `PinnedSlotTest.rolloutUpdatesAPinnedTaskOnADrainingWorker`, `badVersionOnADrainingWorkerIsRevertedThere` and

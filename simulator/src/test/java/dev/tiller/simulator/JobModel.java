@@ -67,7 +67,7 @@ final class JobModel {
           if (before.getCount() != after.getCount()) {
             counts.clear();
           }
-          Stream.of("priority", "restart", "max_unavailable", "shutdown_delay_ms")
+          Stream.of("priority", "restart", "max_unavailable", "shutdown_delay_ms", "surge_after_ms")
               .map(JobSpec.getDescriptor()::findFieldByName)
               .filter(field -> !before.getField(field).equals(after.getField(field)))
               .forEach(field -> spec.setField(field, after.getField(field)));

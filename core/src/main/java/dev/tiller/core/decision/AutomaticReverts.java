@@ -6,6 +6,7 @@ import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Rollout;
+import dev.tiller.core.model.Volumes;
 import dev.tiller.core.state.JobState;
 import java.util.function.Consumer;
 
@@ -107,6 +108,9 @@ public final class AutomaticReverts {
     if (sameRevision) {
       copyChange(before.getPriority(), after.getPriority(), spec::setPriority);
       copyChange(before.getRestart(), after.getRestart(), spec::setRestart);
+      if (!Volumes.hasSlotVolume(spec)) {
+        copyChange(before.getSurgeAfterMs(), after.getSurgeAfterMs(), spec::setSurgeAfterMs);
+      }
       copyChange(before.getMaxUnavailable(), after.getMaxUnavailable(), spec::setMaxUnavailable);
       copyChange(before.getShutdownDelayMs(), after.getShutdownDelayMs(), spec::setShutdownDelayMs);
       copyChange(

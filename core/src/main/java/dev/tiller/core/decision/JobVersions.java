@@ -79,6 +79,12 @@ public final class JobVersions {
       job.clearRollout().clearStableVersion();
     } else if (sameRevision && status == Rollout.Status.SUCCEEDED && isStable(old, revision)) {
       job.setStableVersion(job.getVersion());
+    } else if (sameRevision
+        && status == Rollout.Status.SUCCEEDED
+        && !job.getRollout().getPromoted()
+        && spec.getCount() > 0) {
+      // A new rollout would forget that the version once had more slots than canaries.
+      job.getRolloutBuilder().setStatus(Rollout.Status.RUNNING);
     } else if (!sameRevision
         || status == Rollout.Status.FAILED
         // A rollout without tasks proved nothing, so the first tasks get one of their own.

@@ -16,6 +16,7 @@ final class CanarySlots {
   private long periodMillis = MIN_PERIOD_MILLIS;
   private boolean targetPreferred;
   private int releaseCount;
+  private int stableVacancyCount;
   private int nextIndex;
 
   CanarySlots(SlotTable table) {
@@ -82,6 +83,8 @@ final class CanarySlots {
             || table.getCount(SlotFlag.SELECTED_CANARY) > 0
             || (table.getCount(SlotFlag.CANARY_CANDIDATE) > 0
                 && countMissingCanaries(goal, table) > 0);
+    boolean hasNewStableVacancy = table.getCount(SlotFlag.STABLE_VACANCY) > stableVacancyCount;
+    stableVacancyCount = table.getCount(SlotFlag.STABLE_VACANCY);
     if (!hasChoice) {
       period.reset();
       periodMillis = MIN_PERIOD_MILLIS;
@@ -89,7 +92,7 @@ final class CanarySlots {
       return Long.MAX_VALUE;
     }
     long remainingMillis = period.getRemainingMillis(nowNanos, periodMillis);
-    if (remainingMillis > 0) {
+    if (remainingMillis > 0 && !(targetPreferred && hasNewStableVacancy)) {
       return remainingMillis;
     } else if (awaitsVictims) {
       return MIN_PERIOD_MILLIS;

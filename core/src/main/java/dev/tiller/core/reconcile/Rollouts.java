@@ -64,7 +64,9 @@ final class Rollouts {
           && commitRollout(job, tracked, rollout.toBuilder().setStatus(Status.RUNNING));
     }
     boolean mayPromote = !rollout.getPromoted() && isPromotionDue(goal, table);
-    if (!hasSlots && rollout.getStatus() == Status.RUNNING && !table.hasAny(INELIGIBLE_FLAGS)) {
+    if (!hasSlots
+        && rollout.getStatus() == Status.RUNNING
+        && table.getCount(SlotFlag.RETAINED) == 0) {
       return commitRollout(
           job,
           tracked,
@@ -105,6 +107,14 @@ final class Rollouts {
     }
     if (!rollout.getPromoted() && areCanariesHealthy(goal, table)) {
       return commitRollout(job, tracked, rollout.toBuilder().setStatus(Status.AWAITING_PROMOTION));
+    }
+    if (hasSlots
+        && goal.strategy().hasSlotPerWorker()
+        && table.getCount(SlotFlag.RESTORED) == 0
+        && table.getCount(SlotFlag.UPDATE_DEFERRED) == table.getCount(SlotFlag.REGULAR)) {
+      // Every worker is draining, so the version cannot be tried yet.
+      tracked.progress.reset();
+      return false;
     }
     return checkDeadline(job, tracked, job.getSpec().getUpdate());
   }

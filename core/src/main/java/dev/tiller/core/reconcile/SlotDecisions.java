@@ -179,7 +179,12 @@ final class SlotDecisions {
     boolean defers = table.getCount(SlotFlag.UPDATED) == 0 && hasUndeferredUpdate();
     Consumer<Slot> updateUnlessDeferred =
         slot -> {
-          if (!(defers && table.hasFlag(slot.getIndex(), SlotFlag.UPDATE_DEFERRED))) {
+          boolean isDeferred = table.hasFlag(slot.getIndex(), SlotFlag.UPDATE_DEFERRED);
+          if (isDeferred && defers) {
+            return;
+          } else if (isDeferred && !table.hasFlag(slot.getIndex(), SlotFlag.RESTORED)) {
+            updateDrainingTask(slot, budget);
+          } else {
             updateTask.accept(slot);
           }
         };
@@ -194,11 +199,21 @@ final class SlotDecisions {
     }
   }
 
+  /** A draining worker refills no stopped slot, and no system slot whose task has failed. */
+  private void updateDrainingTask(Slot slot, AvailabilityBudget budget) {
+    boolean isUntried =
+        goal.strategy().hasSlotPerWorker()
+            && table.getCount(SlotFlag.UPDATED) == 0
+            && goal.isTargetUnproven();
+    if (!isUntried && edit.replaceTask(slot, goal.target())) {
+      recordStop(slot, budget);
+      budget.recordUpdate();
+    }
+  }
+
   /** Returns whether the target revision can be tried first in a slot that is not deferred. */
   private boolean hasUndeferredUpdate() {
-    boolean updatesAllAtOnce = goal.getSpec().getUpdate().getMaxParallel() == 0 && !goal.isHeld();
-    return !updatesAllAtOnce
-        && table.getCount(SlotFlag.UPDATE_DEFERRED) > 0
+    return table.getCount(SlotFlag.UPDATE_DEFERRED) > 0
         && table
             .streamIndexes(SlotFlag.AWAITED)
             .anyMatch(index -> !table.hasFlag(index, SlotFlag.UPDATE_DEFERRED));

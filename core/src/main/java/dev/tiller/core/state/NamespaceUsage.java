@@ -90,6 +90,8 @@ public record NamespaceUsage(
     }
     long cpuMillis = spec.getTask().getResources().getCpuMillis();
     long memoryMib = spec.getTask().getResources().getMemoryMib();
+    long slotCount = countSlots(spec);
+    long largerSlotCount = 0;
     if (record.hasRollout()
         && (record.getRollout().getStatus() != Rollout.Status.SUCCEEDED
             || record.getStableVersion() != record.getVersion())) {
@@ -101,12 +103,36 @@ public record NamespaceUsage(
           cpuMillis = Math.max(cpuMillis, earlier.getCpuMillis());
           memoryMib = Math.max(memoryMib, earlier.getMemoryMib());
         }
+        Resources size = spec.getTask().getResources();
+        if (earlier.getCpuMillis() > size.getCpuMillis()
+            || earlier.getMemoryMib() > size.getMemoryMib()) {
+          boolean isBounded =
+              version.getSpec().getType() != JobType.SYSTEM
+                  && job.findVersion(version.getVersion() - 1) != null;
+          largerSlotCount =
+              Math.max(largerSlotCount, isBounded ? countSlots(version.getSpec()) : slotCount);
+        }
       }
     }
-    long slotCount = (long) spec.getCount() + spec.getUpdate().getMaxSurge();
+    // A return to the stable version starts no larger task, so only the existing ones count so.
+    JobVersion stable = job.findVersion(record.getStableVersion());
+    boolean isStable =
+        stable != null && stable.getRevision() == job.getCurrentVersion().getRevision();
+    long largeCount = isStable ? Math.min(slotCount, largerSlotCount) : slotCount;
+    long otherCount = slotCount - largeCount;
+    Resources resources = spec.getTask().getResources();
     return spec.getType() == JobType.SYSTEM
         ? new NamespaceUsage(1, 0, 0, cpuMillis, memoryMib)
-        : new NamespaceUsage(1, slotCount * cpuMillis, slotCount * memoryMib, 0, 0);
+        : new NamespaceUsage(
+            1,
+            largeCount * cpuMillis + otherCount * resources.getCpuMillis(),
+            largeCount * memoryMib + otherCount * resources.getMemoryMib(),
+            0,
+            0);
+  }
+
+  private static long countSlots(JobSpec spec) {
+    return (long) spec.getCount() + spec.getUpdate().getMaxSurge();
   }
 
   private static boolean mayHaveTasks(Job job, JobVersion version) {

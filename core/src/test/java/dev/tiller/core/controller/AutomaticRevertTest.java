@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An automatic revert undoes only the failed change, within the namespace's limits. */
 class AutomaticRevertTest {
@@ -38,7 +39,7 @@ class AutomaticRevertTest {
   }
 
   private void setLimits(Namespace.Builder limits) {
-    job.runCommand(Command.newBuilder().setPutNamespace(limits.setName("default")));
+    fixture.decideCommand(Command.newBuilder().setPutNamespace(limits.setName("default")));
   }
 
   private long getCpuUsage() {
@@ -147,5 +148,38 @@ class AutomaticRevertTest {
     job.submitRelease("v2");
 
     assertThat(failRollout().getPriority()).isEqualTo(30);
+  }
+
+  /** Returns the count after the revert from two large tasks to six of 100m. */
+  private int revertLargerTasks(int cpuMillis) {
+    fleet.runJob(spec.setCount(6));
+    spec.setCount(2).getTaskBuilder().getResourcesBuilder().setCpuMillis(cpuMillis);
+    job.submitRelease("v2");
+    setLimits(Namespace.newBuilder().setQuotaCpuMillis(1000));
+    return failRollout().getCount();
+  }
+
+  @Test
+  void revertCountsOnlyTheFailedVersionsSlotsAtItsSize() {
+    assertThat(revertLargerTasks(300)).isEqualTo(6);
+  }
+
+  @Test
+  @ExpectedToFail(
+      "N71: a count that the quota limited is not restored once the large tasks are gone")
+  void revertRestoresACountThatFitsOnceTheFailedTasksAreGone() {
+    revertLargerTasks(500);
+    job.runSeconds(10);
+
+    assertThat(job.getJob().getSpec().getCount()).isEqualTo(6);
+  }
+
+  @Test
+  void laterChangeOfSurgeAfterIsKept() {
+    job.submitRelease("v2");
+    spec.setSurgeAfterMs(10_000);
+    job.submitRelease("v2");
+
+    assertThat(failRollout().getSurgeAfterMs()).isEqualTo(10_000);
   }
 }

@@ -256,4 +256,27 @@ class CanaryTest {
     assertThat(job.listCommands()).containsExactly("v2", "v2", "v2");
     assertThat(job.getStatus()).isEqualTo(SUCCEEDED);
   }
+
+  @Test
+  void scalingThroughZeroDoesNotPromote() {
+    job.runRelease("v1");
+    job.submitRelease("v2");
+    List.of(0, 1, 3).forEach(job::scaleJob);
+
+    assertOneCanaryWaits();
+  }
+
+  @Test
+  void blockedCanaryDelaysNoReplacementOfAStableTask() {
+    job.runRelease("v1");
+    job.setDatacenter("misspelled");
+    job.runRelease("v2");
+
+    for (int second = 0; second < 20; second++) {
+      fixture.advanceBy(1_000);
+      job.stopTask(2);
+      fleet.reportUntilSettled();
+      assertThat(job.listCommands()).containsExactly("v1", "v1");
+    }
+  }
 }

@@ -172,4 +172,16 @@ class PinnedSlotTest {
     fixture.advanceBy(HOUR_MILLIS);
     assertThat(job.getTask(0).getStopReason()).isEqualTo(StopReason.DRAINED);
   }
+
+  @Test
+  void versionThatDoesNotFitLeavesTheTaskOfADrainingWorker() {
+    spec.setCount(1);
+    job.runRelease("v1");
+    fleet.drainWorker(job.getTask(0).getWorkerId(), HOUR_MILLIS);
+    spec.getTaskBuilder().getResourcesBuilder().setCpuMillis(2000);
+    job.submitRelease("v2");
+
+    assertThat(job.runSeconds(70)).isEqualTo(1);
+    assertThat(job.getRollout().getFailedVersion()).isEqualTo(2);
+  }
 }

@@ -151,4 +151,17 @@ class RolloutProgressTest {
 
     assertThat(fleet.getSlot(NAME, 0).getFailureCount()).isZero();
   }
+
+  @Test
+  @ExpectedToFail("N79: two extra slots take both destinations of a rebalance")
+  void rebalanceWithTwoExtraSlotsEndsBalanced() {
+    fleet.addWorkers(1, 300, "dc1");
+    spec.getUpdateBuilder().setMaxSurge(2);
+    job.runRelease("v1");
+    fleet.addWorkers(2, 100, "dc1");
+    rebalanceJob();
+    job.runSeconds(60);
+
+    assertThat(job.listWorkerIds()).containsExactlyInAnyOrder(0, 1, 2);
+  }
 }

@@ -14,6 +14,7 @@ import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.reconcile.WaitReasons;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -191,5 +192,41 @@ class SystemRolloutTest {
 
     assertThat(job.getStatus()).isEqualTo(SUCCEEDED);
     assertThat(job.getTask(0).getJobVersion()).isEqualTo(expectedVersion);
+  }
+
+  @Test
+  void badVersionThatReplacesAllTasksAtOnceIsReverted() {
+    spec.getUpdateBuilder().setMaxParallel(0);
+    job.runRelease("v1");
+    job.submitRelease("bad");
+    job.runSeconds(20);
+
+    assertThat(job.listCommands()).hasSize(4).containsOnly("v1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 4", "0, 1"})
+  void badVersionEndsNoTaskOnADrainingWorker(int maxParallel, int drainingCount) {
+    spec.getUpdateBuilder().setMaxParallel(maxParallel);
+    fleet.runJob(createSpec("batch", 4, 600).setType(JobType.BATCH));
+    job.runRelease("v1");
+    IntStream.range(0, drainingCount).forEach(id -> fleet.drainWorker(id, HOUR_MILLIS));
+    job.submitRelease("bad");
+    job.runSeconds(70);
+
+    assertThat(job.getTask(0).getJobVersion()).isEqualTo(1);
+    assertThat(job.getStatus()).isEqualTo(drainingCount == 4 ? RUNNING : SUCCEEDED);
+  }
+
+  @Test
+  void workersThatWereAllAwayGetTheNewVersion() {
+    job.runRelease("v1");
+    List.of(0, 1, 2, 3).forEach(fleet::disconnectWorker);
+    fleet.reportEnds(fixture.getTasks(NAME), StopReason.LEASE_EXPIRED);
+    job.submitRelease("v2");
+    job.runSeconds(70);
+    List.of(0, 1, 2, 3).forEach(fleet::renewWorker);
+
+    assertThat(job.listCommands()).hasSize(4).containsOnly("v2");
   }
 }
