@@ -123,9 +123,11 @@ record SandboxTest(User user) {
   void hostVolumeThatBecameALinkIsNotMounted() throws Exception {
     runOnMachine("mv 'read only' moved; ln -s /etc 'read only'");
     String detail = gateway.runTask(addHostVolume(createTask("tools", "true"))).getDetail();
+    gateway.runTask(createTask("", "ls '%s/read only/'; echo ran".formatted(workerDirectory)));
     runOnMachine("rm 'read only'; mv moved 'read only'");
 
     assertThat(detail).contains("symbolic link");
+    assertThat(gateway.readStdout(lastTaskId)).isEqualTo("ran\n");
   }
 
   @Test

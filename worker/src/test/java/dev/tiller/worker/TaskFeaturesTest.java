@@ -426,6 +426,82 @@ record TaskFeaturesTest(User user) {
   }
 
   @Test
+  void artifactThatIsAddedBesideAChangedOneKeepsTheTasksData(@TempDir Path directory)
+      throws Exception {
+    runWithVolume(1989, "echo mine >data/rows", serveArchive(directory, "echo 1 | tee app >old"));
+
+    assertThat(
+            runWithVolume(
+                1989,
+                "cat data/*",
+                serveArchive(directory, "echo 2 >app"),
+                serveArchive(directory, "echo seed >rows")))
+        .isEqualTo("2\nmine\n");
+  }
+
+  @Test
+  void artifactThatIsAddedAfterARemovedOneKeepsTheTasksData(@TempDir Path directory)
+      throws Exception {
+    runWithVolume(1985, "true", serveArchive(directory, "touch app"));
+    runWithVolume(1985, "echo mine >data/rows");
+
+    assertThat(runWithVolume(1985, "cat data/rows", serveArchive(directory, "echo seed >rows")))
+        .isEqualTo("mine\n");
+  }
+
+  @Test
+  void readOnlyDirectoryOfAnArtifactBlocksNoUnpacking(@TempDir Path directory) throws Exception {
+    for (int version = 1; version <= 2; version++) {
+      byte[] archive =
+          createFile(
+              directory,
+              "mkdir -p lib; echo %d >lib/a; tar cf result --mode=a-w lib lib/a"
+                  .formatted(version));
+      Artifact.Builder artifact = server.serveArtifact(lastTaskId + "-read-only.tar", archive);
+
+      assertThat(runWithVolume(1988, "cat data/lib/a", artifact.setPath("data")))
+          .isEqualTo(version + "\n");
+    }
+  }
+
+  @Test
+  void changedArtifactReplacesADirectoryWithAFileOrALink(@TempDir Path directory) throws Exception {
+    runWithVolume(1987, "true", serveArchive(directory, "mkdir -p lib/a run; touch lib/a/b run/c"));
+
+    assertThat(
+            runWithVolume(
+                1987,
+                "cat data/lib data/run",
+                serveArchive(directory, "echo 2 >run; ln -s run lib")))
+        .isEqualTo("2\n2\n");
+  }
+
+  @Test
+  void oldFilesOfAnArtifactAreRemovedAfterAChangeOfTheUser(@TempDir Path directory)
+      throws Exception {
+    assumeTrue(user == User.ROOT);
+    runWithVolume(
+        1986, "sleep .02; echo mine >data/rows", serveArchive(directory, "touch app-1 rows"));
+    TaskLaunch.Builder launch = createTask("ls data").setVolumeId(1986).setSlotIndex(1986);
+    launch
+        .getTemplateBuilder()
+        .setUser("daemon")
+        .addVolumes(VolumeMount.newBuilder().setName("d").setPath("data"))
+        .addArtifacts(serveArchive(directory, "touch app-2"));
+
+    gateway.runTask(launch);
+
+    assertThat(gateway.readStdout(lastTaskId)).isEqualTo("app-2\nrows\n");
+  }
+
+  /** Returns an archive of the files that {@code script} writes, with the path {@code data}. */
+  private static Artifact.Builder serveArchive(Path directory, String script) throws IOException {
+    Path parent = Files.createTempDirectory(directory, "archive");
+    byte[] archive = createFile(parent, "mkdir root; cd root; " + script + "; tar cf ../result .");
+    return server.serveArtifact(parent.getFileName() + ".tar", archive).setPath("data");
+  }
+
+  @Test
   void signatureOfAnArchiveIsAPlainFile() throws Exception {
     Artifact.Builder signature = server.serveArtifact("app.tar.sig", "signed".getBytes(UTF_8));
 

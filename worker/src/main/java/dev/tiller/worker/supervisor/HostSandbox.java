@@ -15,9 +15,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs a command from the worker's own file system, without privileges. */
 final class HostSandbox implements Sandbox {
+  private static final Logger logger = LoggerFactory.getLogger(HostSandbox.class);
   private static final Path ROOT = Path.of("/");
 
   /** All that the tasks of a worker that is not root see, since they have its user id. */
@@ -57,7 +60,14 @@ final class HostSandbox implements Sandbox {
     addHostDirectories(root, volumes);
     addPrivateDirectories(root);
     for (HostPath exposed : settings.getExposedPathsList()) {
-      Path path = HostPaths.getSource(exposed);
+      if (HostPaths.hasGainedLink(exposed)) {
+        logger.warn(
+            "task {} does not get the exposed path {}, which has gained a symbolic link",
+            task.getId(),
+            exposed.getPath());
+        continue;
+      }
+      Path path = Path.of(exposed.getPath());
       hideUnsearchableAncestor(root, path);
       root.addHostPath(path, path, exposed.getReadOnly() || unpacksForContainer());
     }

@@ -8,7 +8,8 @@
 # Unpacking keeps every existing file, so what is outdated is deleted first. For that, a volume has a
 # record .tiller-artifacts/JOB_KEY/ID of each artifact with files in it, which lists those files. While
 # the artifact is being unpacked, ID.pending lists the files that may be incomplete. ID.changed lists
-# those that already existed with another content.
+# those that already existed with another content, and former.changed those that remain of earlier
+# artifacts.
 set -eu
 umask 022
 job_key=$1 lock_file=$2 cache_directory=$3
@@ -77,6 +78,12 @@ delete_files() {
   tr '\n' '\0' | (cd "$volume" && xargs -0r rm -f --)
 }
 
+# Prints the ancestors that were read-only, of the files on standard input, which are relative to $1.
+make_parents_writable() {
+  awk '{ while (sub(/\/[^\/]*$/, "") && !seen[$0]++) print "./" $0 }' | tr '\n' '\0' |
+    (cd "$1" && xargs -0r sh -c 'find "$@" -maxdepth 0 -type d ! -perm -u+w -print -exec chmod u+w {} + 2>/dev/null; :' find)
+}
+
 # Deletes the files, but keeps the latest of each name, because it may hold a task's data.
 move_files_to_backup() {
   names=$(cat)
@@ -143,6 +150,7 @@ delete_outdated_files() {
   [ -n "$files" ] || return 0
   mkdir -p -- "$records"
   printf '%s\n' "$files" >"$records/$id.files"
+  make_parents_writable "$volume" <"$records/$id.files" >/dev/null
   # Release 0.2.0 unpacked without a record.
   if $checks_unrecorded_files; then
     list_legacy_files | sort -u | move_files_to_backup
@@ -150,19 +158,33 @@ delete_outdated_files() {
   for obsolete_id in $obsolete_ids; do
     if [ "${obsolete_id%.*}" = "${id%.*}" ]; then
       # The predecessor's other files go too, unless the task has changed them.
-      filter_unchanged_files <"$records/$obsolete_id" | delete_files
-      filter_files <"$records/$id.files" | move_files_to_backup
+      make_parents_writable "$volume" <"$records/$obsolete_id" >/dev/null
+      remove_unchanged_files <"$records/$obsolete_id"
+      [ ! -f "$records/former.changed" ] ||
+        match_lines "$records/former.changed" "$records/$id.files" | filter_files | move_files_to_backup
     else
-      # This artifact may be an added one, which must not replace the task's own files.
-      list_common_files | filter_unchanged_files | delete_files
-      list_common_files | filter_files | move_files_to_backup
+      list_common_files | remove_unchanged_files
     fi
+    # This artifact may be an added one, which must not replace the task's own files.
+    list_common_files | filter_files | move_files_to_backup
   done
+  [ -z "$obsolete_ids" ] || delete_empty_directories <"$records/$id.files"
 }
 
-filter_unchanged_files() {
-  touch -- "$records/$obsolete_id.changed"
-  match_lines "$records/$obsolete_id.changed" -v | filter_files ! -cnewer ".tiller-artifacts/$job_key/$obsolete_id"
+delete_empty_directories() {
+  tr '\n' '\0' | (cd "$volume" && xargs -0r sh -c 'find "$@" -type d -empty -delete 2>/dev/null; :' find)
+}
+
+remove_unchanged_files() {
+  old_record=.tiller-artifacts/$job_key/$obsolete_id
+  touch -- "$volume/$old_record.changed"
+  match_lines "$volume/$old_record.changed" -v |
+    if [ "$(stat -c %y -- "$volume/$old_record")" = "$(stat -c %z -- "$volume/$old_record")" ]; then
+      filter_files ! -cnewer "$old_record" | delete_files
+    else
+      # A change of the owner or a copy has set every ctime. The mtime misses a rename, hence the backup.
+      filter_files ! -newer "$old_record" | move_files_to_backup
+    fi
 }
 
 list_common_files() {
@@ -204,7 +226,10 @@ unpack_tar() {
   repeated_names=$(list_repeated_members)
   set -- --extract --no-same-owner --file "$file" --directory "$target"
   tar "$@" --skip-old-files || return
-  [ -z "$repeated_names" ] || printf '%s\n' "$repeated_names" | tr '\n' '\0' | tar "$@" --no-recursion --null --files-from -
+  [ -n "$repeated_names" ] || return 0
+  read_only_names=$(printf '%s\n' "$repeated_names" | make_parents_writable "$target")
+  printf '%s\n' "$repeated_names" | tr '\n' '\0' | tar "$@" --no-recursion --null --files-from - || return
+  printf '%s' "$read_only_names" | tr '\n' '\0' | (cd "$target" && xargs -0r chmod u-w --)
 }
 
 unpack_artifact() {
@@ -219,7 +244,7 @@ unpack_artifact() {
   }
 }
 
-# The time of a record is that at which its files were complete.
+# The time of a record is that at which its files were complete, and equals its ctime.
 commit_volume() {
   set -- "$records"/*.files
   [ -f "$1" ] || return 0
@@ -227,8 +252,13 @@ commit_volume() {
   for record; do
     touch -- "$record"
     mv -- "$record" "${record%.files}"
+    touch -- "${record%.files}"
   done
-  for obsolete_id in $(list_obsolete_records); do rm -f -- "$records/$obsolete_id" "$records/$obsolete_id.changed"; done
+  for obsolete_id in $(list_obsolete_records); do
+    cat -- "$records/$obsolete_id" >>"$records/former.changed"
+    filter_files <"$records/former.changed" | LC_ALL=C sort -u -o "$records/former.changed"
+    rm -f -- "$records/$obsolete_id" "$records/$obsolete_id.changed"
+  done
   rm -- "$records"/*.pending
   sync -- "$records"
 }
