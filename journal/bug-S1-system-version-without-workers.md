@@ -12,6 +12,9 @@ its slot, on whichever worker it runs.
 **Failed attempt.** Retained slots first asked for workers like any other. In simulator seed 2653 one preempted for a task that
 was about to stop, while another job overtook the new version. In a promoted rollout they now restart only where they fit.
 
+In seed 30036645, damage had removed the stable version's record, and slots stayed empty for a version that no longer existed. Such a
+job now fills them with the current one. Only that seed shows it.
+
 **Left open.** The stable version cannot fill a slot of another type. So when a system job becomes a service, its empty slots
 start the unpromoted version, as does a slot whose old task ends by itself after a change in either direction.
 `CanaryTest.systemJobThatBecomesAServiceStartsOnlyItsCanary` is expected to fail.

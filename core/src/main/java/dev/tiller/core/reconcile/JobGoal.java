@@ -95,7 +95,7 @@ public record JobGoal(
     return !job.job().getRollout().getPromoted()
         && (isHeld()
             || (strategy.hasSlotPerWorker()
-                && job.job().getStableVersion() != 0
+                && job.findVersion(job.job().getStableVersion()) != null
                 && !JobVersions.isStable(job, target.getRevision())));
   }
 
