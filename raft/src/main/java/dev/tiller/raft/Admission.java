@@ -114,6 +114,16 @@ final class Admission {
     }
     RecoveryQuery query = message.getRecoveryQuery();
     elections.observeTermWithoutCandidate(query.getRequiredTerm());
+    if (recovery != null
+        && recovery.getFloor() != null
+        && recovery.getDiskStatus() != DiskStatus.FOUNDING
+        && query.getAcceptsDamagedAnswer()
+        && !elections.hasLeader()) {
+      // The only log at the floor may be lost. This answer, which a restart would also cause, keeps
+      // recovering servers from reporting that floor to each other forever.
+      RecoveryAnswer.Builder diskAnswer = describeDisk(recovery).setBootId(query.getBootId());
+      node.sendMessage(node.createMessage(message.getFrom()).setRecoveryAnswer(diskAnswer));
+    }
     answer.setBootId(query.getBootId()).setHasLeader(elections.hasLeader());
     Leader leader = elections.getLeader();
     if (leader != null) {
@@ -159,13 +169,22 @@ final class Admission {
           .setLastPosition(Positions.selectNewer(lastPosition, floor))
           .addAllMemberships(recovery.listMemberships());
     }
-    if (recovery.getDiskStatus() == DiskStatus.UNVERIFIED) {
-      return answer.setIsUnverified(true).addAllMemberships(node.listMemberships());
-    }
     if (recovery.getDiskStatus() == DiskStatus.FOUNDING && !isSameEpoch) {
       return answer.setIsFounding(true);
     }
-    return message.getRecoveryQuery().getAcceptsDamagedAnswer() ? answer.setIsDamaged(true) : null;
+    return recovery.getDiskStatus() == DiskStatus.UNVERIFIED
+            || message.getRecoveryQuery().getAcceptsDamagedAnswer()
+        ? describeDisk(recovery)
+        : null;
+  }
+
+  /** Returns the answer that does not depend on the floor of {@code current}. */
+  private RecoveryAnswer.Builder describeDisk(Recovery current) {
+    RecoveryAnswer.Builder answer =
+        RecoveryAnswer.newBuilder().setLastPosition(elections.findCommitBound());
+    return current.getDiskStatus() == DiskStatus.UNVERIFIED
+        ? answer.setIsUnverified(true).addAllMemberships(node.listMemberships())
+        : answer.setIsDamaged(true);
   }
 
   private void startRecovery(DiskStatus status) {
@@ -190,12 +209,20 @@ final class Admission {
     timer.restart();
   }
 
-  /** Returns whether {@code message} shows that its epoch has, or is adding, this server. */
+  private boolean isReplacementOf(Peer member) {
+    return member.getId() == node.getSelf().getId()
+        && member.getAddress().equals(node.getSelf().getAddress());
+  }
+
+  /** Returns whether the epoch of {@code message} has or is adding this server, or has the one that it replaces. */
   private boolean isInvitation(RaftMessage message) {
     if (message.hasRecoveryAnswer()) {
-      return message.getRecoveryAnswer().getMembershipsList().stream()
-          .anyMatch(membership ->
-              Memberships.containsServer(Memberships.listServers(membership), node.getSelf()));
+      RecoveryAnswer answer = message.getRecoveryAnswer();
+      return answer.getMembershipsList().stream()
+          .flatMap(membership -> Memberships.listServers(membership).stream())
+          .anyMatch(member ->
+              Memberships.isSameServer(member, node.getSelf())
+                  || (answer.getBootId() == node.getBootId() && isReplacementOf(member)));
     }
     return node.isSelf(message.getTo())
         && (message.hasAppendRequest() || message.hasSnapshotOffer() || message.hasVoteRequest());

@@ -252,11 +252,12 @@ final class Recovery {
             .allMatch(voter -> node.isSelf(voter) || Memberships.containsServer(senders, voter));
   }
 
-  /** Until the epoch's first entry commits, any survivor may hold entries that the others lack. */
+  /** Until this log has the epoch's first entry, any survivor may hold entries that it lacks. */
   private boolean isForced() {
     Membership committed = node.getCommittedMembership();
     return committed.getVotersCount() > 0
         && committed.equals(node.getHardState().getForcedMembership())
+        && !node.getMembership().hasPosition()
         && diskStatus == DiskStatus.UNVERIFIED
         && answers.listAll().stream()
             .flatMap(answer -> answer.body().getMembershipsList().stream().limit(1))

@@ -1,5 +1,7 @@
 package dev.tiller.raft;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.raft.model.Entry;
@@ -10,6 +12,23 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Forced recovery, epochs, and what servers do when they meet another history. */
 class ForkTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void rebootsBesideAReplacedDirectoryNeedNoOperatorInALaterEpoch(int rebootCount) {
+    TestCluster cluster = TestCluster.startCluster(3);
+    forceRecovery(cluster, 1, 2, 3);
+    cluster.commitValue("before");
+    cluster.runFor(500);
+
+    cluster.getServer(3).crash();
+    cluster.servers.subList(0, rebootCount).forEach(server -> server.reboot().start());
+    TestServer replacement = cluster.createServer(3, "s3").start();
+
+    cluster.commitValue("after");
+    cluster.runFor(5_000);
+    assertThat(cluster.listValues(replacement)).containsExactly("before", "after");
+  }
+
   @Test
   void forcedRecoveryStartsAnEpochWithEverythingThatAnySurvivorHolds() {
     TestCluster cluster = TestCluster.startCluster(5);

@@ -20,6 +20,36 @@ class RecoveryTest {
   private final List<RaftMessage> heldMessages = new ArrayList<>();
 
   @Test
+  void floorFallsWhenItsOnlyHolderLosesItsDisk() {
+    TestCluster cluster = TestCluster.startCluster(3);
+    cluster.commitValue("acknowledged");
+    cluster.runFor(500);
+    TestServer holder = cluster.awaitLeader();
+    cluster.isolateServers(List.of(holder));
+    cluster.proposeValue(holder, "uncommitted");
+    cluster.runFor(50);
+    cluster.servers.forEach(TestServer::kill);
+    cluster.healNetwork();
+    // No election completes before the disk is lost.
+    cluster.network =
+        (_, _, message) -> message.hasRecoveryQuery() || message.hasRecoveryAnswer() ? 1 : -1;
+    cluster.getServer(2).reboot();
+    cluster.servers.forEach(TestServer::start);
+    cluster.runFor(1_000);
+
+    // The wiped server has a floor before it is first asked.
+    cluster.network =
+        (from, _, message) ->
+            message.hasRecoveryAnswer() || (message.hasRecoveryQuery() && from.getId() == holder.getId()) ? 1 : -1;
+    cluster.runFor(10);
+    holder.wipe().start();
+    cluster.runFor(1_000);
+    cluster.network = (_, _, _) -> 1;
+
+    assertCommitSurvives(cluster);
+  }
+
+  @Test
   void wipedServerRecoversWithoutAnElection() {
     TestCluster cluster = TestCluster.startCluster(5);
     cluster.commitValue("acknowledged");
@@ -437,8 +467,9 @@ class RecoveryTest {
     cluster.runFor(100);
 
     assertThat(heldMessages)
-        .isNotEmpty()
         .extracting(RaftMessage::getRecoveryAnswer)
+        .filteredOn(answer -> !answer.getIsDamaged() || answer.getMembershipsCount() > 0)
+        .isNotEmpty()
         .allMatch(answer ->
             !Positions.isOlder(answer.getLastPosition(), answer.getMemberships(0).getPosition()));
   }

@@ -61,6 +61,11 @@ public final class RaftAdmin {
         throw new IOException(
             "the disk cannot be trusted before the survivors of the last recovery have all started");
       }
+      if (storage.getStatus() == DiskStatus.UNVERIFIED
+          && storage.readStoredState().termStarts().isEmpty()) {
+        throw new IOException(
+            "the disk cannot be trusted, because it has no log entry, and so may have lost its log");
+      }
       storage.markIntact();
     }
   }

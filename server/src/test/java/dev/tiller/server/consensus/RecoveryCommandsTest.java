@@ -62,6 +62,19 @@ class RecoveryCommandsTest {
   }
 
   @Test
+  void trustDiskRefusesADirectoryWithOnlyASnapshotAndTheSpareSegment() throws IOException {
+    cluster.commitValue();
+    first.stop();
+    first.deleteMark();
+    for (Path segment : first.listFiles(".log").reversed().stream().skip(1).toList()) {
+      Files.delete(segment);
+    }
+
+    assertThatThrownBy(() -> RaftAdmin.trustDisk(first.getStorageOptions()))
+        .hasMessageContaining("lost its log");
+  }
+
+  @Test
   void trustDiskRefusesADirectoryWithoutLogAndSnapshot() throws IOException {
     first.stop();
     first.deleteMark();
