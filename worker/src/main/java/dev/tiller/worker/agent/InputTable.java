@@ -316,7 +316,10 @@ final class InputTable {
     }
     boolean isUnchanged =
         entry.inputs != null && file.equals(FileDeltas.findFile(entry.inputs, file.getPath()));
-    return (variance.getLacksAddress() && (entry.awaitsPrimary || isUnchanged))
+    boolean hasNewSecret =
+        inputs.getSecretValuesList().stream()
+            .anyMatch(value -> file.getContent().contains(value) && !written.getContent().contains(value));
+    return (variance.getLacksAddress() && !hasNewSecret && (entry.awaitsPrimary || isUnchanged))
         || FileVariances.equalsExceptTaskIds(file.getContent(), variance, written.getContent());
   }
 

@@ -1,5 +1,7 @@
 package dev.tiller.worker.agent;
 
+import java.util.List;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.tiller.worker.Launches.createLaunch;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -126,15 +128,37 @@ final class InputTableTest {
         .isEqualTo(expectedStale);
   }
 
+  @ParameterizedTest
+  @CsvSource({"old, false", "new, true"})
+  void missingAddressHidesNoChangeOfASecret(String secret, boolean expectedStale) {
+    addRunningTask("db=a password=old");
+
+    assertThat(
+            isStaleAfter(
+                "db= password=" + secret, FileVariance.newBuilder().setLacksAddress(true), secret))
+        .isEqualTo(expectedStale);
+  }
+
+  @Test
+  @ExpectedToFail("N38: the agent has only the written file, which contains the new value")
+  void missingAddressHidesNoChangeOfASecretToAPartOfTheFile() {
+    addRunningTask("db=a password=older");
+
+    assertThat(
+            isStaleAfter(
+                "db= password=old", FileVariance.newBuilder().setLacksAddress(true), "old"))
+        .isTrue();
+  }
+
   private void addRunningTask(String content) {
     TaskLaunch.Builder launch = createLaunch(1);
     launch.getTemplateBuilder().addFiles(createRestartFile(content));
     table.addTask(launch.build(), true);
   }
 
-  private boolean isStaleAfter(String content, FileVariance.Builder variance) {
+  private boolean isStaleAfter(String content, FileVariance.Builder variance, String... secrets) {
     table.recordInputs(
-        TaskInputs.newBuilder()
+        TaskInputs.newBuilder().addAllSecretValues(List.of(secrets))
             .addTaskIds(1)
             .addFiles(createRestartFile(content))
             .putVariances(TEMPLATE.getPath(), variance.build())
