@@ -1,5 +1,6 @@
 package dev.tiller.cli;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static dev.tiller.cli.DevCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -186,6 +187,32 @@ class ClusterLifecycleTest {
         cli.runCommand("cluster", "add-server", "--id=2", "--non-voter", getAddress(2)).exitCode()
             == 0);
     waitUntilServing(1, 2);
+  }
+
+  @Test
+  void repeatedAdditionKeepsANonVoterThatIsDown() throws Exception {
+    createCluster("init", getAddress(1));
+    startServers(1);
+    waitUntilServing(1);
+    cli.runSuccessfully(
+        "cluster", "init-server", "--id=2", "--non-voter", "--cluster-dir", clusterDirectory, getAddress(2));
+    startServers(2);
+    var attemptCount = new AtomicInteger();
+    waitUntil(() -> addNonVoter(attemptCount.incrementAndGet()).exitCode() == 0);
+    processes.killProcess(clusterDirectory.getFileName() + "-2");
+    waitUntil(() -> !readStatus().servers().getLast().reachable());
+
+    assertThat(addNonVoter(attemptCount.get()).exitCode()).isZero();
+    assertThat(readStatus().servers()).hasSize(2);
+  }
+
+  private ClusterStatus readStatus() throws Exception {
+    return ApiJson.MAPPER.readValue(cli.runCommand("cluster", "status", "--json").stdout(), ClusterStatus.class);
+  }
+
+  private Cli.Result addNonVoter(int keyNumber) throws Exception {
+    return cli.runCommand(
+        "cluster", "add-server", "--idempotency-key=" + keyNumber, "--id=2", "--non-voter", getAddress(2));
   }
 
   private void selectCluster(String name) {

@@ -41,6 +41,7 @@ final class Operator {
   private final Map<Server, Command> changingServers = new LinkedHashMap<>();
 
   private int nextHostId = FIRST_ADDED_HOST_ID;
+  private long changeCount;
   private boolean hasReplacedDirectory;
   private boolean hasCutHistory;
 
@@ -239,6 +240,8 @@ final class Operator {
   }
 
   private void changeMembership(Server server, Command.Builder command, Runnable onAcknowledged) {
+    // As with the CLI, all attempts have one key. The clients' keys have no negative high part.
+    command.getIdempotencyKeyBuilder().setHigh(-1).setLow(++changeCount);
     changingServers.put(server, command.build());
     sendCommand(server, command.build(), onAcknowledged);
   }

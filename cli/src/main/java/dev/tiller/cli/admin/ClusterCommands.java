@@ -319,9 +319,10 @@ public final class ClusterCommands {
             server.getWorkerPort(),
             server.getHttpPort(),
             !nonVoter);
+    // The leader itself waits only for a new voter. A repeat gets the first attempt's outcome.
+    boolean needsCheck = nonVoter && !(client.idempotency.isExplicit() && mayBeMember(client, serverId));
     Acknowledgement result = client.execute(Api.addServer(request));
-    // The leader itself waits only for a new voter.
-    if (nonVoter
+    if (needsCheck
         && result.outcome() != ChangeOutcome.UNCHANGED
         && !waitUntilReachable(client, serverId)) {
       client.execute(Api.removeServer(serverId));
@@ -369,6 +370,12 @@ public final class ClusterCommands {
           "after the transfer, the leader is " + requireNonNullElse(status.leaderId(), "unknown"));
     }
     output.printMessage(status, "Server %d is the leader.".formatted(status.leaderId()));
+  }
+
+  private static boolean mayBeMember(ClientOptions client, int serverId) {
+    ClusterStatus status = client.execute(Api.getCluster());
+    return !status.linearizable()
+        || status.servers().stream().anyMatch(server -> server.id() == serverId);
   }
 
   private static boolean waitUntilReachable(ClientOptions client, int serverId) {

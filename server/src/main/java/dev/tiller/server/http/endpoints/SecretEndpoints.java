@@ -125,7 +125,8 @@ public final class SecretEndpoints {
       return Results.submitAndAcknowledge(exchange, command);
     }
     return exchange
-        .prepareWrite(state -> findUser(state, name))
+        .awaitPredecessor()
+        .thenCompose(_ -> exchange.prepareWrite(state -> findUser(state, name)))
         .thenCompose(user ->
             user.isEmpty()
                 ? Results.submitAndAcknowledge(exchange, command)

@@ -333,8 +333,28 @@ public final class Exchange {
    */
   public CompletableFuture<?> beginBatch() {
     return Objects.requireNonNull(write).hasKeyOrPredecessor()
-        ? submitCommand(Command.newBuilder().setBeginBatch(BeginBatch.getDefaultInstance()))
+        ? submitCommand(createUnauditedCommand())
         : CompletableFuture.completedFuture(true);
+  }
+
+  /**
+   * Completes once the predecessor is decided, for a write that reads the state before it submits
+   * its command. If the predecessor is unknown, it fails, and the refusal is final for the key.
+   */
+  public CompletableFuture<?> awaitPredecessor() {
+    WriteRequest request = Objects.requireNonNull(write);
+    if (!request.hasPredecessor() || findEarlierResult(0) != null) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return submitItem(createUnauditedCommand(), WriteRequest.PREDECESSOR_ITEM_NUMBER)
+        .exceptionallyCompose(failure -> {
+          CommandResult result = findEarlierResult(WriteRequest.PREDECESSOR_ITEM_NUMBER);
+          if (result == null || result.getCode() != CommandResult.Code.PREDECESSOR_UNKNOWN) {
+            return CompletableFuture.failedFuture(failure);
+          }
+          request.markPredecessorUnknown();
+          return submitCommand(createEmptyCommand());
+        });
   }
 
   /** Returns this server's record of the result of an earlier write with the same key, if any. */
@@ -462,7 +482,16 @@ public final class Exchange {
             CommandResult.newBuilder().setCode(item.getKey()).build());
       }
     }
-    return forwardItem(command, 0)
+    return prepareWrite(state -> AuditRecords.isSuperseded(state.getAuditLog(), command.build()))
+        .thenComposeAsync(isSuperseded -> {
+          if (isSuperseded) {
+            throw new ProblemException(
+                409,
+                "the opposite change of this server was requested after the first attempt with this Idempotency-Key; read the cluster's status, and use a new key",
+                /* outcomeUnknown= */ true);
+          }
+          return forwardItem(command, 0);
+        }, eventLoop)
         .thenCompose(result -> recordSuccess(result).thenApply(_ -> result));
   }
 
@@ -473,6 +502,10 @@ public final class Exchange {
             Objects.requireNonNull(write).completeCommand(createEmptyCommand(), itemNumber).build())
         .copy()
         .completeOnTimeout(result, Timeouts.STALL_NANOS, TimeUnit.NANOSECONDS);
+  }
+
+  private static Command.Builder createUnauditedCommand() {
+    return Command.newBuilder().setBeginBatch(BeginBatch.getDefaultInstance());
   }
 
   private static Command.Builder createEmptyCommand() {

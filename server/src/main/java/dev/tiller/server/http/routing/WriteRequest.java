@@ -30,6 +30,9 @@ import tools.jackson.databind.SerializationFeature;
 
 /** What a write's headers ask of its commands: at most once, in order, and on a condition. */
 final class WriteRequest {
+  /** The item that only waits for the predecessor. */
+  static final int PREDECESSOR_ITEM_NUMBER = -2;
+
   private static final int MAX_KEY_LENGTH = 255;
 
   /** A repeat may differ in white space and in the order of its fields. */
@@ -43,6 +46,7 @@ final class WriteRequest {
   private final long keyAgeMillis;
   private final List<Object> hashedParts = new ArrayList<>();
   private @Nullable Long requestHash;
+  private boolean isPredecessorUnknown;
 
   WriteRequest(Caller caller, MultiMap headers, boolean changesOneJob) {
     this.caller = caller;
@@ -104,6 +108,11 @@ final class WriteRequest {
     return predecessorKey != null;
   }
 
+  /** Makes the request's command follow the refused item, so that the leader refuses it too. */
+  void markPredecessorUnknown() {
+    isPredecessorUnknown = true;
+  }
+
   /** Makes {@code part} one of the values that a repeat of the request must have too. */
   void addToHash(Object part) {
     hashedParts.add(part);
@@ -123,7 +132,9 @@ final class WriteRequest {
         .setTokenHash(caller.token().getHash())
         .setIdempotencyKey(hashKey(key, itemNumber))
         .setRequestHash(getRequestHash());
-    if (predecessorKey != null && itemNumber == 0) {
+    if (isPredecessorUnknown) {
+      command.setPredecessorKey(hashKey(key, PREDECESSOR_ITEM_NUMBER));
+    } else if (predecessorKey != null && (itemNumber == 0 || itemNumber == PREDECESSOR_ITEM_NUMBER)) {
       command.setPredecessorKey(hashKey(predecessorKey, 0));
     }
     return precondition == null
