@@ -1,6 +1,5 @@
 package dev.tiller.cli;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static dev.tiller.cli.DevCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -195,7 +195,13 @@ class ClusterLifecycleTest {
     startServers(1);
     waitUntilServing(1);
     cli.runSuccessfully(
-        "cluster", "init-server", "--id=2", "--non-voter", "--cluster-dir", clusterDirectory, getAddress(2));
+        "cluster",
+        "init-server",
+        "--id=2",
+        "--non-voter",
+        "--cluster-dir",
+        clusterDirectory,
+        getAddress(2));
     startServers(2);
     var attemptCount = new AtomicInteger();
     waitUntil(() -> addNonVoter(attemptCount.incrementAndGet()).exitCode() == 0);
@@ -207,12 +213,18 @@ class ClusterLifecycleTest {
   }
 
   private ClusterStatus readStatus() throws Exception {
-    return ApiJson.MAPPER.readValue(cli.runCommand("cluster", "status", "--json").stdout(), ClusterStatus.class);
+    return ApiJson.MAPPER.readValue(
+        cli.runCommand("cluster", "status", "--json").stdout(), ClusterStatus.class);
   }
 
   private Cli.Result addNonVoter(int keyNumber) throws Exception {
     return cli.runCommand(
-        "cluster", "add-server", "--idempotency-key=" + keyNumber, "--id=2", "--non-voter", getAddress(2));
+        "cluster",
+        "add-server",
+        "--idempotency-key=" + keyNumber,
+        "--id=2",
+        "--non-voter",
+        getAddress(2));
   }
 
   private void selectCluster(String name) {

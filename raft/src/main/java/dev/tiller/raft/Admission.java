@@ -214,7 +214,10 @@ final class Admission {
         && member.getAddress().equals(node.getSelf().getAddress());
   }
 
-  /** Returns whether the epoch of {@code message} has or is adding this server, or has the one that it replaces. */
+  /**
+   * Returns whether the epoch of {@code message} has or is adding this server, or has the one that
+   * it replaces.
+   */
   private boolean isInvitation(RaftMessage message) {
     if (message.hasRecoveryAnswer()) {
       RecoveryAnswer answer = message.getRecoveryAnswer();

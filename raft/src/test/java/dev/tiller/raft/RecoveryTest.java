@@ -40,7 +40,10 @@ class RecoveryTest {
     // The wiped server has a floor before it is first asked.
     cluster.network =
         (from, _, message) ->
-            message.hasRecoveryAnswer() || (message.hasRecoveryQuery() && from.getId() == holder.getId()) ? 1 : -1;
+            message.hasRecoveryAnswer()
+                    || (message.hasRecoveryQuery() && from.getId() == holder.getId())
+                ? 1
+                : -1;
     cluster.runFor(10);
     holder.wipe().start();
     cluster.runFor(1_000);

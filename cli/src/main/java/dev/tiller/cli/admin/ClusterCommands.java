@@ -320,7 +320,8 @@ public final class ClusterCommands {
             server.getHttpPort(),
             !nonVoter);
     // The leader itself waits only for a new voter. A repeat gets the first attempt's outcome.
-    boolean needsCheck = nonVoter && !(client.idempotency.isExplicit() && mayBeMember(client, serverId));
+    boolean needsCheck =
+        nonVoter && !(client.idempotency.isExplicit() && mayBeMember(client, serverId));
     Acknowledgement result = client.execute(Api.addServer(request));
     if (needsCheck
         && result.outcome() != ChangeOutcome.UNCHANGED

@@ -91,7 +91,13 @@ class WriteOrderApiTest {
 
   private static HttpResponse<String> removeThirdServer(ApiFixture api, int receiverId) {
     return api.sendTo(
-        receiverId, api.adminToken, "DELETE", "/v1/cluster/servers/3", null, "Idempotency-Key", "removal");
+        receiverId,
+        api.adminToken,
+        "DELETE",
+        "/v1/cluster/servers/3",
+        null,
+        "Idempotency-Key",
+        "removal");
   }
 
   private static int sendDeletionBeforeUpdate(ApiFixture api, boolean usesSecret) {
@@ -109,7 +115,13 @@ class WriteOrderApiTest {
 
   private static HttpResponse<String> deleteSecret(ApiFixture api, String name) {
     return api.sendRequest(
-        "DELETE", "/v1/secrets/" + name, null, "Idempotency-Key", "delete-" + name, "Tiller-After", name);
+        "DELETE",
+        "/v1/secrets/" + name,
+        null,
+        "Idempotency-Key",
+        "delete-" + name,
+        "Tiller-After",
+        name);
   }
 
   private static int putJob(ApiFixture api, String name, boolean usesSecret, String key) {

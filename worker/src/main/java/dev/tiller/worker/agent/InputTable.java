@@ -318,7 +318,8 @@ final class InputTable {
         entry.inputs != null && file.equals(FileDeltas.findFile(entry.inputs, file.getPath()));
     boolean hasNewSecret =
         inputs.getSecretValuesList().stream()
-            .anyMatch(value -> file.getContent().contains(value) && !written.getContent().contains(value));
+            .anyMatch(value ->
+                file.getContent().contains(value) && !written.getContent().contains(value));
     return (variance.getLacksAddress() && !hasNewSecret && (entry.awaitsPrimary || isUnchanged))
         || FileVariances.equalsExceptTaskIds(file.getContent(), variance, written.getContent());
   }

@@ -1,7 +1,5 @@
 package dev.tiller.worker.agent;
 
-import java.util.List;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.tiller.worker.Launches.createLaunch;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,9 +14,11 @@ import dev.tiller.worker.ManualEventLoop;
 import dev.tiller.worker.RecordingObserver;
 import dev.tiller.worker.driver.TaskSupervisor;
 import dev.tiller.worker.simulated.SimulatedRuntime;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class InputTableTest {
   private static final InlineFile TEMPLATE =
@@ -158,7 +158,8 @@ final class InputTableTest {
 
   private boolean isStaleAfter(String content, FileVariance.Builder variance, String... secrets) {
     table.recordInputs(
-        TaskInputs.newBuilder().addAllSecretValues(List.of(secrets))
+        TaskInputs.newBuilder()
+            .addAllSecretValues(List.of(secrets))
             .addTaskIds(1)
             .addFiles(createRestartFile(content))
             .putVariances(TEMPLATE.getPath(), variance.build())

@@ -1,7 +1,5 @@
 package dev.tiller.server.http.routing;
 
-import dev.tiller.core.state.AuditLog;
-import java.util.List;
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.core.commands.Commands;
 import dev.tiller.core.model.AuditRecord;
@@ -9,7 +7,9 @@ import dev.tiller.core.model.Command;
 import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Token;
+import dev.tiller.core.state.AuditLog;
 import dev.tiller.server.jobspec.Units;
+import java.util.List;
 import java.util.StringJoiner;
 import org.apache.commons.lang3.StringUtils;
 
@@ -17,7 +17,9 @@ import org.apache.commons.lang3.StringUtils;
 final class AuditRecords {
   private static final int MAX_TEXT_LENGTH = 512;
   private static final List<String> MEMBERSHIP_ACTIONS =
-      List.of(ApiJson.formatEnum(Command.KindCase.ADD_SERVER), ApiJson.formatEnum(Command.KindCase.REMOVE_SERVER));
+      List.of(
+          ApiJson.formatEnum(Command.KindCase.ADD_SERVER),
+          ApiJson.formatEnum(Command.KindCase.REMOVE_SERVER));
 
   private AuditRecords() {}
 
@@ -58,7 +60,8 @@ final class AuditRecords {
               ? log.openRecords().stream().toList()
               : AuditLog.decompressChunk(log.chunks().nth(index)).getRecordsList();
       for (AuditRecord record : records.reversed()) {
-        if (record.getSubject().equals(subject) && MEMBERSHIP_ACTIONS.contains(record.getAction())) {
+        if (record.getSubject().equals(subject)
+            && MEMBERSHIP_ACTIONS.contains(record.getAction())) {
           return !record.getAction().equals(ApiJson.formatEnum(command.getKindCase()));
         }
       }

@@ -483,15 +483,17 @@ public final class Exchange {
       }
     }
     return prepareWrite(state -> AuditRecords.isSuperseded(state.getAuditLog(), command.build()))
-        .thenComposeAsync(isSuperseded -> {
-          if (isSuperseded) {
-            throw new ProblemException(
-                409,
-                "the opposite change of this server was requested after the first attempt with this Idempotency-Key; read the cluster's status, and use a new key",
-                /* outcomeUnknown= */ true);
-          }
-          return forwardItem(command, 0);
-        }, eventLoop)
+        .thenComposeAsync(
+            isSuperseded -> {
+              if (isSuperseded) {
+                throw new ProblemException(
+                    409,
+                    "the opposite change of this server was requested after the first attempt with this Idempotency-Key; read the cluster's status, and use a new key",
+                    /* outcomeUnknown= */ true);
+              }
+              return forwardItem(command, 0);
+            },
+            eventLoop)
         .thenCompose(result -> recordSuccess(result).thenApply(_ -> result));
   }
 

@@ -134,7 +134,8 @@ final class WriteRequest {
         .setRequestHash(getRequestHash());
     if (isPredecessorUnknown) {
       command.setPredecessorKey(hashKey(key, PREDECESSOR_ITEM_NUMBER));
-    } else if (predecessorKey != null && (itemNumber == 0 || itemNumber == PREDECESSOR_ITEM_NUMBER)) {
+    } else if (predecessorKey != null
+        && (itemNumber == 0 || itemNumber == PREDECESSOR_ITEM_NUMBER)) {
       command.setPredecessorKey(hashKey(predecessorKey, 0));
     }
     return precondition == null
