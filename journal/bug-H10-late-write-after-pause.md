@@ -22,3 +22,5 @@ since the request would fail every registry lookup of over 4 s.
 
 **Cost.** A timer every 25 ms. A connection may now reset 10,000 streams in 30 s. A server still cannot date a request that a network or proxy held up
 before it arrived.
+`LateWriteApiTest.writeThatAProxyDelayedDoesNotOverwriteANewerWrite` shows that, and is expected to fail: a proxy forwards the Java client's write
+after its timeout of 5 s and after a newer write, and it applies.

@@ -9,3 +9,5 @@
 the first case it must answer `/metrics` and `/v1/cluster`, for as long as the outage lasts. Any time limit would end the monitoring of a long outage.
 
 **What the token sees.** The health of that server, and figures of a state from before the revocation, which it was allowed to read.
+
+**Test.** `PartitionedTokenTest.partitionedServerRefusesATokenThatTheMajorityRevoked` is expected to fail: all four endpoints answer 200.

@@ -14,3 +14,5 @@ change succeeds, its server records that under the key before it answers.
 
 **What remains.** A retry without the header, such as one from a new process, cannot be recognized after its record is gone: that would take unbounded
 memory. A membership change whose server dies or is removed before it records the success is decided again when it is repeated.
+`LateWriteApiTest.retryWithAnExpiredKeyDoesNotOverwriteANewerWrite` shows the first case, and is expected to fail: the retry creates another version.
+The second case has no test.

@@ -18,7 +18,9 @@ within 250 ms, and otherwise halves. They are sent again after 2 s. One that get
 
 The elections remain. At that rate the leader needs 400 ms to send one such job to four followers, who suspect it after 160 ms.
 
-**Test.** `LargeCommandTest`.
+**Tests.** `LargeCommandTest` shows the fix. `SaturatedLinkTest.largeJobsOnSlowLinksCauseNoElection` shows the elections, and is expected
+to fail. With 40 jobs of 250 KB in 4 s on simulated uplinks of 20 Mbit/s, 8 of 12 seeds had one election and the others none, which is far
+fewer than on real processes. The test therefore tries those 12 seeds. With small jobs or with 1 Gbit/s, seed 1 has no election.
 
 **Cost.** While commits take over 250 ms, a server forwards only 256 KiB of large commands at a time. The effect on the benchmarks was
 not measured.

@@ -2,10 +2,13 @@ package dev.tiller.simulator;
 
 import static dev.tiller.simulator.EventQueue.MILLISECOND;
 
+import com.google.protobuf.MessageLite;
 import dev.tiller.protocol.transport.LinkStatistics;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 
 /** The delay, loss and partitions between hosts. Servers and worker machines share the ids. */
 final class Network {
@@ -29,6 +32,10 @@ final class Network {
   /** Whether a {@link ByteStream} doubles its timeout, so that its stall outlasts an outage. */
   boolean hasStreamBackoff;
 
+  /** The rate at which each server sends to all its peers together, or 0 for no limit. */
+  long uplinkBitsPerSecond;
+
+  private final Map<Integer, Long> uplinkIdleNanos = new HashMap<>();
   private final EventQueue events;
   private final long latencyNanos;
   private final Long2ObjectMap<Link> links = new Long2ObjectOpenHashMap<>();
@@ -80,6 +87,20 @@ final class Network {
     boolean isStalled =
         nowNanos < link.stallEndNanos && nowNanos - link.stallStartNanos > 60 * MILLISECOND;
     return new LinkStatistics(link.segmentCount, link.retransmissionCount, isStalled);
+  }
+
+  /** Sends {@code frame} as a datagram, once the uplink of {@code sourceId} has transmitted it. */
+  void sendFrame(int sourceId, int targetId, MessageLite frame, Runnable delivery) {
+    if (uplinkBitsPerSecond == 0) {
+      sendDatagram(sourceId, targetId, delivery);
+      return;
+    }
+    long nowNanos = events.getNowNanos();
+    long sentNanos =
+        Math.max(nowNanos, uplinkIdleNanos.getOrDefault(sourceId, nowNanos))
+            + frame.getSerializedSize() * 8L * EventQueue.SECOND / uplinkBitsPerSecond;
+    uplinkIdleNanos.put(sourceId, sentNanos);
+    events.scheduleAction(sentNanos - nowNanos, () -> sendDatagram(sourceId, targetId, delivery));
   }
 
   /** Delivers in order on a healthy link. A degraded link also drops and reorders. */

@@ -155,7 +155,7 @@ final class ServerProcess implements ServerEnvironment, LogEnvironment {
         return;
       }
     }
-    cluster.network.sendDatagram(server.hostId, target.hostId, delivery);
+    cluster.network.sendFrame(server.hostId, target.hostId, frame, delivery);
   }
 
   @Override

@@ -9,12 +9,15 @@ import dev.tiller.client.model.JobDefinition;
 import dev.tiller.client.model.JobDefinitionBuilder;
 import dev.tiller.client.model.JobSummary;
 import dev.tiller.core.model.Capabilities;
+import dev.tiller.core.model.Member;
+import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.protocol.tls.CertificateAuthority;
 import dev.tiller.protocol.tls.Identity;
 import dev.tiller.protocol.transport.ServerAddresses;
 import dev.tiller.server.TestCluster;
 import dev.tiller.server.health.SlowExclusion;
+import dev.tiller.server.replica.ServerNode;
 import dev.tiller.worker.agent.GatewayConnector.GatewayAddress;
 import dev.tiller.worker.simulated.SimulatedFleet;
 import dev.tiller.worker.simulated.TaskObserver;
@@ -105,6 +108,25 @@ final class ApiFixture implements AutoCloseable {
 
   JobSummary awaitJob(String name, Predicate<JobSummary> condition) {
     return awaitValue(() -> cluster.execute(Api.getJob(name)).summary(), condition);
+  }
+
+  void dropIdempotencyRecords() {
+    ServerNode node = cluster.getServer(1).getNode();
+    long sequence = node.getLocalState().getSequence();
+    awaitValue(
+        () -> {
+          for (Member member : cluster.getMembers()) {
+            cluster
+                .getServer(member.getId())
+                .getNode()
+                .commitTransaction(
+                    _ -> Transaction.newBuilder().setRotateIdempotencyRecords(true).build());
+          }
+          return node.getLocalState().getPreviousGeneration().firstSequence();
+        },
+        firstSequence -> firstSequence > sequence);
+    // A read waits for the rotations that are still in flight.
+    cluster.execute(Api.listTokens());
   }
 
   String getUrl(int serverId) {

@@ -6,9 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.client.Api;
 import dev.tiller.client.model.ChangeOutcome;
-import dev.tiller.core.model.Member;
-import dev.tiller.core.model.Transaction;
-import dev.tiller.server.replica.ServerNode;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -65,7 +62,7 @@ class RepeatedWriteApiTest {
     api.cluster.execute(Api.putJob(defineJob("once").count(0).build()));
     sendWrite("/v1/jobs/once/scale", "{\"count\": 1}", "old");
     long version = api.cluster.execute(Api.scaleJob("once", 0)).version();
-    dropIdempotencyRecords();
+    api.dropIdempotencyRecords();
 
     HttpResponse<String> repeat =
         awaitValue(
@@ -133,25 +130,6 @@ class RepeatedWriteApiTest {
     assertThat(response.statusCode()).isEqualTo(400);
     assertThat(response.body()).contains("expected_version");
     assertThat(sendWrite(target, "{ }\n", action).statusCode()).isEqualTo(404);
-  }
-
-  private static void dropIdempotencyRecords() {
-    ServerNode node = api.cluster.getServer(1).getNode();
-    long sequence = node.getLocalState().getSequence();
-    awaitValue(
-        () -> {
-          for (Member member : api.cluster.getMembers()) {
-            api.cluster
-                .getServer(member.getId())
-                .getNode()
-                .commitTransaction(
-                    _ -> Transaction.newBuilder().setRotateIdempotencyRecords(true).build());
-          }
-          return node.getLocalState().getPreviousGeneration().firstSequence();
-        },
-        firstSequence -> firstSequence > sequence);
-    // A read waits for the rotations that are still in flight.
-    api.cluster.execute(Api.listTokens());
   }
 
   private static String transferLeader(int serverId, String key) {

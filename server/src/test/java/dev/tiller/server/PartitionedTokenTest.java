@@ -1,0 +1,56 @@
+package dev.tiller.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tiller.client.Api;
+import dev.tiller.client.TillerClient;
+import dev.tiller.client.model.TokenRole;
+import dev.tiller.protocol.transport.ServerAddresses;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class PartitionedTokenTest {
+  @Test
+  @ExpectedToFail("L22: a server without a quorum authenticates monitoring from its local state")
+  void partitionedServerRefusesATokenThatTheMajorityRevoked(@TempDir Path directory)
+      throws Exception {
+    try (var cluster = TestCluster.start(directory, 3);
+        TillerClient minority = cluster.createClient(cluster.getMembers().subList(0, 1));
+        TillerClient majority = cluster.createClient(cluster.getMembers().subList(1, 3));
+        var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      String token = majority.execute(Api.createToken("reader", TokenRole.READ, null)).secret();
+      // After this read, server 1 has applied the token's creation.
+      minority.execute(Api.listTokens());
+      cluster.getFaults().cutLinks(List.of(1), List.of(2, 3));
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> !cluster.getServer(1).getNode().getStatus().isServing());
+
+      majority.execute(Api.revokeToken("reader"));
+
+      String url = ServerAddresses.formatHttpUrl(cluster.getMember(1));
+      Map<String, Integer> statusByTarget = new TreeMap<>();
+      for (String target :
+          List.of("/v1/token", "/v1/cluster", "/v1/cluster/activity", "/metrics")) {
+        HttpRequest request =
+            HttpRequest.newBuilder(URI.create(url + target))
+                .header("Authorization", "Bearer " + token)
+                .timeout(TestCluster.TIMEOUT)
+                .build();
+        statusByTarget.put(
+            target, http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode());
+      }
+      assertThat(statusByTarget).doesNotContainValue(200);
+    }
+  }
+}

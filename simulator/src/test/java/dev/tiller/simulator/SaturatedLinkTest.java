@@ -1,0 +1,55 @@
+package dev.tiller.simulator;
+
+import static dev.tiller.simulator.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class SaturatedLinkTest {
+  private static final long SLOW_BITS_PER_SECOND = 20_000_000;
+  private static final int LARGE_COMMAND_BYTES = 250_000;
+
+  @Test
+  @ExpectedToFail("N23: large entries that saturate the leader's uplink end its term")
+  void largeJobsOnSlowLinksCauseNoElection() {
+    // About two of three histories have an election, and a seed's history changes with the code.
+    assertThat(
+            LongStream.rangeClosed(1, 12)
+                .anyMatch(
+                    seed -> countElections(seed, SLOW_BITS_PER_SECOND, LARGE_COMMAND_BYTES) > 0))
+        .as("a run has an election")
+        .isFalse();
+  }
+
+  @Test
+  void smallJobsOnSlowLinksCauseNoElection() {
+    assertThat(countElections(1, SLOW_BITS_PER_SECOND, 100)).isZero();
+  }
+
+  @Test
+  void largeJobsOnFastLinksCauseNoElection() {
+    assertThat(countElections(1, 1_000_000_000, LARGE_COMMAND_BYTES)).isZero();
+  }
+
+  /** Submits 40 jobs to five servers within 4 s, and returns the increase of the term. */
+  private static long countElections(long seed, long uplinkBitsPerSecond, int commandBytes) {
+    var cluster = new Cluster(Cluster.Options.createDefault(seed, 5, 1));
+    cluster.start();
+    cluster.runFor(6 * SECOND);
+    cluster.network.uplinkBitsPerSecond = uplinkBitsPerSecond;
+    long initialTerm = cluster.committedLog.getLastTerm();
+    for (int index = 0; index < 40; index++) {
+      Server server = cluster.servers.get(index % 5);
+      // The arguments differ, because equal content is stored once.
+      String argument = Character.toString('a' + index).repeat(commandBytes / 2);
+      var spec = Jobs.createService("job-" + index, 0);
+      spec.getTaskBuilder().addCommand("a" + argument).addCommand("b" + argument);
+      cluster.clients.sendWrite(cluster.clients.createWrite(Jobs.putJob(spec)), server);
+      cluster.runFor(SECOND / 10);
+    }
+    cluster.runFor(10 * SECOND);
+    return cluster.committedLog.getLastTerm() - initialTerm;
+  }
+}
