@@ -63,11 +63,11 @@ export async function fetchJson(path, parameters) {
   return (await sendRequest("GET", path, { parameters })).json();
 }
 
-export async function fetchAllPages(path) {
+export async function fetchAllPages(path, parameters = {}) {
   const pages = [];
   do {
-    const pageToken = pages.at(-1)?.next_page_token;
-    pages.push(await fetchJson(path, { limit: MAX_PAGE_SIZE, page_token: pageToken }));
+    const paging = { limit: MAX_PAGE_SIZE, page_token: pages.at(-1)?.next_page_token };
+    pages.push(await fetchJson(path, { ...parameters, ...paging }));
   } while (pages.at(-1).next_page_token);
   return pages.flatMap((page) => page.items);
 }

@@ -56,6 +56,15 @@ export function describeTaskEnd(task) {
 export const createTaskBadge = (task) =>
   createBadge(task.state === "running" && task.healthy ? "healthy" : task.state);
 
+export const listWorkerConditions = (worker) =>
+  [
+    worker.status,
+    worker.drain !== "none" && worker.drain,
+    worker.faulty && "faulty",
+    worker.disk_pressure && "disk_pressure",
+    worker.key_revoked && "revoked",
+  ].filter(Boolean);
+
 export const formatPorts = (ports) =>
   Object.entries(ports)
     .map(([name, port]) => `${name}=${port}`)

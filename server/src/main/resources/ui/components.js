@@ -19,7 +19,7 @@ const STATUSES_BY_TONE = {
     "reverting",
     "reverted",
   ],
-  bad: ["failed", "crash_looping", "down", "quarantined", "unreachable"],
+  bad: ["failed", "crash_looping", "down", "quarantined", "revoked", "unreachable"],
 };
 
 export function createBadge(status) {

@@ -1,8 +1,9 @@
 // Draws every worker as one cell of a canvas, grouped by datacenter and coloured by load.
 
+import { listWorkerConditions } from "./columns.js";
 import { createCard, createSelect, getWorkerHash } from "./components.js";
 import { createElement, patchChildren } from "./dom.js";
-import { computeFraction, formatCount, formatPercent } from "./format.js";
+import { computeFraction, formatCount, formatEnum, formatPercent } from "./format.js";
 
 const TARGET_HEIGHT = 200;
 const LABEL_HEIGHT = 22;
@@ -11,8 +12,8 @@ const MAX_COLUMN_COUNT = 3;
 const CELL_PITCH = { min: 3, max: 28 };
 const LEGEND = [
   ["load-scale", "0 to 100%"],
-  ["warning", "draining or disconnected"],
-  ["bad", "down"],
+  ["warning", "takes no new tasks"],
+  ["bad", "down or revoked"],
 ];
 const COLOR_NAMES = ["load-idle", "load-full", "warning", "bad"];
 const LOAD_FUNCTIONS = {
@@ -22,10 +23,10 @@ const LOAD_FUNCTIONS = {
 
 /** The scale of loads is continuous, since a well-packed cluster has them in a narrow range. */
 function computeColor(worker, resource, colors) {
-  if (worker.status === "down") {
+  if (worker.status === "down" || worker.key_revoked) {
     return colors.bad;
   }
-  if (worker.status !== "ready" || worker.drain !== "none") {
+  if (listWorkerConditions(worker).some((condition) => condition !== "ready")) {
     return colors.warning;
   }
   const load = formatPercent(Math.min(1, LOAD_FUNCTIONS[resource](worker)));
@@ -93,7 +94,8 @@ export function createWorkerMap() {
       const loads = Object.entries(LOAD_FUNCTIONS).map(
         ([name, getLoad]) => `${name} ${formatPercent(getLoad(worker))}`,
       );
-      const details = [worker.status, ...loads, `${formatCount(worker.task_count)} tasks`];
+      const conditions = listWorkerConditions(worker).map(formatEnum);
+      const details = [...conditions, ...loads, `${formatCount(worker.task_count)} tasks`];
       patchChildren(
         tooltip,
         createElement("b", {}, worker.name),

@@ -1,5 +1,12 @@
 import { createActions } from "../actions.js";
-import { DEFAULT_NAMESPACE, encodePath, fetchJson, formatQuery, sendRequest } from "../api.js";
+import {
+  DEFAULT_NAMESPACE,
+  encodePath,
+  fetchAllPages,
+  fetchJson,
+  formatQuery,
+  sendRequest,
+} from "../api.js";
 import {
   TASK_COLUMNS,
   createTaskProgress,
@@ -90,7 +97,7 @@ function createJobSummary(detail, revisions) {
   const { summary: job, definition } = detail;
   const { rollout, namespace } = job;
   const childrenLink = createLink(
-    `#/jobs${formatQuery({ search: `${job.name}@`, namespace })}`,
+    `#/jobs${formatQuery({ prefix: `${job.name}@`, namespace })}`,
     "List children",
   );
   const properties = createProperties({
@@ -131,6 +138,16 @@ function createJobSummary(detail, revisions) {
   ];
 }
 
+/** A child keeps running when its template stops. */
+async function stopChildren({ name, namespace }) {
+  const children = await fetchAllPages("/v1/jobs", { namespace, prefix: `${name}@` });
+  for (const child of children) {
+    if (!["completed", "failed", "stopping", "stopped"].includes(child.status)) {
+      await sendRequest("DELETE", encodePath`/v1/jobs/${child.name}`, { parameters: { namespace } });
+    }
+  }
+}
+
 /** The subject of these actions is `{job, revisions}`. */
 function defineJobActions(path, title) {
   const sendChange = (job, method, suffix, body) =>
@@ -143,7 +160,13 @@ function defineJobActions(path, title) {
   const prepareRevert = ({ job, revisions }) => {
     const earlier = revisions.slice(1);
     const versions = earlier.map(({ version }) => String(version));
-    const selected = String((earlier.find(({ stable }) => stable) ?? earlier[0]).version);
+    const preferred =
+      earlier.find(({ stable }) => stable) ??
+      earlier.find(
+        ({ version }, index) =>
+          version !== job.rollout?.failed_version && !revisions[index].reverted_to_version,
+      );
+    const selected = String((preferred ?? earlier.at(-1)).version);
     return {
       question: `Replace version ${job.version} of ${title} with an earlier definition?`,
       fields: { Version: createSelect("version", versions, selected, () => {}) },
@@ -189,8 +212,15 @@ function defineJobActions(path, title) {
       label: "Stop",
       isAvailable: ({ job }) => !isStopped(job),
       prepare: ({ job }) => ({
-        question: `Stop every task of ${title}? Its definition and history are kept.`,
-        send: () => sendChange(job, "DELETE", ""),
+        question:
+          `Stop every task of ${title}${job.status === "template" ? " and of its children" : ""}? ` +
+          "Its definition and history are kept.",
+        send: async () => {
+          await sendChange(job, "DELETE", "");
+          if (job.type === "batch") {
+            await stopChildren(job);
+          }
+        },
       }),
     },
   ];

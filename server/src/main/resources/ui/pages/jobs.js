@@ -27,6 +27,7 @@ export function createJobsPage(context) {
     columns: JOB_COLUMNS,
     filters: [
       { name: "search", label: "Name contains" },
+      { name: "prefix", label: "Name starts with" },
       { name: "namespace", label: "Any namespace", options: [], fetchOptions: fetchNamespaceNames },
       { name: "status", label: "Any status", options: JOB_STATUSES },
       { name: "type", label: "Any type", options: ["service", "batch", "system"] },

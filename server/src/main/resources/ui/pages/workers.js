@@ -1,19 +1,22 @@
 import { createActions } from "../actions.js";
 import {
   ALL_NAMESPACES,
+  ApiError,
   encodePath,
   fetchAllPages,
   fetchJson,
   formatQuery,
+  getSession,
   sendRequest,
 } from "../api.js";
-import { TASK_COLUMNS } from "../columns.js";
+import { TASK_COLUMNS, listWorkerConditions } from "../columns.js";
 import {
   createBadge,
   createCard,
   createHeading,
   createJobLink,
   createLink,
+  createNotice,
   createProgress,
   createProperties,
   createTable,
@@ -24,6 +27,7 @@ import { createElement, patchChildren } from "../dom.js";
 import {
   computeFraction,
   formatCores,
+  formatCount,
   formatDateTime,
   formatMemory,
   formatPercent,
@@ -31,15 +35,8 @@ import {
 import { createPagedList } from "../list.js";
 import { createWorkerMap } from "../worker-map.js";
 
-const createStatusBadges = (worker) => [
-  createBadge(worker.status),
-  " ",
-  worker.drain !== "none" && createBadge(worker.drain),
-  " ",
-  worker.faulty && createBadge("faulty"),
-  " ",
-  worker.disk_pressure && createBadge("disk_pressure"),
-];
+const createStatusBadges = (worker) =>
+  listWorkerConditions(worker).flatMap((condition) => [createBadge(condition), " "]);
 
 function createAllocation(used, total, formatAmount) {
   return createProgress(
@@ -95,24 +92,31 @@ export function createWorkersPage(context) {
 
 function defineWorkerActions(name) {
   const path = encodePath`/v1/workers/${name}/drain`;
+  async function changeDrain(shownWorker, method, body) {
+    const current = await fetchJson(encodePath`/v1/workers/${name}`);
+    if (current.drain_deadline !== shownWorker.drainDeadline) {
+      throw new ApiError(409, `the drain of ${name} has changed since this dialog opened`);
+    }
+    await sendRequest(method, path, { body });
+  }
   return [
     {
       label: "Drain",
       isAvailable: (worker) => worker.drain === "none",
-      prepare: () => ({
+      prepare: (worker) => ({
         question: `Move all tasks off ${name}? After the deadline, they stop even if that makes a job unavailable.`,
         fields: {
           Deadline: createElement("input", { name: "deadline", required: true, value: "1h" }),
         },
-        send: (body) => sendRequest("POST", path, { body }),
+        send: (body) => changeDrain(worker, "POST", body),
       }),
     },
     {
       label: "End drain",
       isAvailable: (worker) => worker.drain !== "none",
-      prepare: () => ({
+      prepare: (worker) => ({
         question: `Make ${name} eligible for tasks again?`,
-        send: () => sendRequest("DELETE", path),
+        send: () => changeDrain(worker, "DELETE"),
       }),
     },
   ];
@@ -162,12 +166,15 @@ export function createWorkerPage(context, name) {
       ),
       createElement("section", { class: "card" }, properties),
     );
-    actions.showSubject(worker);
+    actions.showSubject({ ...worker, drainDeadline: detail.drain_deadline });
+    const hiddenCount = getSession()?.namespaces ? worker.task_count - detail.tasks.length : 0;
     patchChildren(
       liveTasks,
+      hiddenCount > 0 &&
+        createNotice("info", "Live tasks that this token cannot read:", formatCount(hiddenCount)),
       blockingTasks.length > 0 &&
         createCard("Tasks that block the drain", createTable(BLOCKING_TASK_COLUMNS, blockingTasks)),
-      (worker.status !== "down" || detail.tasks.length > 0) &&
+      ((worker.status !== "down" && hiddenCount <= 0) || detail.tasks.length > 0) &&
         createCard("Tasks", createTable(taskColumns, detail.tasks, "The worker has no live task.")),
     );
     patchChildren(attributes, createCard("Attributes", createProperties(detail.attributes)));

@@ -168,6 +168,14 @@ class MockApiTest {
     assertThat(cli.runSuccessfully("events", "--after=1")).hasLineCount(1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"updated, was removed", "unchanged, is not a member"})
+  void removalOfAServerPrintsItsOutcome(String outcome, String expectedText) throws Exception {
+    Cli cli = createCli(request -> sendJson(request, "{'outcome':'%s'}".formatted(outcome)));
+
+    assertThat(cli.runSuccessfully("cluster", "remove-server", 4)).contains(expectedText);
+  }
+
   @Test
   void requestsBeyondThePeersStreamLimitWaitForAStream() {
     String address = startServer(request -> request.bodyHandler(_ -> sendJson(request, CHANGE)));

@@ -231,6 +231,9 @@ class WebUiTest {
     submitJobs(job.formatted("echo broken >&2; exit 3"));
 
     browser.waitForText("main", "Reverted to version 1.", "version 2 failed", "Rollout reverted");
+    browser.clickButton("Revert");
+    assertThat(browser.findElement("dialog select").getDomProperty("value")).isEqualTo("1");
+    browser.clickButton("Close");
     browser.findElement(".notice a").click();
     browser.waitForText("main", "exit code 3", "stdout empty", "broken");
   }
@@ -292,6 +295,91 @@ class WebUiTest {
     browser.driver.get(address + "/ui/#/workers/worker-1");
     browser.waitForText("main[aria-busy=false]", "Lost and stopped tasks", "team/owned");
     assertThat(browser.readTexts(".actions")).isEmpty();
+    submitJobs("{name: foreign, command: [sleep, '1000'], resources: {cpu: 10m, memory: 16MiB}}");
+    browser.waitForText("main", "that this token cannot read");
+    cluster.cli.runSuccessfully("job", "stop", "foreign");
+  }
+
+  @Test
+  void templateListsOnlyItsOwnChildrenAndStopsThem() throws Exception {
+    for (String name : List.of("report", "daily-report")) {
+      submitJobs(
+          "{name: %s, type: batch, parameters: {optional: [DAY]}, command: [sleep, '1000'], resources: {cpu: 10m, memory: 16MiB}}"
+              .formatted(name));
+      cluster.cli.runSuccessfully("job", "dispatch", name);
+    }
+    browser.driver.get(address + "/ui/#/jobs/report");
+    confirmAction("Stop");
+    browser.clickLink("List children");
+
+    waitForAssertion(() ->
+        assertThat(browser.readTexts("tbody tr"))
+            .singleElement()
+            .asString()
+            .matches("report@\\d+ stopped .*"));
+    browser.driver.get(address + "/ui/#/jobs/daily-report");
+    browser.waitForText(".heading", "daily-report template");
+    confirmAction("Stop");
+  }
+
+  @Test
+  void searchAcceptsTheDisplayedNameOfAJob() throws Exception {
+    cluster.cli.runSuccessfully("namespace", "put", "billing");
+    submitJobs("{name: invoices, namespace: billing, count: 0, command: ['true']}");
+
+    browser.driver.get(address + "/ui/#/jobs?search=billing/inv");
+
+    browser.waitForText("tbody", "billing/invoices");
+  }
+
+  @Test
+  void crashLoopFilterIncludesAServiceWhoseFirstRolloutFailed() throws Exception {
+    submitJobs(
+        "{name: exiting, command: ['false'], resources: {cpu: 10m, memory: 16MiB}, restart: {delay: 100ms}}");
+    try {
+      browser.driver.get(address + "/ui/#/jobs/exiting");
+      browser.waitForText("main", "exiting failed", "Crash-looping:");
+
+      browser.driver.get(address + "/ui/#/jobs?status=crash_looping");
+
+      browser.waitForText("tbody", "exiting failed");
+    } finally {
+      cluster.cli.runSuccessfully("job", "delete", "exiting");
+    }
+  }
+
+  @Test
+  void drainDialogDoesNotReplaceADrainThatBeganMeanwhile() throws Exception {
+    browser.driver.get(address + "/ui/#/workers/worker-1");
+    browser.clickButton("Drain");
+    try {
+      cluster.cli.runSuccessfully("worker", "drain", "--detach", "--deadline=9h", "worker-1");
+
+      browser.findElement("dialog .primary").click();
+
+      browser.waitForText("dialog", "Refused:", "has changed");
+    } finally {
+      cluster.cli.runSuccessfully("worker", "drain", "--cancel", "worker-1");
+    }
+  }
+
+  @Test
+  void workerMapNamesEveryConditionOfAWorker() {
+    Object tooltip =
+        browser.driver.executeScript(
+            """
+            const { createWorkerMap } = await import("/ui/worker-map.js");
+            const map = createWorkerMap();
+            document.body.prepend(map.element);
+            map.showWorkers([{ name: "east-1", datacenter: "dc1", status: "ready", task_count: 0,
+                drain: "drained", faulty: true, key_revoked: true }]);
+            const canvas = map.element.querySelector("canvas");
+            const { x, y } = canvas.getBoundingClientRect();
+            canvas.dispatchEvent(new MouseEvent("mousemove", { clientX: x + 10, clientY: y + 32 }));
+            return map.element.querySelector(".tooltip").textContent;
+            """);
+
+    assertThat(tooltip).asString().contains("drained", "faulty", "revoked");
   }
 
   @Test

@@ -339,9 +339,12 @@ public final class ClusterCommands {
       @Parameters(paramLabel = "ID") int serverId,
       @Mixin ClientOptions client,
       @Mixin Output output) {
+    Acknowledgement result = client.execute(Api.removeServer(serverId));
     output.printMessage(
-        client.execute(Api.removeServer(serverId)),
-        "Server %d is not a member.".formatted(serverId));
+        result,
+        result.outcome() == ChangeOutcome.UNCHANGED
+            ? "Server %d is not a member.".formatted(serverId)
+            : "Server %d was removed.".formatted(serverId));
   }
 
   @Command(

@@ -16,4 +16,5 @@ public record WorkerSummary(
     long usedCpuMillis,
     long usedMemoryMib,
     int taskCount,
-    boolean diskPressure) {}
+    boolean diskPressure,
+    boolean keyRevoked) {}

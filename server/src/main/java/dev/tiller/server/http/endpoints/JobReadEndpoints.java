@@ -31,6 +31,7 @@ import dev.tiller.server.jobspec.JobSpecFormatter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import dev.tiller.core.reconcile.CrashLoops;
 import java.util.stream.Stream;
 
 /** The routes that read jobs. */
@@ -85,14 +86,21 @@ public final class JobReadEndpoints {
       Stream<JobState> jobs =
           Streams.stream(state.getJobs())
               .filter(job -> inScope.test(job.name()) && job.isVisible())
-              .filter(job -> names.matchesName(Namespaces.getLocalName(job.name())))
+              .filter(job -> names.matchesJobName(job.name()))
               .filter(job -> type == null || JobSpecFormatter.formatType(job.getSpec()) == type)
-              .filter(job -> status == null || JobViews.getStatus(job) == status);
+              .filter(job -> status == null || matchesStatus(job, status));
       return paging.selectByName(
           jobs,
           JobState::name,
           job -> JobViews.renderSummary(state, job, exchange.getVisibility()));
     });
+  }
+
+  /** A crash-looping job shows another status while it is blocked or its rollout has failed. */
+  private static boolean matchesStatus(JobState job, JobStatus status) {
+    return status == JobStatus.CRASH_LOOPING
+        ? CrashLoops.isCrashLooping(job)
+        : JobViews.getStatus(job) == status;
   }
 
   private static CompletableFuture<JobDetail> getJob(Exchange exchange) {

@@ -2,6 +2,7 @@ package dev.tiller.server.http.endpoints;
 
 import dev.tiller.server.http.routing.Exchange;
 import dev.tiller.server.http.routing.Parameter;
+import dev.tiller.core.model.Namespaces;
 import java.util.Locale;
 
 /** The parameters that filter a list by name. */
@@ -18,8 +19,21 @@ record NameFilter(String prefix, String lowerCaseSubstring) {
   }
 
   boolean matchesName(String name) {
+    return name.startsWith(prefix) && containsSubstring(name);
+  }
+
+  /** A substring with a slash is searched for in NAMESPACE/NAME. */
+  boolean matchesJobName(String qualifiedName) {
+    String name = Namespaces.getLocalName(qualifiedName);
     return name.startsWith(prefix)
-        && (lowerCaseSubstring.isEmpty()
-            || name.toLowerCase(Locale.ROOT).contains(lowerCaseSubstring));
+        && containsSubstring(
+            lowerCaseSubstring.contains("/")
+                ? Namespaces.getNamespace(qualifiedName) + "/" + name
+                : name);
+  }
+
+  private boolean containsSubstring(String text) {
+    return lowerCaseSubstring.isEmpty()
+        || text.toLowerCase(Locale.ROOT).contains(lowerCaseSubstring);
   }
 }

@@ -33,6 +33,7 @@ import dev.tiller.server.jobspec.Units;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import dev.tiller.core.model.Namespaces;
 import java.util.stream.Stream;
 
 /** The routes of workers. */
@@ -175,7 +176,8 @@ public final class WorkerEndpoints {
                 state,
                 requireWorker(state, exchange.getPathName()),
                 exchange.getVisibility(),
-                task -> exchange.getScope().isTaskPermitted(state, task.jobName(), task.getId())));
+                task -> exchange.getScope().isTaskPermitted(state, task.jobName(), task.getId()),
+ Namespaces.hasAllNamespaces(exchange.getToken())));
   }
 
   /** To explain a drain's wait, the view visits every slot of each of the worker's jobs. */

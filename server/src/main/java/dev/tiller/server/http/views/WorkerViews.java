@@ -52,14 +52,16 @@ public final class WorkerViews {
         worker.usage().cpuMillis(),
         worker.usage().memoryMib(),
         worker.getSlotCount(),
-        worker.hasDiskPressure());
+        worker.hasDiskPressure(),
+        worker.isRevoked());
   }
 
   public static WorkerDetail renderDetail(
       ClusterState state,
       WorkerState worker,
       Visibility visibility,
-      Predicate<TaskEntry> isPermitted) {
+      Predicate<TaskEntry> isPermitted,
+      boolean hasAllNamespaces) {
     List<TaskEntry.Live> tasks =
         worker.slots().stream()
             .flatMap(assigned ->
@@ -86,15 +88,16 @@ public final class WorkerViews {
         tasks.stream().map(task -> task.renderTask(state, visibility)).toList(),
         Values.toInstantOrNull(worker.worker().getDrainDeadlineAtMs()),
         blockingTasks,
-        renderFault(worker),
+        renderFault(worker, hasAllNamespaces),
         worker.isRevoked());
   }
 
-  private static @Nullable WorkerFault renderFault(WorkerState worker) {
+  /** The part of the reason after its colon names tasks of any namespace. */
+  private static @Nullable WorkerFault renderFault(WorkerState worker, boolean hasAllNamespaces) {
     var fault = worker.worker().getFault();
     return worker.worker().hasFault()
         ? new WorkerFault(
-            fault.getReason(),
+            hasAllNamespaces ? fault.getReason() : fault.getReason().replaceFirst(": .*", ""),
             Values.toInstantOrNull(fault.getRetryAtMs()),
             fault.getAvoidanceCount())
         : null;
