@@ -102,6 +102,9 @@ record JobProgress(Phase phase, String description) {
               .formatted(describeTasks(job), describeWait(job.rebalance().waitReason())));
     }
     boolean settled = job.status() == JobStatus.RUNNING && job.tasks().stopping() == 0;
+    if (settled && startedPhase == Phase.IN_PROGRESS && job.count() == 0) {
+      return new JobProgress(Phase.FAILED, "count is 0, so the job cannot complete");
+    }
     return new JobProgress(settled ? startedPhase : Phase.IN_PROGRESS, describeTasks(job));
   }
 

@@ -45,15 +45,28 @@ class JobProgressTest {
         .isEqualTo(new JobProgress(Phase.FAILED, "version 1 was superseded by version 2"));
   }
 
+  /** N60. */
+  @Test
+  void waitForABatchJobWithoutSlotsEnds() {
+    JobSummary job = createJob(JobType.BATCH, JobStatus.RUNNING, null, 0);
+    assertThat(JobProgress.evaluateJob(job, 2, Goal.FINISHED).phase()).isEqualTo(Phase.FAILED);
+    assertThat(JobProgress.evaluateJob(job, 2, Goal.DEPLOYED).phase()).isEqualTo(Phase.SUCCEEDED);
+  }
+
   private static JobSummary createJob(JobType type, JobStatus status, RolloutStatus rollout) {
+    return createJob(type, status, rollout, 1);
+  }
+
+  private static JobSummary createJob(
+      JobType type, JobStatus status, RolloutStatus rollout, int count) {
     return new JobSummary(
         "job",
         type,
         status,
         2,
         50,
-        1,
-        new JobSummary.TaskCounts(0, 1, 1, 0, 0, 0),
+        count,
+        new JobSummary.TaskCounts(0, count, count, 0, 0, 0),
         rollout == null ? null : new RolloutProgress(rollout, 2, 1, 1, 1, null, null, null),
         null,
         null,
