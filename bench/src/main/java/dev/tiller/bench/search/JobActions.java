@@ -157,7 +157,8 @@ final class JobActions {
       recorder.measureOtherCall(
           "read_worker",
           worker.info().getName(),
-          () -> WorkerViews.renderDetail(now.state(), worker, Visibility.REDACTED, _ -> true, true));
+          () ->
+              WorkerViews.renderDetail(now.state(), worker, Visibility.REDACTED, _ -> true, true));
     }
     return "read %d jobs and some workers".formatted(jobs.size());
   }

@@ -14,9 +14,9 @@ import dev.tiller.client.model.Page;
 import dev.tiller.core.commands.Submissions;
 import dev.tiller.core.controller.JobPreview;
 import dev.tiller.core.model.JobSpec;
-import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.PutJob;
 import dev.tiller.core.model.TaskTemplate;
+import dev.tiller.core.reconcile.CrashLoops;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.server.http.routing.EntityTags;
@@ -31,7 +31,6 @@ import dev.tiller.server.jobspec.JobSpecFormatter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import dev.tiller.core.reconcile.CrashLoops;
 import java.util.stream.Stream;
 
 /** The routes that read jobs. */

@@ -17,6 +17,7 @@ import dev.tiller.client.model.WorkerStatus;
 import dev.tiller.client.model.WorkerSummary;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.DrainWorker;
+import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.RemoveWorker;
 import dev.tiller.core.model.RevokeWorker;
 import dev.tiller.core.model.Volumes;
@@ -33,7 +34,6 @@ import dev.tiller.server.jobspec.Units;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import dev.tiller.core.model.Namespaces;
 import java.util.stream.Stream;
 
 /** The routes of workers. */
@@ -177,7 +177,7 @@ public final class WorkerEndpoints {
                 requireWorker(state, exchange.getPathName()),
                 exchange.getVisibility(),
                 task -> exchange.getScope().isTaskPermitted(state, task.jobName(), task.getId()),
- Namespaces.hasAllNamespaces(exchange.getToken())));
+                Namespaces.hasAllNamespaces(exchange.getToken())));
   }
 
   /** To explain a drain's wait, the view visits every slot of each of the worker's jobs. */
