@@ -15,3 +15,23 @@ has the current ones.
 | Teams and operators | [Namespaces and quotas](namespaces.md), [the audit log](audit-log.md), [secrets and templates](secrets-and-templates.md), [the memory of rendered inputs](rendered-inputs.md), [listed addresses](listed-addresses.md), [the CLI](cli.md), [the web UI](web-ui-staleness-and-history.md), [operating a cluster under load](operations-under-load.md) |
 | Speed | [Baseline](baseline.md), [version 0.3.0 on one machine](one-machine-runs.md), [Nomad and Kubernetes](peers.md), [roofline](roofline.md), [the hops of a start](hops.md), [batching](batching.md), [the leader's capacity](leader-capacity.md), [early plans](early-plans.md), [cold code](cold-code.md), [garbage collector](garbage-collector.md), [server start](server-start.md), [loading a snapshot](snapshot-load.md), [catch-up](catch-up.md), [the phases of a restart](restart-phases.md), [overload](overload.md), [scaling](scaling.md) |
 | Verification | [Simulator](simulator.md), [benchmark harness](benchmark-harness.md), [benchmark conditions](benchmark-conditions.md), [the benchmark's maximum](benchmark-maximum.md), [workload search](workload-search.md), [independent check](independent-check.md), [real machines](real-machines.md) |
+
+## Bugs
+
+One file for each bug: who found it, its cause, its fix and its test. The [README](../README.md#known-issues) lists the open ones.
+
+| Found in | Bugs |
+|---|---|
+| Consensus and storage | [R1](bug-R1-full-follower.md), [R2](bug-R2-slow-snapshot-fetch.md), [R3](bug-R3-shared-mark.md), [R4](bug-R4-crash-during-vote.md), [R5](bug-R5-recovering-server-deposes-leader.md), [R6](bug-R6-unlisted-reload.md), [R7](bug-R7-idle-planners.md), [R8](bug-R8-disk-use-at-a-low-rate.md) |
+| Recorded histories | [H3](bug-H3-refused-exec-runs-later.md), [H4](bug-H4-token-secret-reuse.md), [H5](bug-H5-repeated-task-stop.md), [H6](bug-H6-removed-worker-events.md), [H7](bug-H7-exec-key-reuse.md), [H8](bug-H8-audit-job-filter.md), [H9](bug-H9-renewed-token-lost.md), [H10](bug-H10-late-write-after-pause.md), [H11](bug-H11-missing-stopping-event.md) |
+| Workers | [W1](bug-W1-descriptor-limit.md), [W2](bug-W2-exec-process-group.md), [W3](bug-W3-result-during-sidecar-stop.md), [W4](bug-W4-full-disk-container-check.md), [W5](bug-W5-logs-after-crash.md), [W6](bug-W6-stopping-task-in-discovery.md), [W7](bug-W7-exiting-worker.md), [W8](bug-W8-idle-supervisor-result.md), [W9](bug-W9-java-upgrade.md), [W10](bug-W10-mapped-port-check.md), [W12](bug-W12-paused-exec.md), [W13](bug-W13-unlinked-files.md), [W15](bug-W15-exec-result-evicted.md), [W16](bug-W16-launch-window.md), [W17](bug-W17-container-background-process.md), [W18](bug-W18-moved-data-directory.md), [W19](bug-W19-ports-outside-range.md), [W20](bug-W20-stalled-disk-kill.md), [W21](bug-W21-sidecar-exit-order.md), [W22](bug-W22-process-limit.md), [W23](bug-W23-delayed-start-failure.md), [W24](bug-W24-unresponsive-host-volume.md), [W25](bug-W25-stalled-disk-starts.md), [W26](bug-W26-changed-address.md), [W27](bug-W27-held-output.md), [W28](bug-W28-exec-stdin.md) |
+| Scheduling | [S1](bug-S1-system-version-without-workers.md), [S2](bug-S2-automatic-revert-count.md), [S3](bug-S3-canary-without-stable-task.md), [S6](bug-S6-canary-agent-restart.md), [S7](bug-S7-empty-child.md), [S8](bug-S8-automatic-revert-quota.md), [S9](bug-S9-surge-with-scale-down.md), [S10](bug-S10-revert-promotes-canary.md), [S11](bug-S11-stopped-canary.md), [S12](bug-S12-extra-slot-canary.md), [S13](bug-S13-auto-promote-change.md), [S14](bug-S14-purged-dependency.md), [S15](bug-S15-inherited-static-port.md), [S17](bug-S17-canary-after-outage.md), [S18](bug-S18-last-attempt-blocks-slots.md), [S19](bug-S19-changed-dependency.md), [S20](bug-S20-template-dependency.md), [S21](bug-S21-crash-looping-removed-slot.md), [S22](bug-S22-last-attempt-preempts.md), [S23](bug-S23-rebalance-agent-restart.md), [S24](bug-S24-rebalance-with-surge.md), [S25](bug-S25-rollout-during-drain.md), [S26](bug-S26-drain-fails-rollout.md), [S27](bug-S27-waiting-launches.md), [S28](bug-S28-dispatch-as-dependency.md), [S29](bug-S29-resumed-template.md), [S30](bug-S30-pinned-preemption.md), [S31](bug-S31-dispatch-priority.md), [S32](bug-S32-system-preemption.md), [S33](bug-S33-port-change-loses-worker.md) |
+| Volumes, secrets and namespaces | [D1](bug-D1-system-volume-worker-id.md), [D2](bug-D2-type-change-volumes.md), [D3](bug-D3-stale-secret-after-restart.md), [D4](bug-D4-pinned-worker-taken.md), [D5](bug-D5-volume-of-another-cluster.md), [D6](bug-D6-template-during-init.md), [D9](bug-D9-check-detail-after-stop.md), [D12](bug-D12-truncated-artifact.md), [D13](bug-D13-hidden-paths-in-host-volume.md), [D14](bug-D14-later-mount-writable.md), [D15](bug-D15-deletion-on-removed-worker.md), [D16](bug-D16-moved-tag.md), [D17](bug-D17-existing-directories.md), [D18](bug-D18-artifact-url-in-activity.md), [D19](bug-D19-stale-template-after-failover.md), [D20](bug-D20-artifact-writes-to-machine.md), [D22](bug-D22-volume-below-task.md), [D23](bug-D23-appended-archive.md), [D24](bug-D24-signature-unpacked.md) |
+| Inputs | [I1](bug-I1-seasonal-dependency.md), [I2](bug-I2-line-separator-in-path.md), [I3](bug-I3-command-expansion.md), [I4](bug-I4-compiled-regexps.md), [I7](bug-I7-long-names.md), [I8](bug-I8-costly-cron.md), [I10](bug-I10-unfinished-http2-streams.md), [I11](bug-I11-abandoned-plans.md), [I12](bug-I12-read-blocks-event-loop.md), [I13](bug-I13-costly-template.md), [I14](bug-I14-worker-address-with-port.md), [I15](bug-I15-accumulating-checks.md), [I16](bug-I16-directory-growth.md), [I17](bug-I17-inputs-overflow-connection.md) |
+| Clients | [C2](bug-C2-refusal-with-attempt-in-flight.md), [C4](bug-C4-repeat-after-exit-status-3.md), [C5](bug-C5-early-interrupt.md), [C6](bug-C6-superseded-rollout.md), [C7](bug-C7-tokens-after-restart.md), [C8](bug-C8-false-expired-cursor.md), [C9](bug-C9-unordered-rebalance.md), [C11](bug-C11-logs-never-return.md), [C12](bug-C12-stop-returns-early.md), [C13](bug-C13-comment-in-argument.md), [C14](bug-C14-blocked-jobs-metric.md), [C15](bug-C15-plan-of-system-job.md), [C16](bug-C16-ignored-request-body.md), [C17](bug-C17-escaped-variable.md), [C18](bug-C18-request-timeout.md), [C19](bug-C19-truncated-http10-response.md), [C20](bug-C20-status-of-a-minority.md), [C21](bug-C21-stream-limit.md) |
+| The operator's tools | [O4](bug-O4-forgotten-servers.md), [O5](bug-O5-worker-certificate-from-the-future.md), [O6](bug-O6-server-certificate-from-the-future.md), [O7](bug-O7-revoked-key-after-restore.md), [O8](bug-O8-registration-above-budget.md), [O9](bug-O9-survivors-of-two-epochs.md), [O10](bug-O10-template-of-lost-history.md), [O11](bug-O11-truncated-backup.md), [O12](bug-O12-namespace-on-old-worker.md), [O13](bug-O13-survivors-without-state.md), [O14](bug-O14-trusted-disk-without-log.md), [O15](bug-O15-blocked-during-hold.md), [O16](bug-O16-absent-non-voter.md), [O17](bug-O17-restart-after-drain.md), [O18](bug-O18-recovery-of-a-removed-server.md) |
+| Various areas of 0.2.0 | [K1](bug-K1-power-loss-after-installation.md), [K2](bug-K2-revocation-on-a-full-disk.md), [K3](bug-K3-former-majority.md), [K4](bug-K4-late-write.md), [K5](bug-K5-lease-lapses-under-a-faulty-minority.md), [K6](bug-K6-unplaced-task-and-stuck-reload.md), [K7](bug-K7-skipped-dependency.md), [K8](bug-K8-revert-undoes-scale.md), [K9](bug-K9-discovery-with-silent-agents.md), [K12](bug-K12-registry-outage.md), [K13](bug-K13-purged-entity-tag.md), [K14](bug-K14-history-attribution.md), [K15](bug-K15-restart-during-canary.md), [K16](bug-K16-pending-after-purge.md), [K20](bug-K20-changed-artifact.md), [K21](bug-K21-secrets-in-failure-texts.md), [K22](bug-K22-loopback-of-mapped-port.md), [K23](bug-K23-shared-download.md), [K24](bug-K24-host-volume-namespaces.md), [K25](bug-K25-deleted-namespace.md), [K27](bug-K27-large-templates.md), [K28](bug-K28-shutdown-delay-quota.md), [K29](bug-K29-budget-shares.md), [K30](bug-K30-full-disk.md), [K31](bug-K31-api-exclusion.md), [K32](bug-K32-image-without-command.md), [K33](bug-K33-working-directory-and-home.md), [K34](bug-K34-valid-images.md), [K35](bug-K35-seccomp.md), [K36](bug-K36-container-zombies.md), [K37](bug-K37-child-out-of-memory.md), [K38](bug-K38-templates-and-secrets-checks.md), [K39](bug-K39-web-ui.md) |
+| Documented limits | [L1](bug-L1-two-old-disks.md), [L2](bug-L2-restored-memory.md), [L3](bug-L3-old-image-of-a-sole-voter.md), [L4](bug-L4-recovery-beside-a-cut-off-majority.md), [L5](bug-L5-reboot-in-a-bare-majority.md), [L6](bug-L6-unverified-records.md), [L7](bug-L7-short-lease-lapses.md), [L8](bug-L8-slewed-clock.md), [L9](bug-L9-expired-idempotency-key.md), [L10](bug-L10-repeat-across-upgrade.md), [L11](bug-L11-replaced-directory-and-reboot.md), [L12](bug-L12-outage-shorter-than-lease.md), [L13](bug-L13-slot-growth.md), [L14](bug-L14-corrected-clock.md), [L15](bug-L15-large-preemption.md), [L16](bug-L16-stored-results.md), [L17](bug-L17-unscrubbed-indexes.md), [L18](bug-L18-keys-of-a-removed-server.md), [L19](bug-L19-replaced-hidden-file.md), [L20](bug-L20-more-than-256-deletions.md), [L21](bug-L21-audit-log-eviction.md), [L22](bug-L22-revoked-token-without-quorum.md), [L23](bug-L23-static-port-search.md), [L24](bug-L24-handshakes-under-overload.md), [L25](bug-L25-second-system-slot.md), [L27](bug-L27-checker-exemptions.md) |
+| Version 0.3.0 and its fixes | [N1](bug-N1-damaged-part-reused.md), [N2](bug-N2-adopted-id-issued-again.md), [N3](bug-N3-outdated-copy-after-restore.md), [N4](bug-N4-foreign-volume-after-restore.md), [N5](bug-N5-volume-of-running-slot.md), [N6](bug-N6-artifact-resets-data.md), [N7](bug-N7-restore-lowers-fencing-tokens.md), [N8](bug-N8-old-server-as-voter.md), [N9](bug-N9-namespace-with-live-volume.md), [N10](bug-N10-declined-worker.md), [N11](bug-N11-early-planner-state.md), [N12](bug-N12-server-restart-restarts-jobs.md), [N13](bug-N13-long-stop-delays-preemption.md), [N14](bug-N14-evicted-events.md), [N15](bug-N15-window-ignores-bytes.md), [N16](bug-N16-pending-volume-on-old-worker.md), [N17](bug-N17-restore-with-old-cli.md), [N18](bug-N18-uncreated-volume-is-missing.md), [N19](bug-N19-template-resend-loop.md), [N20](bug-N20-silent-worker-log-reads.md), [N21](bug-N21-repeated-worker-removal.md), [N22](bug-N22-copied-damage.md), [N23](bug-N23-saturated-links.md), [N24](bug-N24-restore-loop.md), [N25](bug-N25-deferred-deletion-of-a-copy.md), [N26](bug-N26-stalled-log.md), [N27](bug-N27-image-shell.md), [N28](bug-N28-deleted-volume-of-running-slot.md), [N29](bug-N29-returned-directory-stays-missing.md), [N30](bug-N30-timed-out-check.md), [N31](bug-N31-renewal-after-move.md), [N32](bug-N32-address-after-move.md), [N33](bug-N33-trusted-disk-without-entries.md), [N34](bug-N34-replaced-directory-in-later-epoch.md), [N35](bug-N35-ordered-deletion-of-secret.md), [N36](bug-N36-repeated-removal.md), [N37](bug-N37-repeated-addition.md), [N38](bug-N38-missing-address-hides-secret.md), [N45](bug-N45-floor-without-holder.md), [N46](bug-N46-operator-without-key.md), [N50](bug-N50-added-artifact.md), [N51](bug-N51-read-only-directory.md), [N52](bug-N52-directory-becomes-file.md), [N53](bug-N53-old-files-after-user-change.md), [N54](bug-N54-moved-exposed-path.md), [N60](bug-N60-wait-after-scale-to-zero.md), [N70](bug-N70-system-rollout-all-at-once.md), [N71](bug-N71-revert-lowers-count.md), [N72](bug-N72-cron-change-releases-dependent.md), [N73](bug-N73-oversized-update-during-drain.md), [N74](bug-N74-bad-system-update-during-drain.md), [N75](bug-N75-blocked-canary-delays-replacement.md), [N76](bug-N76-preemption-reverts-rollout.md), [N77](bug-N77-system-update-during-maintenance.md), [N78](bug-N78-purged-child-overlaps.md), [N79](bug-N79-rebalance-with-two-extra-slots.md), [N80](bug-N80-scaling-through-zero.md), [N81](bug-N81-revert-undoes-surge-after.md), [N85](bug-N85-background-output-in-container.md), [N86](bug-N86-timed-out-check-continues.md), [N87](bug-N87-drained-system-rollout.md) |
+| Tests | [T1](bug-T1-expiring-fixture.md), [T2](bug-T2-short-task-start.md), [T3](bug-T3-refusal-in-api-test.md), [T4](bug-T4-hops-of-killed-servers.md) |
+| Other code beside these | [exit during shutdown delay](bug-exit-during-shutdown-delay.md), [former leader refusal](bug-former-leader-refusal.md), [lead refused membership command](bug-lead-refused-membership-command.md), [lead snapshot read error](bug-lead-snapshot-read-error.md), [reused task id](bug-reused-task-id.md), [write after token expiry](bug-write-after-token-expiry.md) |
