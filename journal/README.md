@@ -13,7 +13,7 @@ has the current ones.
 | Network and API | [Transport](transport.md), [the worker protocol](worker-protocol.md), [leaving a paused gateway](gateway-failover.md), [redundant paths to a worker](redundant-paths.md), [the HTTP server](http-server.md), [admitting reads](read-admission.md), [reads beside an overloaded leader](overload-by-reads.md), [sharing the API](api-shares.md), [ordered changes](ordered-changes.md), [client hedging](client-hedging.md), [the client's window and retry budget](client-window.md) |
 | Workers | [The supervisor](supervisor.md), [task isolation](task-isolation.md), [containers](containers.md), [registry outages](registry-outages.md), [the identity of a volume](volume-identity.md), [commands in tasks](task-exec.md), [text from a task](task-text.md), [what namespaces share on a worker](sharing-a-worker.md) |
 | Teams and operators | [Namespaces and quotas](namespaces.md), [the audit log](audit-log.md), [secrets and templates](secrets-and-templates.md), [the memory of rendered inputs](rendered-inputs.md), [listed addresses](listed-addresses.md), [the CLI](cli.md), [the web UI](web-ui-staleness-and-history.md), [operating a cluster under load](operations-under-load.md) |
-| Speed | [Baseline](baseline.md), [version 0.3.0 on one machine](one-machine-runs.md), [Nomad and Kubernetes](peers.md), [roofline](roofline.md), [the hops of a start](hops.md), [batching](batching.md), [the leader's capacity](leader-capacity.md), [early plans](early-plans.md), [cold code](cold-code.md), [garbage collector](garbage-collector.md), [server start](server-start.md), [loading a snapshot](snapshot-load.md), [catch-up](catch-up.md), [the phases of a restart](restart-phases.md), [overload](overload.md), [scaling](scaling.md) |
+| Speed | [Baseline](baseline.md), [runs of earlier code](earlier-runs.md), [version 0.3.0 on one machine](one-machine-runs.md), [Nomad and Kubernetes](peers.md), [roofline](roofline.md), [the hops of a start](hops.md), [batching](batching.md), [the leader's capacity](leader-capacity.md), [early plans](early-plans.md), [cold code](cold-code.md), [garbage collector](garbage-collector.md), [server start](server-start.md), [loading a snapshot](snapshot-load.md), [catch-up](catch-up.md), [the phases of a restart](restart-phases.md), [overload](overload.md), [scaling](scaling.md) |
 | Verification | [Simulator](simulator.md), [benchmark harness](benchmark-harness.md), [benchmark conditions](benchmark-conditions.md), [the benchmark's maximum](benchmark-maximum.md), [workload search](workload-search.md), [independent check](independent-check.md), [real machines](real-machines.md) |
 
 ## Bugs
