@@ -1,9 +1,11 @@
 package dev.tiller.worker.supervisor;
 
+import static dev.tiller.protocol.clock.KernelClocks.CLOCK_BOOTTIME;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import dev.tiller.protocol.clock.KernelClocks;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -18,7 +20,6 @@ import java.util.Map;
 
 /** The calls to glibc on 64-bit Linux that the JDK does not offer. Thread-safe. */
 public final class Linux {
-  private static final int CLOCK_BOOTTIME = 7;
   private static final int TIMER_ABSTIME = 1;
   private static final int SIGKILL = 9;
   private static final int SIGEVENT_BYTES = 64;
@@ -50,8 +51,6 @@ public final class Linux {
   private static final SymbolLookup LIBRT =
       SymbolLookup.libraryLookup("librt.so.1", Arena.global());
 
-  private static final MethodHandle CLOCK_GETTIME =
-      linkFunction("clock_gettime", JAVA_INT, ADDRESS);
   private static final MethodHandle TIMER_CREATE =
       linkFunction("timer_create", JAVA_INT, ADDRESS, ADDRESS);
   private static final MethodHandle TIMER_SETTIME =
@@ -125,12 +124,7 @@ public final class Linux {
 
   /** Reads CLOCK_BOOTTIME, which counts suspend and ignores steps of the wall clock. */
   public static long readBootNanos() {
-    try (var arena = Arena.ofConfined()) {
-      MemorySegment timespec = arena.allocate(JAVA_LONG, 2);
-      requireSuccess("clock_gettime", callFunction(CLOCK_GETTIME, CLOCK_BOOTTIME, timespec));
-      return timespec.getAtIndex(JAVA_LONG, 0) * NANOS_PER_SECOND
-          + timespec.getAtIndex(JAVA_LONG, 1);
-    }
+    return KernelClocks.readBootNanos();
   }
 
   public static boolean isRoot() {
