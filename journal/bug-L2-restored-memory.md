@@ -1,21 +1,33 @@
-# L2: a server that is restored with its memory votes without its entries (open)
+# L2: a server that was restored with its memory voted without its entries (fixed where there is a witness)
 
 **Found by.** A review of the documents (a model), which admitted it as a limit.
 
-**How it shows.** Servers 1 and 2 of three commit a write. Server 1 is restored from a snapshot of its virtual machine, with its
-memory, while server 2 is cut off. Servers 1 and 3 elect a leader without the write. It was reproduced on the consensus core only;
-no virtual machine was available.
+**How it showed.** Servers 1 and 2 of three commit a write. Server 1 is restored from a snapshot of its virtual machine, with its
+memory, while server 2 is down. Servers 1 and 3 elect a leader, and the write gets 404. On real processes, the restore was a copy of
+the data directory and of the files in `/dev/shm`; no virtual machine was available.
 
-**Why it stays open.** Compare that run with one in which server 1 was merely suspended at the moment of the snapshot, and the write
-never committed. Server 1 has the same memory, disk and mark in both, and server 3, which was cut off meanwhile, has seen the same
-messages. In the second run they are a healthy majority, and must elect a leader. So only evidence from outside the process can help:
+**Cause.** The high-water mark is in memory, so it was restored too, and the disk counted as intact.
 
-| Evidence | Why it is no fix |
+**Fix.** The peers are the memory that does not roll back. `FrameCounter` counts received frames in `/dev/shm`, pings carry the
+count, and a hello returns it. No TCP connection that has carried later data survives a restore, so the hello comes before any vote or
+entry. A server that gets a count above its own records damage and exits, because its request ids and random state are outdated too.
+
+The count is of received frames, because a count of time or of sent frames would catch up while the restored machine is disconnected.
+It is signed with a key that only its server has, so a peer's false report stops nobody (P5).
+
+**Not built.**
+
+| Evidence | Why not |
 |---|---|
-| The wall clock jumps against the monotonic one | The guest's clock is corrected some time after it resumes, and the vote can come first. And any correction of a clock, with one server down, would end the quorum, although wall clocks may be wrong |
-| The hypervisor's generation id | It needs the support of the hypervisor and the kernel, and could not be tried or tested here |
-| Recover whenever all connections were lost | A short network outage with one server down would end the quorum |
+| The wall clock jumps against the monotonic one | The guest's clock is corrected some time after it resumes, and the vote can come first. With one server down, recovery after each step would end the quorum, and a recovery that times out protects nothing |
+| The hypervisor's generation id | Linux passes it to its random generator and logs one line, which an unprivileged server usually cannot read. It also changes when a snapshot is resumed and nothing was lost |
 
-Reboot a restored machine before connecting it. That removes the mark, and the server then recovers.
+**What stays open.** A restored server that reaches only peers that have heard nothing from it since the snapshot, or have restarted
+since. All of them then have the state of a run in which that server was merely suspended, and in which they must elect a leader.
 
-**Test.** `RecoveryTest.serverRestoredWithItsMemoryElectsNoOneWhileTheOtherHolderIsCutOff`, expected to fail.
+**Tests.** `RecoveryTest.serverRestoredWithItsMemoryExitsAndThenRecovers` in `server`, and `FrameCounterTest`. On real processes the
+job got 404 before the fix, and 200 after it; two of three servers kept their quorum across three pauses of 8 s with clock steps under
+libfaketime. `RecoveryTest.serverRestoredWithItsMemoryElectsNoOneWhileTheOtherHolderIsCutOff` in `raft` has no witness, and is expected to fail.
+
+**Cost.** About 15 bytes in each ping, and one more page in `/dev/shm`. A cluster whose machines are all restored from snapshots of
+different moments can need `tiller cluster recover --survivors`.

@@ -178,10 +178,10 @@ class RecoveryTest {
     assertThat(cluster.getServer(1).leadingTerm).isEqualTo(term);
   }
 
-  /** The mark is restored together with the disk, so the disk counts as intact. */
+  /** The mark is restored together with the disk, and no frame counter reports the restore. */
   @Test
   @ExpectedToFail(
-      "L2: a server that is restored with its memory votes without acknowledged entries")
+      "L2: without a witness, a server that is restored with its memory looks like a paused one")
   void serverRestoredWithItsMemoryElectsNoOneWhileTheOtherHolderIsCutOff() {
     TestCluster cluster = TestCluster.startCluster(3);
     TestDisk image = cluster.getServer(1).disk.copy();

@@ -20,6 +20,7 @@ import dev.tiller.server.consensus.RaftLogOptions;
 import dev.tiller.server.consensus.ReplicatedLog;
 import dev.tiller.server.consensus.storage.DataDirectory;
 import dev.tiller.server.consensus.storage.DirectoryLock;
+import dev.tiller.server.consensus.storage.LocalDisk;
 import dev.tiller.server.consensus.storage.TimelineFile;
 import dev.tiller.server.consensus.storage.UnrevokedTokensFile;
 import dev.tiller.server.http.HttpApiServer;
@@ -121,17 +122,19 @@ public final class TillerServer implements AutoCloseable {
     network =
         new ServerNetwork(
             self, node, environment, credentials.getTlsContext(), hooks.getLinkFilter());
+    LocalDisk disk = IncarnationFile.openDisk(config, hooks.getMarkDirectory());
     logRunner =
         new LogRunner(
             new RaftLogOptions(
                 IncarnationFile.readIdentity(config),
                 Peers.toMembership(config.members(), _ -> 0),
-                IncarnationFile.openDisk(config, hooks.getMarkDirectory()),
+                disk,
                 hooks.getDiskHook(),
                 DataDirectory.DEFAULT_SEGMENT_BYTES,
                 CompactionPolicy.DEFAULT,
                 RaftOptions.Limits.DEFAULT,
                 new SecureRandom()),
+            disk.openFrameCounter(),
             credentials.getTlsContext(),
             hooks.getLinkFilter(),
             hooks.wrapListener(node),

@@ -42,7 +42,7 @@ public record ClusterFiles(Path directory) {
       for (Path serverDirectory : serverDirectories) {
         ServerConfig config = ServerConfig.loadConfig(serverDirectory);
         if (Files.exists(config.getRaftDirectory())) {
-          IncarnationFile.openDisk(config, LocalDisk.DEFAULT_MARK_DIRECTORY).deleteMark();
+          IncarnationFile.openDisk(config, LocalDisk.DEFAULT_MARK_DIRECTORY).deleteVolatileFiles();
         }
       }
     }

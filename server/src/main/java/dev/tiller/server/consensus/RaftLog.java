@@ -96,6 +96,34 @@ public final class RaftLog implements ReplicatedLog {
     endSession("the server is stopping");
   }
 
+  /**
+   * Ends a server that was restored from a snapshot with its memory, because everything that the
+   * process holds is outdated. Its next start recovers. Call it on the consensus thread.
+   *
+   * @param witnessId the server that has proved the restore
+   * @param onRecorded runs once the damage is durable
+   */
+  public void reportRestoredMemory(int witnessId, Runnable onRecorded) {
+    if (isClosed) {
+      return;
+    }
+    abort();
+    String damage = RecoveryText.describeRestoredMemory(witnessId);
+    runOn(
+        LogThread.WRITER,
+        () -> {
+          try {
+            storage = storage == null ? openStorage() : storage;
+            storage.recordDamage(damage);
+            onRecorded.run();
+          } catch (IOException e) {
+            logger.error("cannot record the restore in the data directory", e);
+          }
+          environment.failServer(
+              damage + "; start this server again, and it recovers from its peers");
+        });
+  }
+
   /** Call it on the consensus thread, every {@link Timeouts#TICK_NANOS}. */
   public void handleTick() {
     if (session != null) {

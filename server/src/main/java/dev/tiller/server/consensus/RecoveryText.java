@@ -60,6 +60,11 @@ final class RecoveryText {
         .formatted(memberId, memberId);
   }
 
+  static String describeRestoredMemory(int witnessId) {
+    return "the machine was restored from a snapshot with its memory (server %d has seen a later state)"
+        .formatted(witnessId);
+  }
+
   static String describeFork(String reason) {
     return reason + "; move its data directory aside, and start it again to rejoin the cluster";
   }

@@ -10,6 +10,7 @@ import dev.tiller.server.consensus.RaftLog;
 import dev.tiller.server.consensus.RaftLogOptions;
 import dev.tiller.server.consensus.ReplicatedLog;
 import dev.tiller.server.consensus.model.PeerFrame;
+import dev.tiller.server.consensus.storage.FrameCounter;
 import dev.tiller.server.jvm.ComponentThread;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -49,6 +50,7 @@ public final class LogRunner implements LogEnvironment, AutoCloseable {
   }
 
   private final PeerMesh mesh;
+  private final FrameCounter frameCounter;
   private final Executor applyExecutor;
   private final Executor consensusExecutor;
   private final Consumer<String> onFailure;
@@ -58,6 +60,7 @@ public final class LogRunner implements LogEnvironment, AutoCloseable {
   /** {@code onFailure} gets the reason why the server must exit. */
   public LogRunner(
       RaftLogOptions options,
+      FrameCounter frameCounter,
       TlsContext tls,
       LinkFilter linkFilter,
       ReplicatedLog.Listener listener,
@@ -65,7 +68,8 @@ public final class LogRunner implements LogEnvironment, AutoCloseable {
       Consumer<String> onFailure) {
     this.applyExecutor = applyExecutor;
     this.onFailure = onFailure;
-    mesh = new PeerMesh(options.self(), tls, linkFilter);
+    this.frameCounter = frameCounter;
+    mesh = new PeerMesh(options.self(), tls, linkFilter, frameCounter);
     Executor eventLoop = mesh.getExecutor();
     consensusExecutor = task -> eventLoop.execute(() -> runGuarded(task));
     for (LogThread thread :
@@ -114,6 +118,11 @@ public final class LogRunner implements LogEnvironment, AutoCloseable {
           @Override
           public void onConnectionChanged(Peer peer) {
             runGuarded(() -> receiver.onConnectionChanged(peer.getId()));
+          }
+
+          @Override
+          public void onMemoryRestored(Peer witness) {
+            runGuarded(() -> log.reportRestoredMemory(witness.getId(), frameCounter::replaceKey));
           }
         },
         () ->

@@ -12,12 +12,15 @@ import dev.tiller.protocol.transport.Transport;
 import dev.tiller.raft.model.Peer;
 import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.consensus.Peers;
+import dev.tiller.server.consensus.model.FrameCount;
 import dev.tiller.server.consensus.model.PeerFrame;
+import dev.tiller.server.consensus.storage.FrameCounter;
 import dev.tiller.server.jvm.PeriodicTasks;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -53,6 +56,12 @@ public final class PeerMesh implements AutoCloseable {
      * that direction may have been lost. A request that is repeated now uses the new connection.
      */
     void onConnectionChanged(Peer peer);
+
+    /**
+     * {@code witness} has proved that this machine was restored with its memory. The mesh has
+     * exchanged no other frame with it since the restore, and accepts no further connection.
+     */
+    void onMemoryRestored(Peer witness);
   }
 
   private record Endpoint(int serverId, String address) {
@@ -67,9 +76,16 @@ public final class PeerMesh implements AutoCloseable {
   private final ScheduledExecutorService eventLoop;
   private final Map<Endpoint, Link> links = new ConcurrentHashMap<>();
   private final long startNanos = System.nanoTime();
+  private final FrameCounter frameCounter;
+
+  /** Outlasts the links, because a server may be restored long after its last contact. */
+  private final Map<Identity, FrameCount> lastCountsByPeer = new HashMap<>();
+
+  private boolean isMemoryRestored;
   private @Nullable Receiver receiver;
 
-  public PeerMesh(Peer self, TlsContext tls, LinkFilter linkFilter) {
+  public PeerMesh(Peer self, TlsContext tls, LinkFilter linkFilter, FrameCounter frameCounter) {
+    this.frameCounter = frameCounter;
     this.self = self;
     this.tls = tls;
     transport = new Transport("peer", 1, linkFilter);
@@ -164,8 +180,8 @@ public final class PeerMesh implements AutoCloseable {
       Channel current = active;
       if (current != null && nowNanos - nextPingNanos >= 0) {
         nextPingNanos = nowNanos + Timeouts.PING_INTERVAL_NANOS;
-        // Health reports usually keep the active connection busy.
-        if (nowNanos - usedNanos >= Timeouts.PING_INTERVAL_NANOS) {
+        // Health reports usually keep the active connection busy, but only pings carry the count.
+        if (standby == null || nowNanos - usedNanos >= Timeouts.PING_INTERVAL_NANOS) {
           current.sendPing(isIdle);
         }
         if (standby != null) {
@@ -300,7 +316,12 @@ public final class PeerMesh implements AutoCloseable {
     Channel(Connection connection, @Nullable Link dialler) {
       this.connection = connection;
       this.dialler = dialler;
-      connection.sendMessage(PeerFrame.newBuilder().setHello(self).build());
+      PeerFrame.Builder hello = PeerFrame.newBuilder().setHello(self);
+      FrameCount lastCount = lastCountsByPeer.get(connection.getPeer());
+      if (lastCount != null) {
+        hello.setReceiverCount(lastCount);
+      }
+      connection.sendMessage(hello.build());
     }
 
     boolean isOutbound() {
@@ -311,7 +332,8 @@ public final class PeerMesh implements AutoCloseable {
       if (isLinkIdle && isOutbound()) {
         connection.close();
       } else {
-        connection.sendMessage(PeerFrame.getDefaultInstance());
+        connection.sendMessage(
+            PeerFrame.newBuilder().setSenderCount(frameCounter.signCount()).build());
       }
     }
 
@@ -321,7 +343,13 @@ public final class PeerMesh implements AutoCloseable {
       PeerFrame frame = PeerFrame.parseFrom(bytes);
       if (peer == null) {
         acceptHello(frame);
-      } else if (receiver != null
+        return;
+      }
+      frameCounter.countFrame();
+      if (frame.hasSenderCount()) {
+        lastCountsByPeer.put(connection.getPeer(), frame.getSenderCount());
+      }
+      if (receiver != null
           && link != null
           && frame.getKindCase() != PeerFrame.KindCase.KIND_NOT_SET) {
         link.recordFrame(this);
@@ -361,6 +389,17 @@ public final class PeerMesh implements AutoCloseable {
       }
       // Throws for a malformed address, which could not be dialled.
       var _ = Peers.toMember(sender, false);
+      // No connection survives a restore, so this check precedes every other frame.
+      isMemoryRestored |= frameCounter.isRolledBack(frame.getReceiverCount());
+      if (isMemoryRestored) {
+        refuseConnection("this machine was restored with its memory");
+        if (receiver != null) {
+          receiver.onMemoryRestored(sender);
+        }
+        return;
+      }
+      frameCounter.countFrame();
+      sendPing(false);
       peer = sender;
       link = links.computeIfAbsent(endpoint, Link::new);
       link.attachChannel(this);

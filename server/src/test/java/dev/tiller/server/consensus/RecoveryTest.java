@@ -92,6 +92,41 @@ class RecoveryTest {
     }
   }
 
+  /** The witness lacks the entries too, so the two would elect a leader without them. */
+  @Test
+  void serverRestoredWithItsMemoryExitsAndThenRecovers() throws Exception {
+    try (var cluster = TestCluster.start(directory, 3)) {
+      cluster.assertConverged();
+      Server restored = cluster.getServers().get(0);
+      Server holder = cluster.getServers().get(1);
+      Server witness = cluster.getServers().get(2);
+      restored.stop();
+      restored.saveMachine();
+      holder.stop();
+      restored.start();
+      cluster.assertConverged(List.of(restored, witness));
+      cluster.isolateServers(List.of(witness));
+      holder.start();
+      cluster.commitValues(10);
+      cluster.stopServers(List.of(restored, holder));
+      cluster.healNetwork();
+
+      restored.restoreMachine();
+      restored.start();
+      List<String> failures = restored.listener.contractViolations;
+      cluster.waitUntil("the exit", () -> !failures.isEmpty());
+      assertThat(failures).singleElement().asString().contains("server 3 has seen a later state");
+      failures.clear();
+
+      restored.stop();
+      restored.start();
+      cluster.waitUntil("the reason", () -> restored.getRecoveryDetail().contains("needs 1 more"));
+      cluster.assertNoLeader();
+      holder.start();
+      cluster.assertConverged();
+    }
+  }
+
   @Test
   void recoveredServerSupportsNoLogBelowItsFloor() throws Exception {
     try (var cluster = TestCluster.start(directory, 5)) {

@@ -117,17 +117,19 @@ final class TestCluster implements AutoCloseable {
           new ComponentThread(
               "apply", (_, error) -> newListener.contractViolations.add("" + error));
       applyThread.start();
+      var disk = new LocalDisk(dataDirectory, markDirectory, getId());
       runner =
           new LogRunner(
               new RaftLogOptions(
                   getPeer(),
                   Peers.toMembership(initialMembers, _ -> 0),
-                  new LocalDisk(dataDirectory, markDirectory, getId()),
+                  disk,
                   target -> diskHook.beforeWrite(target),
                   DataDirectory.DEFAULT_SEGMENT_BYTES,
                   compaction,
                   RaftOptions.Limits.DEFAULT,
                   new Random()),
+              disk.openFrameCounter(),
               tls,
               TestCluster.this::isBlocked,
               newListener,
@@ -183,6 +185,18 @@ final class TestCluster implements AutoCloseable {
     void rollBackDisk() throws IOException {
       wipeDisk();
       copyFiles(directory.resolve("copy"), dataDirectory);
+    }
+
+    /** Saves what a snapshot of the machine with its memory holds of a stopped server. */
+    void saveMachine() throws IOException {
+      saveDisk();
+      copyFiles(markDirectory, Files.createDirectories(directory.resolve("memory")));
+    }
+
+    void restoreMachine() throws IOException {
+      rollBackDisk();
+      loseVolatileStorage();
+      copyFiles(directory.resolve("memory"), markDirectory);
     }
 
     List<Path> listFiles(String suffix) throws IOException {

@@ -20,6 +20,7 @@ import dev.tiller.server.TestCluster;
 import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.consensus.Peers;
 import dev.tiller.server.consensus.model.PeerFrame;
+import dev.tiller.server.consensus.storage.FrameCounter;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
@@ -56,7 +57,7 @@ class PeerMeshTest {
       var tls =
           new TlsContext(
               authority.issueCredentials(new Identity.Server(member.getId()), List.of()));
-      mesh = new PeerMesh(peer, tls, LinkFilter.NONE);
+      mesh = new PeerMesh(peer, tls, LinkFilter.NONE, FrameCounter.createInHeap());
       nodes.add(this);
       mesh.start(new InetSocketAddress(member.getHost(), member.getPeerPort()), this, () -> {});
     }
@@ -74,6 +75,11 @@ class PeerMeshTest {
     @Override
     public void onConnectionChanged(Peer other) {
       changedPeers.add(other);
+    }
+
+    @Override
+    public void onMemoryRestored(Peer witness) {
+      throw new AssertionError("serverId=%d reports a restore".formatted(witness.getId()));
     }
 
     void awaitDelivery(Node receiver) {
@@ -141,7 +147,7 @@ class PeerMeshTest {
                 connection.sendMessage(hello);
                 // Server 1 sends pings only on a connection that has joined its link.
                 return frame -> {
-                  if (!frame.hasRemaining()) {
+                  if (PeerFrame.parseFrom(frame).getKindCase() == PeerFrame.KindCase.KIND_NOT_SET) {
                     second.complete(connection);
                   }
                 };

@@ -312,7 +312,8 @@ public final class DataDirectory implements Closeable {
     }
   }
 
-  private void recordDamage(String damage) throws IOException {
+  /** Makes the status DAMAGED until this server has recovered. */
+  public void recordDamage(String damage) throws IOException {
     if (getDamage().isEmpty()) {
       logger.warn("this server recovers from its peers: {}", damage);
       metadata.updateMetadata(builder -> builder.setDamage(damage));

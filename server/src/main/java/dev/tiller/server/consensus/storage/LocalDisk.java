@@ -21,15 +21,20 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A directory of the local file system, with its mark in a mapped file on a tmpfs. */
 public final class LocalDisk implements Disk {
   public static final Path DEFAULT_MARK_DIRECTORY = Path.of("/dev/shm");
 
+  private static final Logger logger = LoggerFactory.getLogger(LocalDisk.class);
+
   private static final String DISCARDED_DIRECTORY = "discarded";
 
   private final Path directory;
   private final MarkFile markFile;
+  private final MarkFile counterFile;
   private final Path tokenFile;
   private boolean hasPreservedFiles;
 
@@ -40,12 +45,33 @@ public final class LocalDisk implements Disk {
   public LocalDisk(Path directory, Path markDirectory, long incarnation) throws IOException {
     this.directory = directory;
     tokenFile = getTokenFile(directory);
-    markFile = new MarkFile(markDirectory, directory, incarnation);
+    markFile = new MarkFile(markDirectory, directory, incarnation, ".mark");
+    counterFile = new MarkFile(markDirectory, directory, incarnation, ".counter");
   }
 
   /** Returns the file whose random content lets the server of {@code directory} found a cluster. */
   public static Path getTokenFile(Path directory) {
     return directory.resolveSibling("bootstrap-token");
+  }
+
+  /** Opens or creates the counter, which is kept beside the mark. */
+  public FrameCounter openFrameCounter() {
+    try {
+      ByteBuffer stored = counterFile.open();
+      return new FrameCounter(
+          stored == null || stored.limit() < FrameCounter.SIZE_BYTES
+              ? counterFile.create(new byte[FrameCounter.SIZE_BYTES])
+              : stored);
+    } catch (IOException e) {
+      logger.warn("cannot store the frame counter, so it ends with this process: {}", e.toString());
+      return FrameCounter.createInHeap();
+    }
+  }
+
+  /** Deletes the mark and the frame counter, as a reboot does. */
+  public void deleteVolatileFiles() throws IOException {
+    markFile.delete();
+    counterFile.delete();
   }
 
   @Override

@@ -25,8 +25,9 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The mapped file of a {@link HighWaterMark}, in a directory where any user may create files. It
- * ends with its server's incarnation, because servers in containers can have the same data path.
+ * The mapped file of a {@link HighWaterMark} or a {@link FrameCounter}, in a directory where any
+ * user may create files. It ends with its server's incarnation, because servers in containers can
+ * have the same data path.
  */
 final class MarkFile {
   private static final int ROOT_USER_ID = 0;
@@ -37,9 +38,12 @@ final class MarkFile {
   private final Path markDirectory;
   private final Path dataDirectory;
   private final String namePrefix;
+  private final String nameSuffix;
   private final byte[] incarnationBytes;
 
-  MarkFile(Path markDirectory, Path dataDirectory, long incarnation) throws IOException {
+  MarkFile(Path markDirectory, Path dataDirectory, long incarnation, String nameSuffix)
+      throws IOException {
+    this.nameSuffix = nameSuffix;
     incarnationBytes = Longs.toByteArray(incarnation);
     this.markDirectory = Files.createDirectories(markDirectory);
     this.dataDirectory = dataDirectory;
@@ -60,7 +64,7 @@ final class MarkFile {
 
   ByteBuffer create(byte[] content) throws IOException {
     List<Path> files = listTrustedFiles();
-    Path file = files.isEmpty() ? markDirectory.resolve(namePrefix + ".mark") : files.getFirst();
+    Path file = files.isEmpty() ? markDirectory.resolve(namePrefix + nameSuffix) : files.getFirst();
     Path temporaryFile = Files.createTempFile(markDirectory, "tiller-", ".tmp");
     try {
       Files.write(temporaryFile, Bytes.concat(content, incarnationBytes));
@@ -73,7 +77,7 @@ final class MarkFile {
         }
       } catch (FileSystemException _) {
         // Another user or server holds the name, and cannot predict a random one.
-        file = markDirectory.resolve("%s-%s.mark".formatted(namePrefix, UUID.randomUUID()));
+        file = markDirectory.resolve(namePrefix + "-" + UUID.randomUUID() + nameSuffix);
         Files.move(temporaryFile, file, ATOMIC_MOVE);
       }
     } finally {
@@ -91,7 +95,7 @@ final class MarkFile {
   private List<Path> listTrustedFiles() throws IOException {
     List<Path> trustedFiles = new ArrayList<>();
     try (DirectoryStream<Path> files =
-        Files.newDirectoryStream(markDirectory, namePrefix + "*.mark")) {
+        Files.newDirectoryStream(markDirectory, namePrefix + "*" + nameSuffix)) {
       for (Path candidate : files) {
         if (isTrusted(candidate) && matchesIncarnation(candidate)) {
           trustedFiles.add(candidate);
