@@ -70,7 +70,9 @@ final class Damage {
                 job.job().toBuilder().setLastChild("corrupt").build(),
                 job.versions(),
                 job.slots(),
-                job.storedSummary()));
+                job.storedSummary(),
+                job.volumes(),
+                job.checksum()));
   }
 
   /** Deletes a job and updates the digest, as a nondeterministic apply does. */

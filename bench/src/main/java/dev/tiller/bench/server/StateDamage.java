@@ -79,7 +79,9 @@ final class StateDamage {
                 job.job().toBuilder().setStableVersion(WRONG_STABLE_VERSION).build(),
                 job.versions(),
                 job.slots(),
-                job.storedSummary()));
+                job.storedSummary(),
+                job.volumes(),
+                job.checksum()));
     return createJobCheck(jobName, job -> job.job().getStableVersion() != WRONG_STABLE_VERSION);
   }
 

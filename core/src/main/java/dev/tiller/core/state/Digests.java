@@ -5,6 +5,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.MessageLite;
 import dev.tiller.core.model.IdempotencyRecord;
 import dev.tiller.core.model.Incident;
+import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.Slot;
@@ -63,12 +64,23 @@ public final class Digests {
 
   /** Computes the share of the digest of one job's records. */
   public static long hashJob(JobState job) {
-    long nameHash = hashName(job.name());
-    long sum = hashRecord(nameHash + JOB_SEED, job.job());
-    for (JobVersion version : job.versions()) {
+    return hashDefinition(job.name(), job.job(), job.versions())
+        + hashSlots(job.name(), job.slots());
+  }
+
+  static long hashDefinition(String name, Job job, List<JobVersion> versions) {
+    long nameHash = hashName(name);
+    long sum = hashRecord(nameHash + JOB_SEED, job);
+    for (JobVersion version : versions) {
       sum += hashVersion(nameHash, version);
     }
-    for (Slot slot : job.slots().toList()) {
+    return sum;
+  }
+
+  static long hashSlots(String name, IntTrie<Slot> slots) {
+    long nameHash = hashName(name);
+    long sum = 0;
+    for (Slot slot : slots.toList()) {
       sum += hashRecord(nameHash + SLOT_SEED, slot);
     }
     return sum;

@@ -21,16 +21,27 @@ public record JobState(
     List<JobVersion> versions,
     IntTrie<Slot> slots,
     @Nullable JobSummary storedSummary,
-    VolumeIndex volumes) {
+    VolumeIndex volumes,
+    JobChecksum checksum) {
 
-  /** Builds the index of volumes, which takes time in proportion to {@code slots}. */
+  /**
+   * Builds the index of volumes and the checksum, which takes time in proportion to {@code slots}.
+   */
   public JobState(
       String name,
       Job job,
       List<JobVersion> versions,
       IntTrie<Slot> slots,
       @Nullable JobSummary storedSummary) {
-    this(name, job, versions, slots, storedSummary, VolumeIndex.indexSlots(slots));
+    this(
+        name,
+        job,
+        versions,
+        slots,
+        storedSummary,
+        VolumeIndex.indexSlots(slots),
+        new JobChecksum(
+            Digests.hashDefinition(name, job, versions), Digests.hashSlots(name, slots)));
   }
 
   public static JobState createEmpty(String name) {
@@ -90,6 +101,16 @@ public record JobState(
   }
 
   public JobState withSummary(@Nullable JobSummary summary) {
-    return new JobState(name, job, versions, slots, summary, volumes);
+    return new JobState(name, job, versions, slots, summary, volumes, checksum);
+  }
+
+  /** Returns whether the record and the versions are as written. Only for a committed state. */
+  public boolean hasIntactDefinition() {
+    return Digests.hashDefinition(name, job, versions) == checksum.definitionSum;
+  }
+
+  /** Like {@link #hasIntactDefinition}, for the slots. */
+  public boolean hasIntactSlots() {
+    return Digests.hashSlots(name, slots) == checksum.slotSum;
   }
 }

@@ -19,6 +19,34 @@ public final class PendingHashes {
   // The old and the new record of each seed.
   private final List<@Nullable MessageLite> records = new ArrayList<>();
 
+  private final List<ChecksumUpdate> checksumUpdates = new ArrayList<>();
+
+  private record ChecksumUpdate(
+      JobChecksum base,
+      JobChecksum result,
+      long versionOffset,
+      int definitionIndex,
+      int slotIndex,
+      int endIndex) {}
+
+  /**
+   * Returns the checksum of a job after a write, which is valid after {@link #computeSum}.
+   *
+   * @param versionOffset the change of the versions' digest offsets
+   * @param definitionIndex the {@link #size} before the write replaced the record and versions
+   * @param slotIndex the {@link #size} before it replaced slots, which it did last
+   */
+  JobChecksum addChecksumUpdate(
+      JobChecksum base, long versionOffset, int definitionIndex, int slotIndex) {
+    if (definitionIndex == size()) {
+      return base;
+    }
+    var result = new JobChecksum(0, 0);
+    checksumUpdates.add(
+        new ChecksumUpdate(base, result, versionOffset, definitionIndex, slotIndex, size()));
+    return result;
+  }
+
   void addReplacement(long seed, @Nullable MessageLite oldRecord, @Nullable MessageLite newRecord) {
     seeds.add(seed);
     records.add(oldRecord);
@@ -37,29 +65,43 @@ public final class PendingHashes {
   /** Keeps the first {@code size} replacements. */
   public void truncate(int size) {
     seeds.size(size);
+    while (!checksumUpdates.isEmpty() && checksumUpdates.getLast().endIndex() > size) {
+      checksumUpdates.removeLast();
+    }
     records.subList(2 * size, records.size()).clear();
   }
 
-  /** Returns what the replacements add to the digest. */
+  /** Returns what the replacements add to the digest, and completes the written jobs' checksums. */
   public long computeSum() {
-    return sumHashes(/* ofReads= */ false);
+    long[] sums = computePrefixSums(/* ofReads= */ false);
+    for (ChecksumUpdate update : checksumUpdates) {
+      update.result().definitionSum =
+          update.base().definitionSum
+              + update.versionOffset()
+              + sums[update.slotIndex()]
+              - sums[update.definitionIndex()];
+      update.result().slotSum =
+          update.base().slotSum + sums[update.endIndex()] - sums[update.slotIndex()];
+    }
+    return sums[size()];
   }
 
   /** Returns the value for {@code Entry.read_digest}. */
   public long computeReadDigest() {
-    return sumHashes(/* ofReads= */ true);
+    return computePrefixSums(/* ofReads= */ true)[size()];
   }
 
-  private long sumHashes(boolean ofReads) {
-    long sum = 0;
-    for (int index = 0; index < seeds.size(); index++) {
+  private long[] computePrefixSums(boolean ofReads) {
+    long[] sums = new long[size() + 1];
+    for (int index = 0; index < size(); index++) {
       long seed = seeds.getLong(index);
+      sums[index + 1] = sums[index];
       if ((seed == READ_SEED) == ofReads) {
-        sum +=
+        sums[index + 1] +=
             Digests.hashRecord(seed, records.get(2 * index + 1))
                 - Digests.hashRecord(seed, records.get(2 * index));
       }
     }
-    return sum;
+    return sums;
   }
 }

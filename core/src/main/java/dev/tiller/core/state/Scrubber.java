@@ -104,6 +104,7 @@ public final class Scrubber {
   // What the last pass found. The next one cannot build on these, and reads them whole.
   private final Set<String> staleJobNames = new LinkedHashSet<>();
   private final Set<String> damagedJobNames = new LinkedHashSet<>();
+  private final Set<String> checksumMismatchNames = new LinkedHashSet<>();
   private final Set<Integer> staleWorkerIds = new LinkedHashSet<>();
   private boolean staleSlotLists;
   private long visitedSlotCount;
@@ -124,6 +125,8 @@ public final class Scrubber {
     current = state;
     Set<String> suspectNames = new LinkedHashSet<>(Sets.union(staleJobNames, damagedJobNames));
     Set<Integer> suspectIds = new LinkedHashSet<>(staleWorkerIds);
+    suspectNames.addAll(checksumMismatchNames);
+    checksumMismatchNames.clear();
     staleJobNames.clear();
     damagedJobNames.clear();
     staleWorkerIds.clear();
@@ -168,6 +171,13 @@ public final class Scrubber {
         sumGeneration(state.previousGeneration, fullPass)
             + sumGeneration(state.currentGeneration, fullPass);
     long auditDigest = fullPass ? state.auditLog.computeDigest() : state.auditLog.getDigest();
+    boolean digestMismatch =
+        digest + generationDigest + auditDigest != state.digest
+            || (fullPass && !state.contents.isIntact(state.getJobs()));
+    // If the records sum to the digest, then the checksum is what is damaged.
+    if (!digestMismatch) {
+      staleJobNames.addAll(checksumMismatchNames);
+    }
     return new Report(
         List.copyOf(staleJobNames),
         List.copyOf(staleWorkerIds),
@@ -175,8 +185,7 @@ public final class Scrubber {
         fullPass && ClusterIndexes.areStale(state),
         expectedUsages.listDifferentUsages(state.namespaces),
         List.copyOf(damagedJobNames),
-        digest + generationDigest + auditDigest != state.digest
-            || (fullPass && !state.contents.isIntact(state.getJobs())));
+        digestMismatch);
   }
 
   /** Returns how many slots all passes have read. */
@@ -236,6 +245,7 @@ public final class Scrubber {
     JobState old = oldJob == null ? JobState.createEmpty(name) : oldJob;
     JobState job = newJob == null ? JobState.createEmpty(name) : newJob;
     long nameHash = Digests.hashName(name);
+    long digestBefore = digest;
     if (job.job() != old.job()) {
       digest +=
           Digests.hashRecord(nameHash + Digests.JOB_SEED, job.job())
@@ -257,6 +267,11 @@ public final class Scrubber {
                 changedSlots.add(slot);
               }
             });
+    if (newJob != null
+        && (oldJob == null || !suspectNames.contains(name))
+        && digest - digestBefore != job.checksum().getTotal() - old.checksum().getTotal()) {
+      checksumMismatchNames.add(name);
+    }
     if (!old.job().getQuarantineReason().isEmpty()) {
       suspectNames.add(name);
     } else if (newJob != null && !suspectNames.contains(name)) {

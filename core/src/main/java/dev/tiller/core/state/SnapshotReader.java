@@ -24,7 +24,7 @@ public final class SnapshotReader {
 
   private record OtherRecords(Transaction transaction) implements Part {}
 
-  private record DecodedJob(JobState job, VersionWriter versions, long digest) implements Part {}
+  private record DecodedJob(JobState job, VersionWriter versions) implements Part {}
 
   /** An empty message ends the contents and the records. */
   private enum Section {
@@ -142,7 +142,7 @@ public final class SnapshotReader {
 
   private void addJob(DecodedJob decoded) {
     JobState job = decoded.job();
-    state.digest += decoded.digest();
+    state.digest += job.checksum().getTotal();
     StateBudget.chargeVersions(
         state, job.name(), decoded.versions().addedChargeBytes, List.of(), job.versions());
     if (header.getFormatVersion() == 1) {
@@ -188,18 +188,20 @@ public final class SnapshotReader {
     var hashes = new PendingHashes();
     VersionWriter writer = new VersionWriter(nameHash, List.of(), hashes);
     List<JobVersion> versions = writer.writeVersions(write);
-    long digest =
+    long definitionSum =
         writer.addedDigest
             + hashes.computeSum()
             + Digests.hashRecord(nameHash + Digests.JOB_SEED, write.getJob());
-    for (Slot slot : write.getPutSlotsList()) {
-      digest += Digests.hashRecord(nameHash + Digests.SLOT_SEED, slot);
-    }
     IntTrie<Slot> slots = IntTrie.copyOfSorted(write.getPutSlotsList(), Slot::getIndex);
     return new DecodedJob(
         new JobState(
-            write.getName(), write.getJob(), versions, slots, JobSummary.countSlots(slots)),
-        writer,
-        digest);
+            write.getName(),
+            write.getJob(),
+            versions,
+            slots,
+            JobSummary.countSlots(slots),
+            VolumeIndex.indexSlots(slots),
+            new JobChecksum(definitionSum, Digests.hashSlots(write.getName(), slots))),
+        writer);
   }
 }

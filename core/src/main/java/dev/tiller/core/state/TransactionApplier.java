@@ -198,12 +198,16 @@ public final class TransactionApplier {
     JobState existing = state.findJob(write.getName());
     JobState old = existing == null ? JobState.createEmpty(write.getName()) : existing;
     long nameHash = Digests.hashName(old.name());
+    int definitionIndex = hashes.size();
     Job job = old.job();
     if (write.hasJob()) {
       job = write.getJob();
       hashes.addReplacement(nameHash + Digests.JOB_SEED, old.job(), job);
     }
+    long digestBeforeVersions = state.digest;
     List<JobVersion> versions = writeVersions(old.versions(), write, nameHash);
+    long versionOffset = state.digest - digestBeforeVersions;
+    int slotIndex = hashes.size();
     SlotWriter slots = new SlotWriter(old, nameHash, Invariants.indexEndReasons(write));
     for (int index = 0; index < write.getPutSlotsCount(); index++) {
       Slot slot = write.getPutSlots(index);
@@ -221,7 +225,14 @@ public final class TransactionApplier {
     }
     write.getPutVersionsList().forEach(version -> addReadsOfVersion(old, version));
     JobState updated =
-        new JobState(old.name(), job, versions, slots.slots, slots.summary, slots.volumes);
+        new JobState(
+            old.name(),
+            job,
+            versions,
+            slots.slots,
+            slots.summary,
+            slots.volumes,
+            hashes.addChecksumUpdate(old.checksum(), versionOffset, definitionIndex, slotIndex));
     if (write.getDeleteJob()) {
       state.digest -= Digests.hashJob(updated);
       if (existing != null) {

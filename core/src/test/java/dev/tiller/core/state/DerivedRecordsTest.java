@@ -25,7 +25,16 @@ class DerivedRecordsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"links", "volumes", "names", "charge", "systemCharge", "namespaceCharge"})
+  @ValueSource(
+      strings = {
+        "links",
+        "volumes",
+        "names",
+        "charge",
+        "systemCharge",
+        "namespaceCharge",
+        "checksum"
+      })
   void fullPassRebuildsADamagedRecord(String recordName) {
     var fixture = new ControllerFixture();
     fixture.registerWorker("a", 1000, 1);
@@ -41,6 +50,17 @@ class DerivedRecordsTest {
       case "charge" -> damaged.recordChargeBytes = Long.MAX_VALUE / 2;
       case "systemCharge" -> damaged.systemSlotChargeBytes++;
       case "namespaceCharge" -> damaged.namespaceCharges = ClusterState.EMPTY.namespaceCharges;
+      case "checksum" ->
+          damaged =
+              damaged.withJob(
+                  new JobState(
+                      db.name(),
+                      db.job(),
+                      db.versions(),
+                      db.slots(),
+                      db.storedSummary(),
+                      db.volumes(),
+                      new JobChecksum(1, 2)));
       default ->
           damaged =
               damaged.withJob(
@@ -50,7 +70,8 @@ class DerivedRecordsTest {
                       db.versions(),
                       db.slots(),
                       db.storedSummary(),
-                      JobState.createEmpty("").volumes()));
+                      JobState.createEmpty("").volumes(),
+                      db.checksum()));
     }
 
     Scrubber.Report report = new Scrubber().scrubState(damaged, true);
@@ -59,6 +80,7 @@ class DerivedRecordsTest {
     assertThat(report.hasDerivedDamage()).isTrue();
     assertThat(readDerivedRecords(rebuilt)).isEqualTo(readDerivedRecords(fixture.getState()));
     assertThat(new Scrubber().scrubState(rebuilt, true).hasDerivedDamage()).isFalse();
+    assertThat(rebuilt.findJob("db").hasIntactDefinition()).isTrue();
   }
 
   @Test

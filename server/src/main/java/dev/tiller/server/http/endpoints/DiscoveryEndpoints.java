@@ -64,6 +64,7 @@ public final class DiscoveryEndpoints {
           var discovery = new Discovery(state);
           return paging.selectByNumber(
               Stream.of(JobReadEndpoints.requireJob(state, exchange.getJobName()))
+                  .map(JobVerifier::verifyAllRecords)
                   .filter(job -> hasTag(job, exchange.findParameter(TAG)))
                   .flatMap(job -> discovery.listTasks(job).stream()),
               task -> task.slot().getIndex(),
@@ -91,6 +92,7 @@ public final class DiscoveryEndpoints {
                           && job.isVisible()
                           && hasPorts(job)
                           && hasTag(job, tag))
+                  .map(JobVerifier::verifyAllRecords)
                   .<TaskEntry.Live>mapMulti(
                       (job, action) -> discovery.listTasks(job).forEach(action))
                   .mapMulti((task, action) ->

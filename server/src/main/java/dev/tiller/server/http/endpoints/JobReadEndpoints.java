@@ -29,6 +29,7 @@ import dev.tiller.server.http.views.JobViews;
 import dev.tiller.server.http.views.Visibility;
 import dev.tiller.server.jobspec.JobSpecFormatter;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -70,6 +71,7 @@ public final class JobReadEndpoints {
   static JobState requireJob(ClusterState state, String name) {
     JobState job = state.findVisibleJob(name);
     if (job == null) {
+      Optional.ofNullable(state.findJob(name)).ifPresent(JobVerifier::verifyDefinition);
       throw ProblemException.createNotFound("job", name);
     }
     return job;
@@ -91,7 +93,9 @@ public final class JobReadEndpoints {
       return paging.selectByName(
           jobs,
           JobState::name,
-          job -> JobViews.renderSummary(state, job, exchange.getVisibility()));
+          job ->
+              JobViews.renderSummary(
+                  state, JobVerifier.verifyDefinition(job), exchange.getVisibility()));
     });
   }
 
@@ -106,7 +110,7 @@ public final class JobReadEndpoints {
     return exchange.readState(
         state -> estimateDetailCost(requireJob(state, exchange.getJobName())),
         state -> {
-          JobState job = requireJob(state, exchange.getJobName());
+          JobState job = JobVerifier.verifyDefinition(requireJob(state, exchange.getJobName()));
           exchange.setEntityTag(EntityTags.formatTag(state, job.job()));
           return JobViews.renderDetail(
               state, job, exchange.getVisibility(), System.currentTimeMillis());
@@ -124,7 +128,7 @@ public final class JobReadEndpoints {
     return exchange.readState(
         _ -> Exchange.MAX_LOOKUP_RECORD_COUNT,
         state -> {
-          JobState job = requireJob(state, exchange.getJobName());
+          JobState job = JobVerifier.verifyDefinition(requireJob(state, exchange.getJobName()));
           return paging.selectByNumber(
               job.versions().stream(),
               version -> -version.getVersion(),

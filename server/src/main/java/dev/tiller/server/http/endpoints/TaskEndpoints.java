@@ -33,8 +33,10 @@ import dev.tiller.server.http.views.TaskEntry;
 import dev.tiller.server.http.views.Visibility;
 import dev.tiller.server.network.TaskLogSource;
 import dev.tiller.server.replica.ServerNode;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -155,8 +157,17 @@ public final class TaskEndpoints {
                               .isTaskPermitted(state, task.jobName(), task.getId())
                           && (worker == null || task.isOnWorker(worker))
                           && (taskState == null || task.getState() == taskState));
+          Set<String> verifiedJobNames = new HashSet<>();
+          if (jobName != null) {
+            verifyJob(state, jobName, verifiedJobNames);
+          }
           return paging.selectByNumber(
-              tasks, task -> sign * task.getId(), task -> task.renderTask(state, visibility));
+              tasks,
+              task -> sign * task.getId(),
+              task -> {
+                verifyJob(state, task.jobName(), verifiedJobNames);
+                return task.renderTask(state, visibility);
+              });
         });
   }
 
@@ -177,9 +188,18 @@ public final class TaskEndpoints {
                   .findAny()
                   .orElseThrow(() -> createNotFound(taskId))
                   .renderTask(state, exchange.getVisibility());
+          verifyJob(state, getJobName(found), new HashSet<>());
           foundTasksById.put(taskId, found);
           return found;
         });
+  }
+
+  /** An ended task can outlast its job. */
+  private static void verifyJob(ClusterState state, String jobName, Set<String> verifiedJobNames) {
+    JobState job = verifiedJobNames.add(jobName) ? state.findJob(jobName) : null;
+    if (job != null) {
+      JobVerifier.verifyAllRecords(job);
+    }
   }
 
   /** Returns the cost of {@link #streamTasks}. */

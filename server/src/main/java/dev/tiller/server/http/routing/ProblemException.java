@@ -10,6 +10,7 @@ import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
 
 /** Ends a request with a problem document. It has no stack trace, so that refusing is cheap. */
 public final class ProblemException extends RuntimeException {
@@ -92,6 +93,9 @@ public final class ProblemException extends RuntimeException {
     return switch (failure) {
       case CompletionException wrapper when wrapper.getCause() != null ->
           describeFailure(wrapper.getCause());
+      // A page renders its items while it is encoded.
+      case JacksonException wrapper when wrapper.getCause() instanceof ProblemException cause ->
+          describeFailure(cause);
       // A read has no effect, whatever became of its barrier.
       case RefusedException refused ->
           createProblem(

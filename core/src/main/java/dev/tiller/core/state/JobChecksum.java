@@ -1,0 +1,22 @@
+package dev.tiller.core.state;
+
+/**
+ * One job's share of the digest, against which a read verifies the records that it returns. It is
+ * derived. A write leaves its values to {@link PendingHashes#computeSum}, which runs before the
+ * written state is committed.
+ */
+public final class JobChecksum {
+  /** The sum of the hashes of the job's record and versions. */
+  long definitionSum;
+
+  long slotSum;
+
+  JobChecksum(long definitionSum, long slotSum) {
+    this.definitionSum = definitionSum;
+    this.slotSum = slotSum;
+  }
+
+  long getTotal() {
+    return definitionSum + slotSum;
+  }
+}

@@ -1,0 +1,27 @@
+package dev.tiller.server.http.endpoints;
+
+import dev.tiller.core.state.JobState;
+import dev.tiller.server.http.routing.ProblemException;
+
+/** Refuses a read of a job whose records have changed in this server's memory. */
+final class JobVerifier {
+  private JobVerifier() {}
+
+  /** Returns {@code job}, in time that is independent of its count of slots. */
+  static JobState verifyDefinition(JobState job) {
+    return requireIntact(job, job.hasIntactDefinition());
+  }
+
+  /** Like {@link #verifyDefinition}, for a read that visits the job's slots. */
+  static JobState verifyAllRecords(JobState job) {
+    return requireIntact(job, job.hasIntactDefinition() && job.hasIntactSlots());
+  }
+
+  private static JobState requireIntact(JobState job, boolean isIntact) {
+    if (!isIntact) {
+      throw new ProblemException(
+          503, "job=%s is damaged in this server's memory".formatted(job.name()));
+    }
+    return job;
+  }
+}
