@@ -450,6 +450,66 @@ record TaskFeaturesTest(User user) {
   }
 
   @Test
+  void filesOfARemovedArtifactOutlastAnArtifactThatIsAddedLater(@TempDir Path directory)
+      throws Exception {
+    runWithVolume(1984, "true", serveArchive(directory, "echo 1 | tee app rows >static"));
+    runWithVolume(1984, "sleep .02; echo mine >data/rows");
+
+    assertThat(runWithVolume(1984, "cat data/*", serveArchive(directory, "echo 2 | tee app >rows")))
+        .isEqualTo("2\nmine\n1\n");
+  }
+
+  @Test
+  void artifactThatIsAddedAgainIsThePredecessorOfTheNext(@TempDir Path directory) throws Exception {
+    Artifact.Builder first = serveArchive(directory, "touch app-1");
+    runWithVolume(1983, "true", first);
+    runWithVolume(1983, "true");
+    runWithVolume(1983, "true", first);
+
+    assertThat(runWithVolume(1983, "ls data", serveArchive(directory, "touch app-2")))
+        .isEqualTo("app-2\n");
+  }
+
+  @Test
+  void versionWithoutArtifactsKeepsItsFilesAfterAFailedUnpacking(@TempDir Path directory)
+      throws Exception {
+    runWithVolume(1982, "true", serveArchive(directory, "echo seed >rows"), serveInvalidArchive());
+    assertThat(runWithVolume(1982, "ls data; echo mine >data/rows")).isEmpty();
+
+    assertThat(runWithVolume(1982, "cat data/rows", serveArchive(directory, "touch plugin")))
+        .isEqualTo("mine\n");
+  }
+
+  @Test
+  void interruptedRestorationLeavesNoTruncatedFile(@TempDir Path directory) throws Exception {
+    Artifact.Builder artifact = serveArchive(directory, "echo whole >model");
+    runWithVolume(1981, "rm data/model", artifact);
+    runWithVolume(1981, "true", artifact, serveInvalidArchive());
+    // The unpacking did not finish, so a stop could have left the file so.
+    Files.writeString(worker.dataDirectory.resolve("volumes/job.1981/d/model"), "wh");
+
+    assertThat(runWithVolume(1981, "cat data/model", artifact)).isEqualTo("whole\n");
+  }
+
+  @Test
+  void restoredFileIsDeletedWithItsArtifactButAChangedOneIsNot(@TempDir Path directory)
+      throws Exception {
+    Artifact.Builder first = serveArchive(directory, "echo 1 | tee app-1 >rows");
+    runWithVolume(1980, "sleep .02; echo mine >data/rows", first);
+    runWithVolume(1980, "true", serveArchive(directory, "touch app-2"), serveInvalidArchive());
+    assertThat(runWithVolume(1980, "ls data", first)).isEqualTo("app-1\nrows\n");
+
+    assertThat(runWithVolume(1980, "ls data", serveArchive(directory, "touch app-3")))
+        .isEqualTo("app-3\nrows\n");
+  }
+
+  private static Artifact.Builder serveInvalidArchive() {
+    return server
+        .serveArtifact(lastTaskId + "-invalid.tar", "invalid".repeat(200).getBytes(UTF_8))
+        .setPath("tools");
+  }
+
+  @Test
   void readOnlyDirectoryOfAnArtifactBlocksNoUnpacking(@TempDir Path directory) throws Exception {
     for (int version = 1; version <= 2; version++) {
       byte[] archive =

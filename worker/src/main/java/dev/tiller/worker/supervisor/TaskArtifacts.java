@@ -1,6 +1,7 @@
 package dev.tiller.worker.supervisor;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
@@ -9,16 +10,20 @@ import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.VolumeMount;
 import dev.tiller.core.model.VolumeMounts;
+import dev.tiller.worker.supervisor.TaskVolumes.Volume;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the command that puts artifacts in a task's directory. It runs in a sandbox as the task's
@@ -29,6 +34,7 @@ final class TaskArtifacts {
       Pattern.compile(
           "(?s).*\\.(tar(\\.(gz|gzip|bz2?|bzip2|xz|zstd?|z|lz|lzma|lzo))?|tgz|tbz2?|txz)");
   private static final Pattern LEGACY_CACHE_KEY = Pattern.compile("artifact-[0-9a-f]{64}");
+  private static final String RECORDS_DIRECTORY = ".tiller-artifacts";
   private static final String SCRIPT = Programs.readScript("task-artifacts.sh");
 
   private TaskArtifacts() {}
@@ -49,19 +55,38 @@ final class TaskArtifacts {
     }
   }
 
-  /** {@code files} are the downloads, in the order of the task's artifacts. */
-  static TaskCommand createCommand(TaskContext task, List<Path> files) throws IOException {
+  /**
+   * Returns null if the task has neither artifacts nor a volume with records of earlier ones.
+   *
+   * @param files the downloads, in the order of the task's artifacts
+   */
+  static @Nullable TaskCommand createCommand(TaskContext task, List<Path> files)
+      throws IOException {
     List<Artifact> artifacts = task.getTemplate().getArtifactsList();
-    List<VolumeMount> volumes = listTargetVolumes(task.getTemplate());
-    List<String> arguments = new ArrayList<>(List.of("/bin/sh", "-c", SCRIPT, "tiller-artifacts"));
     String jobName = task.launch().getJobName();
-    arguments.add(
-        hashName(Objects.requireNonNullElse(JobSpecs.findTemplateName(jobName), jobName)));
+    String jobKey =
+        hashName(Objects.requireNonNullElse(JobSpecs.findTemplateName(jobName), jobName));
+    List<VolumeMount> targetVolumes = listTargetVolumes(task.getTemplate());
+    Set<Path> mountPoints = new LinkedHashSet<>();
+    targetVolumes.forEach(volume -> mountPoints.add(getMountPoint(task.getTemplate(), volume)));
+    for (Volume volume : TaskVolumes.listVolumes(task, createCommand(List.of()))) {
+      if (!volume.readOnly()
+          && !volume.path().isAbsolute()
+          && Files.exists(
+              volume.source().resolve(RECORDS_DIRECTORY).resolve(jobKey), NOFOLLOW_LINKS)) {
+        mountPoints.add(Path.of(".").resolve(volume.path()));
+      }
+    }
+    if (artifacts.isEmpty() && mountPoints.isEmpty()) {
+      return null;
+    }
+    List<String> arguments = new ArrayList<>(List.of("/bin/sh", "-c", SCRIPT, "tiller-artifacts"));
+    arguments.add(jobKey);
     // The job's tasks on this worker share a host volume, and the cached download.
     arguments.add(
-        volumes.stream().anyMatch(VolumeMount::hasHostVolume) ? "" + files.getFirst() : "");
+        targetVolumes.stream().anyMatch(VolumeMount::hasHostVolume) ? "" + files.getFirst() : "");
     arguments.add(task.directory().getCacheDirectory().toString());
-    volumes.forEach(volume -> arguments.add("" + getMountPoint(task.getTemplate(), volume)));
+    mountPoints.forEach(mountPoint -> arguments.add(mountPoint.toString()));
     arguments.add("--");
     for (int index = 0; index < artifacts.size(); index++) {
       Artifact artifact = artifacts.get(index);
@@ -77,6 +102,10 @@ final class TaskArtifacts {
       String id = hashName(Path.of(target).toString()) + "." + artifact.getSha256();
       Collections.addAll(arguments, id, kind, files.get(index).toString(), target);
     }
+    return createCommand(arguments);
+  }
+
+  private static TaskCommand createCommand(List<String> arguments) {
     return new TaskCommand(TaskCommand.Role.ARTIFACT, "all", "", "", arguments, List.of());
   }
 

@@ -55,13 +55,14 @@ final class TaskProcesses {
     CommandProcess network = task.hasOwnNetwork() ? startNetwork() : null;
 
     List<Step> steps = new ArrayList<>();
-    if (task.getTemplate().getArtifactsCount() > 0) {
-      List<Path> artifactFiles =
-          task.getTemplate().getArtifactsList().stream().map(downloads::getArtifactFile).toList();
-      TaskCommand command = TaskArtifacts.createCommand(task, artifactFiles);
+    List<Path> artifactFiles =
+        task.getTemplate().getArtifactsList().stream().map(downloads::getArtifactFile).toList();
+    TaskCommand artifactCommand = TaskArtifacts.createCommand(task, artifactFiles);
+    if (artifactCommand != null) {
       var sandbox =
-          new HostSandbox(task, command, files.owner(), artifactFiles.stream().distinct().toList());
-      steps.add(createStep(command, sandbox, null));
+          new HostSandbox(
+              task, artifactCommand, files.owner(), artifactFiles.stream().distinct().toList());
+      steps.add(createStep(artifactCommand, sandbox, null));
     }
     for (Map.Entry<TaskCommand, Sandbox> entry : sandboxes.entrySet()) {
       steps.add(createStep(entry.getKey(), entry.getValue(), network));

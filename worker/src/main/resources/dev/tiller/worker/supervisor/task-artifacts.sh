@@ -9,7 +9,8 @@
 # record .tiller-artifacts/JOB_KEY/ID of each artifact with files in it, which lists those files. While
 # the artifact is being unpacked, ID.pending lists the files that may be incomplete. ID.changed lists
 # those that already existed with another content, and former.changed those that remain of earlier
-# artifacts.
+# artifacts. ID.retired says that a task has started without the artifact, so no later one succeeds it.
+# For that, a task without artifacts runs this script too if a volume has records.
 set -eu
 umask 022
 job_key=$1 lock_file=$2 cache_directory=$3
@@ -139,16 +140,42 @@ add_current_id() { current_ids="$current_ids $id "; }
 
 list_obsolete_records() {
   for record in "$records"/*; do
-    case $record in *.pending | *.files | *.changed) continue ;; esac
+    case $record in *.pending | *.files | *.changed | *.retired) continue ;; esac
     case $current_ids in *" ${record##*/} "*) ;; *) [ ! -f "$record" ] || echo "${record##*/}" ;; esac
   done
 }
 
+list_missing_files() {
+  filter_files <"$1" | match_lines - -v "$1"
+}
+
+# Missing files are restored as if the artifact were new, and its record is written again.
+prepare_restoration() {
+  rm -f -- "$records/$id.retired"
+  missing_files=$(list_missing_files "$records/$id")
+  [ -n "$missing_files" ] || return 0
+  printf '%s\n' "$missing_files" | make_parents_writable "$volume" >/dev/null
+  cp -- "$records/$id" "$records/$id.files"
+}
+
+# Excludes the job's other tasks that share a host volume, whichever artifacts they have.
+lock_records() {
+  if ! $has_record_lock && [ -r "$records" ]; then
+    exec 8<"$records"
+    flock 8
+    has_record_lock=true
+  fi
+}
+
 delete_outdated_files() {
-  [ ! -f "$records/$id" ] || return 0
+  if [ -f "$records/$id" ]; then
+    prepare_restoration
+    return
+  fi
   files=$(list_files)
   [ -n "$files" ] || return 0
   mkdir -p -- "$records"
+  lock_records
   printf '%s\n' "$files" >"$records/$id.files"
   make_parents_writable "$volume" <"$records/$id.files" >/dev/null
   # Release 0.2.0 unpacked without a record.
@@ -156,7 +183,10 @@ delete_outdated_files() {
     list_legacy_files | sort -u | move_files_to_backup
   fi
   for obsolete_id in $obsolete_ids; do
-    if [ "${obsolete_id%.*}" = "${id%.*}" ]; then
+    if [ -f "$records/$obsolete_id.retired" ]; then
+      list_common_files | remove_unchanged_files
+      continue
+    elif [ "${obsolete_id%.*}" = "${id%.*}" ]; then
       # The predecessor's other files go too, unless the task has changed them.
       make_parents_writable "$volume" <"$records/$obsolete_id" >/dev/null
       remove_unchanged_files <"$records/$obsolete_id"
@@ -193,11 +223,13 @@ list_common_files() {
 
 write_pending_record() {
   [ -f "$records/$id.files" ] || return 0
-  filter_files <"$records/$id.files" | match_lines - -v "$records/$id.files" >"$records/$id.pending"
-  list_identical_files | match_lines - -v "$records/$id.files" | filter_files >"$records/$id.changed"
+  list_missing_files "$records/$id.files" >"$records/$id.pending"
+  list_identical_files | match_lines - -v "$records/$id.files" | filter_files >"$records/changed.files"
+  mv -- "$records/changed.files" "$records/$id.changed"
 }
 
 prepare_volume() {
+  lock_records
   for record in "$records"/*.pending; do
     [ ! -f "$record" ] || filter_files <"$record" | delete_files
   done
@@ -208,7 +240,7 @@ prepare_volume() {
   visit_artifacts delete_outdated_files "$@"
   visit_artifacts write_pending_record "$@"
   set -- "$records"/*.pending
-  [ ! -f "$1" ] || sync -- "$@" "$records"
+  [ ! -f "$1" ] || sync -- "$@" "$records"/*.changed "$records"
 }
 
 # Prints the names of the members that occur more than once, and whose file does not exist.
@@ -244,10 +276,22 @@ unpack_artifact() {
   }
 }
 
+retire_records() {
+  [ -w "$records" ] || return 0
+  for obsolete_id in $(list_obsolete_records); do
+    [ -f "$records/$obsolete_id.retired" ] || : >"$records/$obsolete_id.retired"
+  done
+  # This also makes the deletion of a pending list durable, before the task writes to those names.
+  sync -- "$records"
+}
+
 # The time of a record is that at which its files were complete, and equals its ctime.
 commit_volume() {
   set -- "$records"/*.files
-  [ -f "$1" ] || return 0
+  if [ ! -f "$1" ]; then
+    retire_records
+    return
+  fi
   sync --file-system -- "$records"
   for record; do
     touch -- "$record"
@@ -257,7 +301,7 @@ commit_volume() {
   for obsolete_id in $(list_obsolete_records); do
     cat -- "$records/$obsolete_id" >>"$records/former.changed"
     filter_files <"$records/former.changed" | LC_ALL=C sort -u -o "$records/former.changed"
-    rm -f -- "$records/$obsolete_id" "$records/$obsolete_id.changed"
+    rm -f -- "$records/$obsolete_id" "$records/$obsolete_id.changed" "$records/$obsolete_id.retired"
   done
   rm -- "$records"/*.pending
   sync -- "$records"
@@ -267,7 +311,7 @@ if [ -n "$lock_file" ]; then
   exec 9<"$lock_file"
   flock 9
 fi
-current_ids=
+current_ids= has_record_lock=false
 visit_artifacts add_current_id "$@"
 visit_volumes prepare_volume "$@"
 visit_artifacts unpack_artifact "$@"

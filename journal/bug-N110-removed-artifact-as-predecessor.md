@@ -1,0 +1,13 @@
+# N110: an added artifact deleted the files of one that was removed earlier
+
+**Found by** an independent tester of workers and volumes (a model). One version seeded a volume, the next dropped the seed, and a third added a plugin with the same `path`.
+Every seeded file that the task had not changed was deleted, without a backup.
+
+**Cause.** A version without the artifact left its record in place, so the plugin counted as its successor. [N50](bug-N50-added-artifact.md) had covered only the files that a task had changed.
+
+**Fix.** The unpacking step also runs for a task without artifacts, if a volume has the job's records, and marks those records as retired. A later artifact replaces only the unchanged files that
+both contain. Forgetting the record instead was rejected: a program that is removed in one version and added again in the next would keep its old code.
+
+**Test.** `TaskFeaturesTest.filesOfARemovedArtifactOutlastAnArtifactThatIsAddedLater` failed without the fix. The tester's reproduction on real processes passes.
+
+**Cost.** Each start with such a volume runs one more sandbox and one sync. The step sees only volumes with a relative `path` or one below `/task`, so a version that mounts the volume elsewhere retires nothing.
