@@ -1,5 +1,6 @@
 package dev.tiller.server;
 
+import dev.tiller.protocol.clock.KernelClocks;
 import dev.tiller.protocol.transport.LinkFilter;
 import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.server.consensus.ReplicatedLog;
@@ -16,6 +17,11 @@ public interface ServerHooks {
   /** The replica's monotonic clock. */
   default long readNanos() {
     return System.nanoTime();
+  }
+
+  /** The clock by which the replica attests that leases have ended. */
+  default long readRawNanos() {
+    return KernelClocks.readRawNanos();
   }
 
   /** The replica's wall clock. */

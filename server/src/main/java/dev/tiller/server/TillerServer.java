@@ -383,6 +383,11 @@ public final class TillerServer implements AutoCloseable {
     }
 
     @Override
+    public long readRawNanos() {
+      return hooks.readRawNanos();
+    }
+
+    @Override
     public double sampleReplicaSlowdown() {
       ComponentThread thread = Objects.requireNonNull(threads.get(Component.REPLICA));
       return timesReader.isDone()

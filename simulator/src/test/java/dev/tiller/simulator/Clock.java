@@ -3,7 +3,10 @@ package dev.tiller.simulator;
 import static dev.tiller.simulator.EventQueue.MILLISECOND;
 import static dev.tiller.simulator.EventQueue.SECOND;
 
-/** One machine's monotonic clock, which drifts, and its wall clock, which can step. */
+/**
+ * One machine's raw clock, which drifts, its monotonic clock, which can also be slewed, and its
+ * wall clock, which can step.
+ */
 final class Clock {
   private static final double MAX_DRIFT = 0.02;
 
@@ -11,7 +14,9 @@ final class Clock {
   private final long wallOriginMillis;
   private final double normalRate;
   private double rate;
+  private double slewFactor = 1;
   private long baseLocalNanos;
+  private long baseRawNanos;
   private long baseTrueNanos;
   private long wallOffsetMillis;
   private boolean hasRunFast;
@@ -22,11 +27,16 @@ final class Clock {
     this.normalRate = 1 + events.random.nextDouble(-MAX_DRIFT, MAX_DRIFT);
     this.rate = normalRate;
     this.baseLocalNanos = events.random.nextLong(SECOND, 1_000_000 * SECOND);
+    this.baseRawNanos = baseLocalNanos / 2;
     this.baseTrueNanos = events.getNowNanos();
   }
 
   long readNanos() {
-    return baseLocalNanos + (long) ((events.getNowNanos() - baseTrueNanos) * rate);
+    return baseLocalNanos + (long) ((events.getNowNanos() - baseTrueNanos) * rate * slewFactor);
+  }
+
+  long readRawNanos() {
+    return baseRawNanos + (long) ((events.getNowNanos() - baseTrueNanos) * rate);
   }
 
   long readWallMillis() {
@@ -35,14 +45,24 @@ final class Clock {
 
   /** Returns the simulated time after which this clock has advanced by {@code localNanos}. */
   long toTrueNanos(long localNanos) {
-    return localNanos <= 0 ? 0 : (long) (localNanos / rate) + 2;
+    return localNanos <= 0 ? 0 : (long) (localNanos / (rate * slewFactor)) + 2;
   }
 
   void setSpeedFactor(double factor) {
-    baseLocalNanos = readNanos();
-    baseTrueNanos = events.getNowNanos();
+    updateBases();
     rate = normalRate * factor;
     hasRunFast |= factor > 1;
+  }
+
+  void setSlewFactor(double factor) {
+    updateBases();
+    slewFactor = factor;
+  }
+
+  private void updateBases() {
+    baseLocalNanos = readNanos();
+    baseRawNanos = readRawNanos();
+    baseTrueNanos = events.getNowNanos();
   }
 
   boolean hasRunFast() {

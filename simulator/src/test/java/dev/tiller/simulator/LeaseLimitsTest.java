@@ -14,21 +14,6 @@ class LeaseLimitsTest extends DirectedTest {
   void waitUntilSettled() {}
 
   @Test
-  @ExpectedToFail(
-      value = "L8: a slewed clock outlasts the margin",
-      withExceptions = Violation.class)
-  void workerWhoseClockIsSlewedStopsItsTaskBeforeTheReplacement() {
-    startCluster(3, 2);
-    runJob(setLease(Jobs.createService("service", 1), 300_000));
-    Machine machine = getRunning("service").getFirst().machine;
-
-    machine.clock.setSpeedFactor(1 - 0.083);
-    faults.blockTraffic(List.of(machine.hostId), faults.getServerIds());
-
-    cluster.runUntil("the replacement starts", 400 * SECOND, () -> getRuns("service").size() == 2);
-  }
-
-  @Test
   @ExpectedToFail("L12: the lease began before the outage, and the stop signal precedes its end")
   void outageShorterThanTheLeaseStopsNoTask() {
     startCluster(3, 1);

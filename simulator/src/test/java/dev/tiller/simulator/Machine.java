@@ -153,6 +153,11 @@ final class Machine {
     }
 
     @Override
+    public long readRawNanos() {
+      return clock.readRawNanos();
+    }
+
+    @Override
     public Timer scheduleAction(long delayNanos, Runnable action) {
       var cancelled = new AtomicBoolean();
       Runnable guarded =

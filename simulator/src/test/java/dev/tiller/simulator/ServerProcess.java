@@ -118,6 +118,11 @@ final class ServerProcess implements ServerEnvironment, LogEnvironment {
   }
 
   @Override
+  public long readRawNanos() {
+    return server.clock.readRawNanos();
+  }
+
+  @Override
   public long readWallMillis() {
     return server.clock.readWallMillis();
   }

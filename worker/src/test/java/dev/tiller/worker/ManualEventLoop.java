@@ -14,15 +14,27 @@ public final class ManualEventLoop implements EventLoop {
       new TreeSet<>(Comparator.comparingLong(Entry::atNanos).thenComparingLong(Entry::sequence));
   private long nowNanos;
   private long nextSequence;
+  private double slewFactor = 1;
+
+  /** Sets the rate of the timers' clock relative to the raw one. Call it before time passes. */
+  public void setSlewFactor(double factor) {
+    slewFactor = factor;
+  }
 
   @Override
   public long readNanos() {
+    return (long) (nowNanos * slewFactor);
+  }
+
+  @Override
+  public long readRawNanos() {
     return nowNanos;
   }
 
   @Override
   public Timer scheduleAction(long delayNanos, Runnable action) {
-    var entry = new Entry(nowNanos + Math.max(0, delayNanos), nextSequence++, action);
+    long rawDelayNanos = (long) Math.ceil(Math.max(0, delayNanos) / slewFactor);
+    var entry = new Entry(nowNanos + rawDelayNanos, nextSequence++, action);
     entries.add(entry);
     return () -> entries.remove(entry);
   }

@@ -127,6 +127,13 @@ final class FaultHooks implements ServerHooks {
     return clockSegment.convertNanos(System.nanoTime());
   }
 
+  /** A fast clock is a fault of the hardware, so it affects attestations too. */
+  @Override
+  public long readRawNanos() {
+    long nowNanos = System.nanoTime();
+    return ServerHooks.super.readRawNanos() + clockSegment.convertNanos(nowNanos) - nowNanos;
+  }
+
   @Override
   public LinkFilter getLinkFilter() {
     return new LinkFilter() {

@@ -18,6 +18,8 @@ import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.core.model.WorkerSession;
 import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.FeatureLevels;
+import dev.tiller.core.state.SlewedClocks;
 import dev.tiller.core.state.StateBudget;
 import dev.tiller.core.state.WorkerState;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -177,7 +179,9 @@ public final class WorkerCommands {
       worker.addRetiredIncarnations(
           RetiredIncarnation.newBuilder()
               .setIncarnation(old.incarnation())
-              .setRenewalSequence(tip.getState().getRenewalSequence(old.id())));
+              .setRenewalSequence(tip.getState().getRenewalSequence(old.id()))
+              .setSlewedClock(
+                  FeatureLevels.hasLevel3(tip.getState()) && SlewedClocks.hasSlewedClock(old)));
     }
   }
 

@@ -26,6 +26,7 @@ import dev.tiller.core.model.Worker;
 import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.IntTrie;
 import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.SlewedClocks;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.WorkerState.SlotPage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -111,7 +112,9 @@ public final class LeaseMonitor {
     requestedElapsedMillis = attestations.getNeededElapsedMillis();
     ClusterInfo info = tip.getState().getClusterInfo();
     attestations = new LeaseAttestations(info, newAttestations);
-    if (info.getHoldMs() > 0 && attestations.isExpired(info.getHoldSequence(), info.getHoldMs())) {
+    // The lost history may have workers of any version.
+    int holdMillis = SlewedClocks.getSlewedLeaseMillis(info.getHoldMs());
+    if (holdMillis > 0 && attestations.isExpired(info.getHoldSequence(), holdMillis)) {
       Epochs.releaseHold(tip);
     }
     scannedWorkers = tip.getState().getWorkers();
@@ -311,12 +314,13 @@ public final class LeaseMonitor {
       if (task.getWorkerId() != worker.id()) {
         continue;
       }
+      int leaseMillis = SlewedClocks.getMaxLeaseMillis(worker, task);
       if (worker.worker().getDeclaredOff()) {
         ends.add(TaskEnds.createEnd(task, StopReason.WORKER_REMOVED, tip.getWallMillis()).build());
       } else if (deadlines.checkLease(
-          attestations, tip.getState().getRenewalSequence(task), task.getLeaseMs())) {
+          attestations, tip.getState().getRenewalSequence(task), leaseMillis)) {
         ends.add(TaskEnds.createEnd(task, StopReason.LOST, tip.getWallMillis()).build());
-        proof.addAll(attestations.getProof(task.getLeaseMs()));
+        proof.addAll(attestations.getProof(leaseMillis));
       }
     }
     JobState job = tip.getState().findJob(assigned.jobName());

@@ -41,6 +41,9 @@ public final class Capabilities {
   public static final String PROCESS_LIMIT = "process_limit";
   public static final String SLOT_VOLUMES = "slot_volumes";
 
+  /** The supervisor measures leases on a clock that NTP does not slew. No job requires it. */
+  public static final String RAW_CLOCK = "raw_clock";
+
   // In a capability, each of these is followed by a dot and a name.
   public static final String HOST_VOLUME = "host_volume";
   public static final String USER = "user";
@@ -58,6 +61,7 @@ public final class Capabilities {
           INPUTS,
           PORT_MAPPING,
           PROCESS_LIMIT,
+          RAW_CLOCK,
           SLOT_VOLUMES,
           USER);
 

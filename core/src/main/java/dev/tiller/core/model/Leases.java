@@ -14,7 +14,20 @@ public final class Leases {
   private static final int KILL_MARGIN_MILLIS = 1_000;
   private static final int DRIFT_PERCENT = 2;
 
+  /** Linux lets NTP change the rate of every clock but CLOCK_MONOTONIC_RAW by this much. */
+  private static final int MAX_SLEW_PERCENT = 10;
+
   private Leases() {}
+
+  /** Returns the longest real time in which a slewed clock advances by {@code slewedDuration}. */
+  public static long addMaxSlew(long slewedDuration) {
+    return slewedDuration + Math.ceilDiv(slewedDuration * MAX_SLEW_PERCENT, 100 - MAX_SLEW_PERCENT);
+  }
+
+  /** Returns the least by which a slewed clock advances in {@code realDuration}. */
+  public static long subtractMaxSlew(long realDuration) {
+    return realDuration - Math.ceilDiv(realDuration * MAX_SLEW_PERCENT, 100);
+  }
 
   /** Returns how long after a renewal applied a task with {@code leaseMillis} is surely dead. */
   public static long getExpiryMillis(int leaseMillis) {

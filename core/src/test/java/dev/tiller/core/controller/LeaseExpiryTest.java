@@ -199,7 +199,11 @@ class LeaseExpiryTest {
     attestElapsedTime(3, restored.state().getSequence(), EXPIRY_MILLIS);
     assertThat(fixture.getTasks("job")).isEmpty();
 
-    attestElapsedTime(2, restored.state().getSequence(), Leases.getExpiryMillis(60_000));
+    // A worker of version 0.2.0 whose clock is slewed by -10% needs 66.7 s for 60 s.
+    attestElapsedTime(3, restored.state().getSequence(), Leases.getExpiryMillis(66_666));
+    assertThat(fixture.getTasks("job")).isEmpty();
+
+    attestElapsedTime(2, restored.state().getSequence(), Leases.getExpiryMillis(66_667));
 
     assertThat(fixture.getTasks("job").getFirst().getId()).isGreaterThan(1L << 32);
   }

@@ -2,6 +2,7 @@ package dev.tiller.server.apply;
 
 import com.google.protobuf.ByteString;
 import dev.tiller.client.TokenBucket;
+import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.ChainHead;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.Incident;
@@ -86,8 +87,11 @@ public final class Replica {
     return divergence;
   }
 
-  public ApplyTimeline getTimeline() {
-    return timeline.getTimeline();
+  /** Attests the highest sequence that had applied {@code elapsedMillis} ago, if there is one. */
+  public @Nullable Attestation createAttestation(long elapsedMillis) {
+    return timeline
+        .getTimeline()
+        .createAttestation(context.serverId(), elapsedMillis, context.environment().readRawNanos());
   }
 
   public @Nullable Leadership getLeadership() {
@@ -281,14 +285,14 @@ public final class Replica {
     if (peers.isVoterMajority(divergence::isDisagreeing)) {
       startReload("its digest at index=%d differs from the majority's".formatted(appliedIndex));
     } else {
-      timeline.recordSequence(publisher.getState().getSequence(), nowNanos);
+      timeline.recordSequence(publisher.getState().getSequence());
     }
   }
 
   private void startReload(String reason) {
     LOG.error("leaving service to reload the state from a peer: {}", reason);
     endLeadership();
-    getTimeline().clear();
+    timeline.getTimeline().clear();
     incidents.discardRejections();
     fetcher.startReload(reason);
   }

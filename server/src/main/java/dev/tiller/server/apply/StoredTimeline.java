@@ -14,15 +14,17 @@ final class StoredTimeline {
   StoredTimeline(NodeContext context) {
     this.context = context;
     byte[] bytes = context.environment().readTimeline();
-    this.savedNanos = context.readNanos();
+    this.savedNanos = context.environment().readRawNanos();
     this.timeline = ApplyTimeline.decode(bytes, savedNanos);
   }
 
+  /** Its times are those of the raw clock. */
   ApplyTimeline getTimeline() {
     return timeline;
   }
 
-  void recordSequence(long sequence, long nowNanos) {
+  void recordSequence(long sequence) {
+    long nowNanos = context.environment().readRawNanos();
     timeline.recordSequence(sequence, nowNanos);
     if (nowNanos - savedNanos >= SAVE_INTERVAL_NANOS && !saving) {
       savedNanos = nowNanos;

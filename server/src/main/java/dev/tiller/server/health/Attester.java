@@ -26,8 +26,7 @@ public final class Attester {
     List<Attestation> attestations = new ArrayList<>();
     if (monitor.mayAttest(nowNanos) && replica.getReloadReason() == null) {
       for (long elapsedMillis : requestedElapsedMillis) {
-        Attestation attestation =
-            replica.getTimeline().createAttestation(context.serverId(), elapsedMillis, nowNanos);
+        Attestation attestation = replica.createAttestation(elapsedMillis);
         if (attestation != null) {
           attestations.add(attestation);
         }

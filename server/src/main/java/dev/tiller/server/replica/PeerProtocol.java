@@ -119,7 +119,7 @@ final class PeerProtocol {
     ownLogTerm = term;
     if (replica.getReloadReason() == null && term >= leaderTerm) {
       replica.startLeadership(term, epoch);
-      expireDelayedCommands(context.readNanos());
+      expireDelayedCommands();
       followLeader(context.serverId(), term);
       broadcastStatus(context.readNanos());
     }
@@ -246,7 +246,7 @@ final class PeerProtocol {
         replica.getApplied().state().getHead(), forwarder.getOldestWaitNanos(nowNanos), nowNanos);
     Leadership leadership = replica.getLeadership();
     if (leadership != null) {
-      expireDelayedCommands(nowNanos);
+      expireDelayedCommands();
       leadership.handleTimers(() -> attester.collectAttestations(leadership));
       leadership.getController().recordStateBudget(findSmallestBudgetBytes());
     }
@@ -279,13 +279,9 @@ final class PeerProtocol {
     monitor.updateLag(appliedIndex, hasReachedPeers ? peerAppliedIndex : 0, nowNanos);
   }
 
-  private void expireDelayedCommands(long nowNanos) {
+  private void expireDelayedCommands() {
     Leadership leadership = replica.getLeadership();
-    Attestation applied =
-        replica
-            .getTimeline()
-            .createAttestation(
-                context.serverId(), Timeouts.MAX_COMMAND_DELAY_NANOS / 1_000_000, nowNanos);
+    Attestation applied = replica.createAttestation(Timeouts.MAX_COMMAND_DELAY_NANOS / 1_000_000);
     if (leadership != null && applied != null) {
       leadership.setOldestAcceptedSequence(applied.getSequence());
     }

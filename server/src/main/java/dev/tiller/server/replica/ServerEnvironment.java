@@ -55,6 +55,9 @@ public interface ServerEnvironment {
   /** Reads a monotonic clock. */
   long readNanos();
 
+  /** Reads a monotonic clock with another origin, which NTP does not slew. */
+  long readRawNanos();
+
   long readWallMillis();
 
   /** An exception that escapes a task is a local failure: the server must exit. */

@@ -66,7 +66,7 @@ public final class Agent {
    */
   private @Nullable Assignment unconfirmedAssignment = Assignment.getDefaultInstance();
 
-  /** Until the first grant, the start of this agent; no task starts under that value. */
+  /** On the raw clock. Until the first grant, the start of this agent; no task starts under it. */
   private long leaseStartNanos;
 
   private @Nullable Timer renewalTimer;
@@ -103,7 +103,7 @@ public final class Agent {
     this.driver = driver;
     this.logReader = logReader;
     this.renewals = new RenewalLog(loop.readNanos());
-    this.leaseStartNanos = loop.readNanos();
+    this.leaseStartNanos = loop.readRawNanos();
     this.inputs = new InputTable(driver);
     this.volumes = new VolumeTable(volumeStore, this::handleVolumeChange);
     this.tasks = new TaskTable(driver, inputs, volumes);
@@ -253,7 +253,7 @@ public final class Agent {
       return;
     }
     reconciling = true;
-    boolean needsGrant = tasks.startWaitingTasks(loop.readNanos() - leaseStartNanos);
+    boolean needsGrant = tasks.startWaitingTasks(getLeaseAgeNanos());
     reconciling = false;
     sendReports();
     fetcher.updateTimer();
@@ -318,7 +318,7 @@ public final class Agent {
     if (links.getPrimaryServerId() == 0) {
       return;
     }
-    long requestId = renewals.recordRequest(loop.readNanos());
+    long requestId = renewals.recordRequest(loop.readRawNanos());
     links.sendRenewal(
         Renew.newBuilder()
             .setRequestId(requestId)
@@ -378,8 +378,12 @@ public final class Agent {
    * Leaves time for further attempts before a lease ends. Never limits below {@code floorNanos}.
    */
   private long limitWaitNanos(long waitNanos, long floorNanos) {
-    long headroomNanos = tasks.findLeaseHeadroomNanos(loop.readNanos() - leaseStartNanos);
+    long headroomNanos = tasks.findLeaseHeadroomNanos(getLeaseAgeNanos());
     return Math.min(waitNanos, Math.max(floorNanos, headroomNanos / MIN_WAITS_PER_HEADROOM));
+  }
+
+  private long getLeaseAgeNanos() {
+    return loop.readRawNanos() - leaseStartNanos;
   }
 
   private void cancelGrantTimer() {
@@ -513,12 +517,12 @@ public final class Agent {
       honorGrants();
       if (links.suspectStandbys(grant.getFailedServerIdsList())) {
         // The pending renewal was scheduled for a worker that has a standby.
-        scheduleRenewal(loop.readNanos() - leaseStartNanos);
+        scheduleRenewal(getLeaseAgeNanos());
       }
     }
 
     private void recordRefusal(Refusal refusal) {
-      if (history.tryMoveTo(refusal.getPosition(), loop.readNanos() - leaseStartNanos)) {
+      if (history.tryMoveTo(refusal.getPosition(), getLeaseAgeNanos())) {
         logger.warn("worker {} moves to a newer history, as its own has ended", workerName);
         // Versions and grants of two histories cannot be compared.
         assignments.recordHistoryChange();

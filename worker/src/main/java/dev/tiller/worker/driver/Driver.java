@@ -22,7 +22,10 @@ public interface Driver {
    */
   List<RetainedTask> attachListener(Consumer<TaskReport> listener);
 
-  /** Moves each task's deadline to {@code renewalSentNanos} plus its lease, if that is later. */
+  /**
+   * Moves each task's deadline to {@code renewalSentNanos} plus its lease, if that is later. The
+   * time is that of {@link EventLoop#readRawNanos}.
+   */
   void extendLeases(long renewalSentNanos);
 
   /** Starts the task unless it is retained already. At least one report follows. */

@@ -8,7 +8,11 @@ public interface EventLoop {
     void cancel();
   }
 
+  /** Reads the clock of the timers, which NTP may slew. */
   long readNanos();
+
+  /** Reads a clock with another origin, which NTP does not slew. */
+  long readRawNanos();
 
   /** Runs {@code action} later, never within this call. A negative delay counts as 0. */
   Timer scheduleAction(long delayNanos, Runnable action);

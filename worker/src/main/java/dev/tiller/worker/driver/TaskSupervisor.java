@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.common.collect.Maps;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.Leases;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskReport;
 import dev.tiller.protocol.wire.TaskLaunch;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Enforces leases, timeouts and health checks on the processes of a {@link TaskRuntime}. Both
  * drivers use it, so that simulated workers run the lease logic of real ones.
+ *
+ * <p>Leases are measured on the raw clock. Timers and the watchdog follow the slewed one, so they
+ * are set early and set again as the deadline approaches.
  */
 public final class TaskSupervisor implements Driver {
   /** SIGKILL precedes the deadline by at least this much, so the watchdog is a last resort. */
@@ -39,6 +43,12 @@ public final class TaskSupervisor implements Driver {
   /** A task that takes longer to end is first reported as unhealthy, and so leaves discovery. */
   private static final long ENDING_REPORT_DELAY_NANOS = MILLISECONDS.toNanos(200);
 
+  /** A longer delay of a lease check is halved. A slew makes a shorter one at most 2 ms late. */
+  private static final long MAX_EXACT_DELAY_NANOS = MILLISECONDS.toNanos(18);
+
+  /** A slew may delay the watchdog by about this much of the servers' margin of 1 s. */
+  private static final long MAX_WATCHDOG_DELAY_NANOS = MILLISECONDS.toNanos(100);
+
   private final EventLoop loop;
   private final TaskRuntime runtime;
   private final Executor reportExecutor;
@@ -49,8 +59,10 @@ public final class TaskSupervisor implements Driver {
 
   private Consumer<TaskReport> listener = _ -> {};
   private boolean hasLease;
-  private long leaseStartNanos;
   private @Nullable Timer leaseTimer;
+
+  // On the raw clock.
+  private long leaseStartNanos;
   private long leaseTimerNanos;
 
   public TaskSupervisor(EventLoop loop, TaskRuntime runtime) {
@@ -166,8 +178,11 @@ public final class TaskSupervisor implements Driver {
     if (liveTaskCountByLeaseMs.isEmpty()) {
       runtime.disarmWatchdog();
     } else {
-      runtime.armWatchdog(
-          leaseStartNanos + MILLISECONDS.toNanos(liveTaskCountByLeaseMs.firstIntKey()));
+      long nowNanos = loop.readNanos();
+      long leaseNanos = MILLISECONDS.toNanos(liveTaskCountByLeaseMs.firstIntKey());
+      long remainingNanos = Math.max(0, leaseStartNanos + leaseNanos - loop.readRawNanos());
+      long slewedNanos = Leases.subtractMaxSlew(remainingNanos + MAX_WATCHDOG_DELAY_NANOS);
+      runtime.armWatchdog(nowNanos + Math.min(remainingNanos, slewedNanos));
     }
   }
 
@@ -180,7 +195,10 @@ public final class TaskSupervisor implements Driver {
       leaseTimer.cancel();
     }
     leaseTimerNanos = atNanos;
-    leaseTimer = loop.scheduleAction(atNanos - loop.readNanos(), this::enforceLeases);
+    long delayNanos = atNanos - loop.readRawNanos();
+    leaseTimer =
+        loop.scheduleAction(
+            delayNanos > MAX_EXACT_DELAY_NANOS ? delayNanos / 2 : delayNanos, this::enforceLeases);
   }
 
   private long computeKillNanos(long leaseNanos) {
@@ -193,6 +211,7 @@ public final class TaskSupervisor implements Driver {
 
   private void enforceLeases() {
     leaseTimer = null;
+    updateWatchdog();
     // The listener may start and release tasks during the iteration.
     List.copyOf(tasks.values()).forEach(SupervisedTask::enforceLease);
   }
@@ -224,7 +243,7 @@ public final class TaskSupervisor implements Driver {
     }
 
     void start() {
-      if (!hasLease || loop.readNanos() - getStopSignalNanos() >= 0) {
+      if (!hasLease || loop.readRawNanos() - getStopSignalNanos() >= 0) {
         onExited(StopReason.LEASE_EXPIRED, 0, "the lease ran out before the task started");
         return;
       }
@@ -279,7 +298,7 @@ public final class TaskSupervisor implements Driver {
       if (!live) {
         return;
       }
-      long nowNanos = loop.readNanos();
+      long nowNanos = loop.readRawNanos();
       if (nowNanos - getKillNanos() >= 0) {
         killProcess(StopReason.LEASE_EXPIRED);
       } else if (nowNanos - getStopSignalNanos() >= 0) {

@@ -7,6 +7,7 @@ import dev.tiller.core.model.Capabilities;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskReport;
+import dev.tiller.protocol.clock.KernelClocks;
 import dev.tiller.protocol.wire.LogChunk;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.agent.LogReader;
@@ -259,12 +260,23 @@ public final class ExecDriver implements Driver, AutoCloseable {
     }
     // A burst of large starts must not delay it, but it must not cover a task that is to be killed.
     channel.sendAhead(
-        SupervisorRequest.newBuilder().setExtendLeasesNanos(renewalSentNanos).build(),
+        createExtension(renewalSentNanos),
         queued ->
             queued instanceof SupervisorRequest request
                 && (request.hasStartTask()
                     || request.hasAddSecretValues()
                     || request.hasReleaseTaskId()));
+  }
+
+  private SupervisorRequest createExtension(long renewalSentNanos) {
+    SupervisorRequest.Builder request = SupervisorRequest.newBuilder();
+    if (getSupervisorFeatures().contains(Capabilities.RAW_CLOCK)) {
+      return request.setExtendLeasesRawNanos(renewalSentNanos).build();
+    }
+    // In this order of the reads, a pause between them shortens the lease.
+    long bootNanos = KernelClocks.readBootNanos();
+    long ageNanos = KernelClocks.readRawBootNanos() - renewalSentNanos;
+    return request.setExtendLeasesNanos(bootNanos - ageNanos).build();
   }
 
   @Override

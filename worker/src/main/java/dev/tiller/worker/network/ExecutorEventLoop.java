@@ -2,6 +2,7 @@ package dev.tiller.worker.network;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.tiller.protocol.clock.KernelClocks;
 import dev.tiller.worker.driver.EventLoop;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayDeque;
@@ -32,6 +33,11 @@ public final class ExecutorEventLoop implements EventLoop, Executor {
   @Override
   public long readNanos() {
     return clock.getAsLong();
+  }
+
+  @Override
+  public long readRawNanos() {
+    return KernelClocks.readRawBootNanos();
   }
 
   @Override

@@ -211,10 +211,9 @@ public final class SupervisorProcess implements TaskRuntime {
   private void handleRequest(MessageChannel<SupervisorRequest> channel, SupervisorRequest request) {
     switch (request.getKindCase()) {
       case ATTACH -> attachAgent(channel, request.getAttach());
-      case EXTEND_LEASES_NANOS -> {
-        tasks.extendLeases(request.getExtendLeasesNanos());
-        sendEvent(SupervisorEvent.newBuilder().setLeasesExtended(true));
-      }
+      case EXTEND_LEASES_NANOS ->
+          extendLeases(loop.readRawNanos() - (loop.readNanos() - request.getExtendLeasesNanos()));
+      case EXTEND_LEASES_RAW_NANOS -> extendLeases(request.getExtendLeasesRawNanos());
       case START_TASK -> {
         if (request.hasRejection()) {
           tasks.rejectTask(request.getStartTask(), request.getRejection());
@@ -259,6 +258,11 @@ public final class SupervisorProcess implements TaskRuntime {
       case EXIT -> Runtime.getRuntime().halt(0);
       case KIND_NOT_SET -> logger.warn("ignoring a request of an unknown kind");
     }
+  }
+
+  private void extendLeases(long renewalSentNanos) {
+    tasks.extendLeases(renewalSentNanos);
+    sendEvent(SupervisorEvent.newBuilder().setLeasesExtended(true));
   }
 
   private void attachAgent(MessageChannel<SupervisorRequest> channel, ExecSettings newSettings) {
