@@ -15,13 +15,19 @@ was about to stop, while another job overtook the new version. In a promoted rol
 In seed 30036645, damage had removed the stable version's record, and slots stayed empty for a version that no longer existed. Such a
 job now fills them with the current one. Only that seed shows it.
 
-**Left open.** The stable version cannot fill a slot of another type. So when a system job becomes a service, its empty slots
-start the unpromoted version, as does a slot whose old task ends by itself after a change in either direction.
-`CanaryTest.systemJobThatBecomesAServiceStartsOnlyItsCanary` is expected to fail.
+**Canaries.** The stable version could not fill a slot of another type, so empty slots started the unpromoted version. Until the
+promotion it now takes the current type, and fills them. A former service restarts only the slots that ran it, since a
+service of one task must not spread to every worker.
+
+The first attempt limited a former system job in the same way. Its extra slots then had nothing to run, and without them simulator
+seed 61000248 stopped a healthy task in spite of `max_surge`.
+
+A failing canary of a new system job could not leave its slot while a second worker was tried, so two ran, in 2 of 3,000
+seeds of `RandomRolloutTest`. Such a canary now fails the rollout at once.
 
 **Test.** Eight cases of `SystemRolloutTest` on excluded workers and changes of type, and
-`CanaryTest.serviceThatBecomesASystemJobStartsOnlyItsCanary`, failed without the fix. The tester's reproduction on real processes
+five of `CanaryTest` on changes of type, failed without the fix. The tester's reproduction on real processes
 now holds.
 
 **Cost.** Excluded workers run the old version until the rollout ends. A change of type can stop one task more than
-`max_parallel`, because a slot's worker may be full with another slot's task.
+`max_parallel`, because a slot's worker may be full with another slot's task. Until a promotion, a worker can run two tasks of a former system job.

@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -67,6 +68,44 @@ class MockApiTest {
     Cli.Result result = cli.runCommand("job", "revert", "web", 1);
 
     assertThat(result.stderr()).contains(expectedExitCode == 0 ? "[done]" : "superseded");
+    assertThat(result.exitCode()).isEqualTo(expectedExitCode);
+  }
+
+  /** The command saves version 2. Version 3, if it exists, is a scaling to 0. */
+  @ParameterizedTest
+  @CsvSource({"3, 0, 1, 1", "3, 0, 3, 0", "2, 0, 1, 0", "2, 1, 1, 1"})
+  void rolloutThatLosesAllSlotsSucceedsOnlyIfItsVersionIsStable(
+      int version, int firstCount, int stableVersion, int expectedExitCode) throws Exception {
+    String history =
+        """
+        {'total':2,'items':[
+          {'version':3,'stable':false,'deleted_version_count':0,'restart':false,'changes':[{'field':'count'}]},
+          {'version':2,'stable':false,'deleted_version_count':0,'restart':false,'changes':[]}]}
+        """;
+    IntFunction<String> formatDetail =
+        count ->
+            """
+            {'stable_version':%d,'summary':{'name':'web','type':'service','status':'running',
+              'version':%d,'priority':50,'count':%d,
+              'rollout':{'status':'%s','version':2,'desired_count':%3$d,'updated_count':0,'healthy_count':0},
+              'tasks':{'starting':0,'running':0,'healthy':0,'stopping':0,'completed':0,'failed':0}}}
+            """
+                .formatted(stableVersion, version, count, count == 0 ? "succeeded" : "running");
+    Cli cli =
+        createCli(request ->
+            sendJson(
+                request,
+                switch (request.path()) {
+                  case "/v1/jobs/web" ->
+                      formatDetail.apply(requestCount.incrementAndGet() <= 2 ? firstCount : 0);
+                  case "/v1/jobs/web/versions" -> history;
+                  case "/v1/jobs/web/tasks" -> "{'total':0,'items':[]}";
+                  default -> CHANGE;
+                }));
+
+    Cli.Result result = cli.runCommand("job", "revert", "web", 1);
+
+    assertThat(result.stderr()).contains(expectedExitCode == 0 ? "[done]" : "no slots");
     assertThat(result.exitCode()).isEqualTo(expectedExitCode);
   }
 

@@ -190,7 +190,7 @@ final class LogChecker {
         || (worker.isDraining() && !updatesSystemTask)
         || worker.worker().getStatus() != Worker.Status.READY
         || !Placements.satisfiesConstraints(worker.info(), spec.getPlacement())
-        || (spec.getType() == JobType.SYSTEM && slot.getIndex() != worker.id())
+        || (job.getSpec().getType() == JobType.SYSTEM && slot.getIndex() != worker.id())
         || (sharesWorker && Placements.requiresDistinctHosts(spec))) {
       throw new Violation(
           "taskId=%d of job=%s must not be placed on workerId=%d",

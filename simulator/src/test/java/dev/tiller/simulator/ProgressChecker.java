@@ -321,7 +321,8 @@ final class ProgressChecker {
       if (fitsAny(job, spec, candidates)
           && (stable == null
               || !isRolloutHeld(job)
-              || stable.getSpec().getType() != spec.getType()
+              || (stable.getSpec().getType() != spec.getType()
+                  && job.job().getRollout().getPromoted())
               || fitsAny(job, stable.getSpec(), candidates))) {
         return "leaves slot=%d empty, although it fits".formatted(index);
       }
@@ -334,7 +335,14 @@ final class ProgressChecker {
           ? null
           : "is not finished";
     }
-    return job.job().getRollout().getStatus() == Rollout.Status.RUNNING
+    boolean awaitsWorker =
+        system
+            && indexes.isEmpty()
+            && !job.job().getBlockedReason().isEmpty()
+            && workers.stream()
+                .anyMatch(
+                    worker -> Placements.satisfiesConstraints(worker.info(), spec.getPlacement()));
+    return job.job().getRollout().getStatus() == Rollout.Status.RUNNING && !awaitsWorker
         ? "has a running rollout"
         : null;
   }
@@ -352,7 +360,9 @@ final class ProgressChecker {
     return stable.getSpec().getType() == JobType.SYSTEM
         ? !isEligible(worker, stable.getSpec())
         : !job.job().getRollout().getPromoted()
-            && (slot == null || slot.getLastEnd().getReason() == StopReason.UPDATED);
+            && (slot == null
+                || slot.getLastEnd().getRevision() != stable.getRevision()
+                || !isEligible(worker, stable.getSpec()));
   }
 
   /** Returns whether the slot has completed, or has used up its attempts. */

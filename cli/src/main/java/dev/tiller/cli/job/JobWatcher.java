@@ -14,6 +14,7 @@ import dev.tiller.client.TillerException;
 import dev.tiller.client.model.JobChange;
 import dev.tiller.client.model.JobDetail;
 import dev.tiller.client.model.JobRevision;
+import dev.tiller.client.model.JobStatus;
 import dev.tiller.client.model.JobSummary;
 import dev.tiller.client.model.Page;
 import dev.tiller.client.model.TaskInfo;
@@ -48,6 +49,9 @@ final class JobWatcher {
 
     /** The newest version that has the definition of {@link #change}, apart from its count. */
     long followedVersion;
+
+    /** Whether the job has had slots or been scaled since {@link #change}. */
+    boolean expectsSlots;
 
     Watch(JobChange change) {
       this.change = change;
@@ -123,14 +127,22 @@ final class JobWatcher {
       return JobProgress.evaluateJob(job, failedVersion, goal);
     }
     Long stableVersion = detail.stableVersion();
-    if (job.version() > watch.followedVersion
-        && stableVersion != null
-        && versions.contains(stableVersion)) {
+    boolean isStable = stableVersion != null && versions.contains(stableVersion);
+    if (job.version() > watch.followedVersion && isStable) {
       return new JobProgress(
           Phase.SUCCEEDED,
           "version %d was rolled out before version %d".formatted(stableVersion, job.version()));
     }
-    return JobProgress.evaluateJob(job, watch.followedVersion, goal);
+    watch.expectsSlots |= job.count() > 0;
+    JobProgress progress = JobProgress.evaluateJob(job, watch.followedVersion, goal);
+    boolean hasLostSlots =
+        watch.expectsSlots && job.count() == 0 && job.status() == JobStatus.RUNNING;
+    return progress.phase() == Phase.SUCCEEDED && hasLostSlots && !isStable
+        ? new JobProgress(
+            Phase.FAILED,
+            "the job has no slots left, so version %d was not rolled out"
+                .formatted(watch.change.version()))
+        : progress;
   }
 
   private void followScalesAndRestarts(Watch watch, long maxVersion) {
@@ -142,6 +154,7 @@ final class JobWatcher {
           && revision.revertedToVersion() == null
           && revision.changes().stream().allMatch(change -> change.field().equals("count"))) {
         watch.followedVersion = revision.version();
+        watch.expectsSlots |= !revision.changes().isEmpty();
       }
     }
   }

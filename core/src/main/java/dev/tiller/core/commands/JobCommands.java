@@ -87,6 +87,7 @@ public final class JobCommands {
     write
         .getPutVersionsBuilder(0)
         .setCountOrigin(inheritsCount ? CountOrigin.INHERITED : CountOrigin.DEFINITION);
+    discardDeferredSlots(visible, write, !inheritsCount);
     CommandResult result = commitChange(write);
     return visible == null ? result.toBuilder().setCreated(true).build() : result;
   }
@@ -104,12 +105,14 @@ public final class JobCommands {
             return createStoppedConflict(job);
           }
           if (job.getSpec().getCount() == command.getCount()
+              && job.job().getDeferredCount() == 0
               && !AutomaticReverts.wouldChangeCount(job)) {
             return Results.createJobResult(Code.UNCHANGED, job.job().getVersion());
           }
           JobWrite.Builder write =
               JobVersions.writeSpec(
                   tip, job, job.getSpec().toBuilder().setCount(command.getCount()).build());
+          write.getJobBuilder().clearDeferredCount();
           if (write.getPutVersions(0).getCountOrigin() == CountOrigin.INHERITED) {
             write.getPutVersionsBuilder(0).setCountOrigin(CountOrigin.SCALING);
           }
@@ -182,12 +185,24 @@ public final class JobCommands {
             return conflict;
           }
           JobWrite.Builder write = JobVersions.writeRevert(tip, job, spec, version);
+          discardDeferredSlots(job, write, restoresCount(job, version));
           if (restoresCount(job, version)) {
             // A revert that only undoes scalings is a scaling too.
             write.getPutVersionsBuilder(0).setCountOrigin(version.getCountOrigin());
           }
           return commitChange(write);
         });
+  }
+
+  /** The definition in {@code write} replaces what a quota has denied to an automatic revert. */
+  private static void discardDeferredSlots(
+      @Nullable JobState old, JobWrite.Builder write, boolean setsCount) {
+    Job.Builder job = write.getJobBuilder().clearDeferredMaxSurge();
+    if (setsCount
+        || old == null
+        || old.getSpec().getType() != write.getPutVersions(0).getSpec().getType()) {
+      job.clearDeferredCount();
+    }
   }
 
   /**
@@ -357,11 +372,15 @@ public final class JobCommands {
     return Results.createJobResult(Code.APPLIED, write.getJob().getVersion());
   }
 
-  /** Submitting the same spec restarts a stopped job, retries a rollout and ends a quarantine. */
+  /**
+   * Submitting the same spec restarts a stopped job, retries a rollout, ends a quarantine, and
+   * confirms the counts of a revert that a quota has limited.
+   */
   private static boolean isRunningSpec(JobState job, JobSpec spec) {
     return !job.job().getStopped()
         && job.job().getQuarantineReason().isEmpty()
         && job.job().getRollout().getStatus() != Rollout.Status.FAILED
+        && !AutomaticReverts.hasDeferredSlots(job)
         && job.getSpec().equals(spec);
   }
 

@@ -6,7 +6,9 @@ import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Rollout;
+import dev.tiller.core.model.UpdatePolicy;
 import dev.tiller.core.model.Volumes;
+import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
 import java.util.function.Consumer;
 
@@ -15,6 +17,8 @@ import java.util.function.Consumer;
  * replaced tasks, and keeps the limits of the job's namespace.
  */
 public final class AutomaticReverts {
+  private static final String QUOTA_DETAIL_PREFIX = "; the namespace's quota limits the revert";
+
   private AutomaticReverts() {}
 
   /**
@@ -38,7 +42,7 @@ public final class AutomaticReverts {
           Math.min(spec.getPriority(), Math.max(failed.getPriority(), namespace.getMaxPriority())));
     }
     Tip.Savepoint savepoint = tip.createSavepoint();
-    commitRevert(tip, job, spec, stable, cause);
+    tip.commitTransaction(createRevert(tip, job, spec.build(), stable, cause));
     if (Quotas.findExcess(savepoint.state(), tip.getState(), job.name()) == null) {
       return true;
     }
@@ -50,14 +54,66 @@ public final class AutomaticReverts {
     // The usage has counted each slot of the failed version at the stable version's resources.
     int count = Math.min(spec.getCount(), failed.getCount());
     int maxSurge = Math.min(spec.getUpdate().getMaxSurge(), failed.getUpdate().getMaxSurge());
-    if (count < spec.getCount() || maxSurge < spec.getUpdate().getMaxSurge()) {
+    boolean isLimited = count < spec.getCount() || maxSurge < spec.getUpdate().getMaxSurge();
+    if (isLimited) {
       cause.setDetail(
-          "%s; the namespace's quota limits the revert to count=%d and max_surge=%d"
-              .formatted(cause.getDetail(), count, maxSurge));
+          "%s%s to count=%d and max_surge=%d"
+              .formatted(cause.getDetail(), QUOTA_DETAIL_PREFIX, count, maxSurge));
     }
-    spec.setCount(count).getUpdateBuilder().setMaxSurge(maxSurge);
-    commitRevert(tip, job, spec, stable, cause);
+    JobWrite.Builder write =
+        createRevert(tip, job, withSlotCounts(spec.build(), count, maxSurge), stable, cause);
+    if (isLimited && FeatureLevels.hasLevel3(tip.getState())) {
+      write
+          .getJobBuilder()
+          .setDeferredCount(spec.getCount())
+          .setDeferredMaxSurge(spec.getUpdate().getMaxSurge());
+    }
+    tip.commitTransaction(write);
     return true;
+  }
+
+  /** Returns whether {@link #finishRevert} has yet to be called for {@code job}. */
+  public static boolean hasDeferredSlots(JobState job) {
+    return job.job().getDeferredCount() > 0 || job.job().getDeferredMaxSurge() > 0;
+  }
+
+  /**
+   * Restores the {@code count} and {@code max_surge} that the quota denied to a revert, if they fit
+   * now. Otherwise it discards them. The failed version's tasks must have exited.
+   */
+  public static void finishRevert(Tip tip, JobState job) {
+    JobSpec current = job.getSpec();
+    JobSpec spec =
+        withSlotCounts(
+            current,
+            Math.max(current.getCount(), job.job().getDeferredCount()),
+            Math.max(current.getUpdate().getMaxSurge(), job.job().getDeferredMaxSurge()));
+    if (!spec.equals(current)) {
+      JobWrite.Builder write = JobVersions.writeSpec(tip, job, spec);
+      Rollout.Builder rollout =
+          write.getJobBuilder().clearDeferredCount().clearDeferredMaxSurge().getRolloutBuilder();
+      int detailLength = rollout.getDetail().indexOf(QUOTA_DETAIL_PREFIX);
+      if (detailLength >= 0) {
+        rollout.setDetail(rollout.getDetail().substring(0, detailLength));
+      }
+      Tip.Savepoint savepoint = tip.createSavepoint();
+      tip.commitTransaction(write);
+      if (Quotas.findExcess(savepoint.state(), tip.getState(), job.name()) == null) {
+        return;
+      }
+      tip.rollBack(savepoint);
+    }
+    tip.commitTransaction(
+        JobWrite.newBuilder()
+            .setName(job.name())
+            .setJob(job.job().toBuilder().clearDeferredCount().clearDeferredMaxSurge()));
+  }
+
+  private static JobSpec withSlotCounts(JobSpec spec, int count, int maxSurge) {
+    return spec.toBuilder()
+        .setCount(count)
+        .setUpdate(spec.getUpdate().toBuilder().setMaxSurge(maxSurge))
+        .build();
   }
 
   /** Returns whether the revert of this or a later version would not keep the job's count. */
@@ -108,7 +164,12 @@ public final class AutomaticReverts {
     if (sameRevision) {
       copyChange(before.getPriority(), after.getPriority(), spec::setPriority);
       copyChange(before.getRestart(), after.getRestart(), spec::setRestart);
+      keepUpdatePolicy(spec.getUpdateBuilder(), before.getUpdate(), after.getUpdate());
       if (!Volumes.hasSlotVolume(spec)) {
+        copyChange(
+            before.getUpdate().getMaxSurge(),
+            after.getUpdate().getMaxSurge(),
+            spec.getUpdateBuilder()::setMaxSurge);
         copyChange(before.getSurgeAfterMs(), after.getSurgeAfterMs(), spec::setSurgeAfterMs);
       }
       copyChange(before.getMaxUnavailable(), after.getMaxUnavailable(), spec::setMaxUnavailable);
@@ -118,20 +179,43 @@ public final class AutomaticReverts {
     }
   }
 
+  /** Copies each changed field but {@code max_surge}, unless the result would be invalid. */
+  private static void keepUpdatePolicy(
+      UpdatePolicy.Builder policy, UpdatePolicy before, UpdatePolicy after) {
+    copyChange(before.getMaxParallel(), after.getMaxParallel(), policy::setMaxParallel);
+    copyChange(before.getCanary(), after.getCanary(), policy::setCanary);
+    copyChange(before.getAutoPromote(), after.getAutoPromote(), policy::setAutoPromote);
+    copyChange(before.getAutoRevert(), after.getAutoRevert(), policy::setAutoRevert);
+    UpdatePolicy.Builder timed = policy.clone();
+    copyChange(before.getMinHealthyMs(), after.getMinHealthyMs(), timed::setMinHealthyMs);
+    copyChange(
+        before.getProgressDeadlineMs(),
+        after.getProgressDeadlineMs(),
+        timed::setProgressDeadlineMs);
+    if (timed.getProgressDeadlineMs() > timed.getMinHealthyMs()) {
+      policy
+          .setMinHealthyMs(timed.getMinHealthyMs())
+          .setProgressDeadlineMs(timed.getProgressDeadlineMs());
+    }
+  }
+
   private static <T> void copyChange(T before, T after, Consumer<T> setter) {
     if (!before.equals(after)) {
       setter.accept(after);
     }
   }
 
-  private static void commitRevert(
-      Tip tip, JobState job, JobSpec.Builder spec, JobVersion stable, Rollout.Builder cause) {
-    JobWrite.Builder write = JobVersions.writeRevert(tip, job, spec.build(), stable);
+  private static JobWrite.Builder createRevert(
+      Tip tip, JobState job, JobSpec spec, JobVersion stable, Rollout.Builder cause) {
+    JobWrite.Builder write = JobVersions.writeRevert(tip, job, spec, stable);
+    if (spec.getType() != job.getSpec().getType()) {
+      write.getJobBuilder().clearDeferredCount().clearDeferredMaxSurge();
+    }
     write
         .getJobBuilder()
         .getRolloutBuilder()
         .mergeFrom(cause.build())
         .setFailedVersion(job.job().getRollout().getVersion());
-    tip.commitTransaction(write);
+    return write;
   }
 }

@@ -6,6 +6,7 @@ import dev.tiller.core.decision.Work;
 import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
+import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
@@ -24,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param active false if the job is to have no task
  * @param target the current version
  * @param fallback the version for a slot that the rollout has not reached
- * @param stable the stable version until the rollout has succeeded, if it has the same type;
- *     otherwise {@code target}
+ * @param stable the stable version until the rollout has succeeded, otherwise {@code target}. One
+ *     of another type counts only until the rollout is promoted, and is given the current type.
  */
 public record JobGoal(
     JobState job,
@@ -53,11 +54,17 @@ public record JobGoal(
             ? job.findVersion(record.getStableVersion())
             : null;
     JobVersion stable =
-        stored != null && stored.getSpec().getType() == spec.getType()
-            ? withPriority(stored, spec.getPriority())
+        stored != null && (stored.getSpec().getType() == spec.getType() || !rollout.getPromoted())
+            ? withPriority(withType(stored, spec.getType()), spec.getPriority())
             : target;
     return new JobGoal(
         job, active, JobStrategy.forType(spec.getType()), target, held ? stable : target, stable);
+  }
+
+  private static JobVersion withType(JobVersion version, JobType type) {
+    return version.getSpec().getType() == type
+        ? version
+        : version.toBuilder().setSpec(version.getSpec().toBuilder().setType(type)).build();
   }
 
   /** A job has one priority, the current one. With another it could preempt its own tasks. */
@@ -92,11 +99,20 @@ public record JobGoal(
 
   /** Returns whether only the canaries are to get the target version. */
   boolean isLimitedToCanaries() {
-    return !job.job().getRollout().getPromoted()
-        && (isHeld()
-            || (strategy.hasSlotPerWorker()
-                && job.findVersion(job.job().getStableVersion()) != null
-                && !JobVersions.isStable(job, target.getRevision())));
+    return !job.job().getRollout().getPromoted() && isHeld();
+  }
+
+  /** Returns whether the target is a system job and {@link #stable} was submitted as a service. */
+  boolean isFormerService() {
+    JobVersion stored =
+        strategy.hasSlotPerWorker() && isHeld() ? job.findVersion(stable.getVersion()) : null;
+    return stored != null && stored.getSpec().getType() != JobType.SYSTEM;
+  }
+
+  /** A former service only replaces the tasks that it had, or it would run on every worker. */
+  boolean mayStartStableVersion(@Nullable Slot slot) {
+    return !isFormerService()
+        || (slot != null && slot.getLastEnd().getRevision() == stable.getRevision());
   }
 
   /** Returns whether the rollout has not succeeded, and its revision is not the stable one. */

@@ -450,7 +450,7 @@ public final class Reconciler {
   /** While the job has vacancies, the hold or else their placement gives the reason. */
   private void updateBlockedReason(JobGoal goal, SlotTable table) {
     Job record = goal.job().job();
-    String reason = WaitReasons.explainMissingVolumes(goal.job(), table);
+    String reason = WaitReasons.explainEmptySlots(goal.job(), table);
     if (table.countVacancies() == 0 && !record.getBlockedReason().equals(reason)) {
       writeRecord(
           goal.job().name(), record.toBuilder().setBlockedReason(reason).clearWaitingSinceUs());

@@ -58,15 +58,19 @@ final class Rollouts {
     SlotTable table = tracked.table;
     boolean hasSlots = table.getCount(SlotFlag.REGULAR) > 0;
     if (rollout.getStatus() == Status.SUCCEEDED) {
+      if (AutomaticReverts.hasDeferredSlots(job)
+          && table.getCount(SlotFlag.LIVE) <= table.getCount(SlotFlag.REGULAR)
+          && job.getSummary().stoppingCount() == 0) {
+        AutomaticReverts.finishRevert(tip, job);
+        return true;
+      }
       // A rollout without slots proved nothing, so it resumes with the first.
       return hasSlots
           && !isStable(goal)
           && commitRollout(job, tracked, rollout.toBuilder().setStatus(Status.RUNNING));
     }
     boolean mayPromote = !rollout.getPromoted() && isPromotionDue(goal, table);
-    if (!hasSlots
-        && rollout.getStatus() == Status.RUNNING
-        && table.getCount(SlotFlag.RETAINED) == 0) {
+    if (!hasSlots && rollout.getStatus() == Status.RUNNING && !table.hasAny(INELIGIBLE_FLAGS)) {
       return commitRollout(
           job,
           tracked,
@@ -108,11 +112,11 @@ final class Rollouts {
     if (!rollout.getPromoted() && areCanariesHealthy(goal, table)) {
       return commitRollout(job, tracked, rollout.toBuilder().setStatus(Status.AWAITING_PROMOTION));
     }
-    if (hasSlots
+    if ((hasSlots || table.getCount(SlotFlag.UNPLACEABLE) > 0)
         && goal.strategy().hasSlotPerWorker()
         && table.getCount(SlotFlag.RESTORED) == 0
         && table.getCount(SlotFlag.UPDATE_DEFERRED) == table.getCount(SlotFlag.REGULAR)) {
-      // Every worker is draining, so the version cannot be tried yet.
+      // Every eligible worker is draining or not ready, so the version cannot be tried yet.
       tracked.progress.reset();
       return false;
     }
@@ -207,6 +211,7 @@ final class Rollouts {
     if (!goal.strategy().hasSlotPerWorker()
         || slot == null
         || worker == null
+        || goal.isFormerService()
         || goal.strategy().isExempt(goal.job(), slot)
         || (table.getCount(SlotFlag.UPDATED) == 0 && !Fit.isFaulty(worker) && !awaitsSecondWorker)
         || countSkippedSlots(table) >= FaultyWorkers.getLimit(table.getCount(SlotFlag.REGULAR))) {

@@ -244,16 +244,20 @@ final class SlotClassifier {
       return surplus;
     }
     work += workPerSlot + Work.estimateMatch(goal.stable().getSpec().getPlacement());
-    boolean matchesStable = strategy.isRegular(state, goal.stable().getSpec(), index, slot);
+    boolean matchesStable =
+        goal.mayStartStableVersion(slot)
+            && strategy.isRegular(state, goal.stable().getSpec(), index, slot);
+    WorkerState worker = state.findWorker(index);
+    boolean matchesTarget =
+        worker != null && Fit.matchesPlacement(worker, JobSpecs.getEffectivePlacement(spec));
     if (slot != null && slot.hasTask()) {
-      return mayRetainTask(slot.getTask())
-          ? RETAINED.mask
-          : surplus | RETAINED.maskIf(matchesStable);
+      return UNPLACEABLE.maskIf(matchesTarget)
+          | (mayRetainTask(slot.getTask())
+              ? RETAINED.mask
+              : surplus | RETAINED.maskIf(matchesStable));
     } else if (matchesStable) {
       return RETAINED.mask | (classifyRestart(index, slot, goal.stable()) & ~REGULAR_ONLY_FLAGS);
-    }
-    WorkerState worker = state.findWorker(index);
-    if (worker == null || !Fit.matchesPlacement(worker, JobSpecs.getEffectivePlacement(spec))) {
+    } else if (!matchesTarget) {
       return surplus;
     }
     // A canary keeps its record until its worker returns, so that no further slot is updated.
@@ -435,9 +439,7 @@ final class SlotClassifier {
     long flags = MOVING.maskIf(reason == StopReason.REBALANCED);
     if (slot != null && goal.isUpdating(slot)) {
       return flags | UPDATE_BEGUN.mask | classifyRestart(index, slot, goal.target());
-    } else if (!goal.isHeld()
-        && !(inputs.limitedToCanaries()
-            && (reason == StopReason.NONE || reason == StopReason.UPDATED))) {
+    } else if (!goal.isHeld()) {
       return flags | classifyRestart(index, slot, goal.target());
     } else if (inputs.limitedToCanaries()
         && (slot == null || !goal.isVolumeMissing(state, slot, spec))) {
@@ -452,13 +454,14 @@ final class SlotClassifier {
     return flags | classifyStableRestart(index, slot);
   }
 
-  /** A system job's slot stays empty if the stable version is a service, or excludes its worker. */
+  /** A system job's slot stays empty if the stable version excludes its worker. */
   private long classifyStableRestart(int index, @Nullable Slot slot) {
-    return strategy.hasSlotPerWorker()
-            && !(inputs.stableRevision() != inputs.targetRevision()
-                && strategy.isRegular(state, goal.stable().getSpec(), index, slot))
-        ? 0
-        : classifyRestart(index, slot, goal.stable());
+    boolean isEligible =
+        !strategy.hasSlotPerWorker()
+            || strategy.isRegular(state, goal.stable().getSpec(), index, slot);
+    return isEligible && goal.mayStartStableVersion(slot)
+        ? classifyRestart(index, slot, goal.stable())
+        : 0;
   }
 
   /** Returns whether and when an empty slot gets a task of {@code version}. */

@@ -1,5 +1,6 @@
 package dev.tiller.core.reconcile;
 
+import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Volumes;
 import dev.tiller.core.state.ClusterState;
@@ -33,8 +34,17 @@ public final class WaitReasons {
     return rule != null ? rule : computeBudget(state, goal).describeMoveWait();
   }
 
+  /** Returns the blocked reason of a job without vacancies, which is empty if it has none. */
+  static String explainEmptySlots(JobState job, SlotTable table) {
+    return table.getCount(SlotFlag.REGULAR) == 0
+            && table.getCount(SlotFlag.UNPLACEABLE) > 0
+            && job.job().getRollout().getStatus() == Rollout.Status.RUNNING
+        ? Rollouts.NO_ELIGIBLE_WORKER
+        : explainMissingVolumes(job, table);
+  }
+
   /** Returns an empty string unless a slot waits for the directory of its volume. */
-  static String explainMissingVolumes(JobState job, SlotTable table) {
+  private static String explainMissingVolumes(JobState job, SlotTable table) {
     int count = table.getCount(SlotFlag.VOLUME_MISSING);
     if (count == 0) {
       return "";

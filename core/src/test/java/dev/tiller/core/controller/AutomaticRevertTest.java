@@ -13,11 +13,11 @@ import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.RestartJob;
+import dev.tiller.core.model.UpdatePolicy;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An automatic revert undoes only the failed change, within the namespace's limits. */
 class AutomaticRevertTest {
@@ -165,13 +165,31 @@ class AutomaticRevertTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "N71: a count that the quota limited is not restored once the large tasks are gone")
   void revertRestoresACountThatFitsOnceTheFailedTasksAreGone() {
-    revertLargerTasks(500);
+    assertThat(revertLargerTasks(500)).isEqualTo(2);
+    fixture.changeLeader();
     job.runSeconds(10);
 
     assertThat(job.getJob().getSpec().getCount()).isEqualTo(6);
+    assertThat(job.getRollout().getDetail()).doesNotContain("quota");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"scale, 2", "put, 2", "putWithoutCount, 6", "restart, 6"})
+  void onlyACountThatAUserSetsReplacesTheDeferredOne(String change, int expectedCount) {
+    revertLargerTasks(500);
+    JobSpec.Builder current = job.getJob().getSpec().toBuilder();
+    Command.Builder command = Command.newBuilder();
+    switch (change) {
+      case "scale" -> command.getScaleJobBuilder().setName(NAME).setCount(2);
+      case "put" -> command.getPutJobBuilder().setSpec(current);
+      case "restart" -> command.getRestartJobBuilder().setName(NAME);
+      default -> command.getPutJobBuilder().setSpec(current.setPriority(60)).setKeepCount(true);
+    }
+    fixture.decideCommand(command);
+    job.runSeconds(10);
+
+    assertThat(job.getJob().getSpec().getCount()).isEqualTo(expectedCount);
   }
 
   @Test
@@ -181,5 +199,33 @@ class AutomaticRevertTest {
     job.submitRelease("v2");
 
     assertThat(failRollout().getSurgeAfterMs()).isEqualTo(10_000);
+  }
+
+  @Test
+  void laterChangeOfTheUpdatePolicyIsKept() {
+    spec.getUpdateBuilder().setMaxParallel(3);
+    job.submitRelease("v2");
+    spec.getUpdateBuilder().setCanary(2).setAutoPromote(true).setMaxSurge(1).setMinHealthyMs(5);
+    job.submitRelease("v2");
+
+    assertThat(failRollout().getUpdate())
+        .isEqualTo(spec.getUpdateBuilder().setMaxParallel(1).build());
+  }
+
+  @Test
+  void keptUpdatePolicySuitsTheStableVersion() {
+    job.addVolume();
+    spec.getUpdateBuilder().setMinHealthyMs(30_000);
+    job.runRelease("v1");
+    spec.getTaskBuilder().clearVolumes();
+    spec.getUpdateBuilder().setMinHealthyMs(1_000);
+    job.submitRelease("v2");
+    spec.getUpdateBuilder().setMaxSurge(1).setProgressDeadlineMs(20_000);
+    job.submitRelease("v2");
+
+    assertThat(failRollout().getUpdate())
+        .returns(0, UpdatePolicy::getMaxSurge)
+        .returns(30_000, UpdatePolicy::getMinHealthyMs)
+        .returns(DEADLINE_MILLIS, UpdatePolicy::getProgressDeadlineMs);
   }
 }

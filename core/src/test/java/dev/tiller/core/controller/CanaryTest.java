@@ -16,7 +16,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only a promotion lets a version go beyond its canaries. */
 class CanaryTest {
@@ -150,14 +149,30 @@ class CanaryTest {
   }
 
   @Test
-  @ExpectedToFail("S1: after a change of type, the stable version cannot fill an empty slot")
   void systemJobThatBecomesAServiceStartsOnlyItsCanary() {
     job.makeSystemJob();
     job.runRelease("v1");
     spec.setType(JobType.SERVICE).setCount(6);
     job.runRelease("v2");
+    job.runSeconds(10);
 
-    assertThat(job.listCommands()).containsOnlyOnce("v2");
+    assertThat(job.listCommands()).hasSize(6).containsOnlyOnce("v2");
+    assertThat(job.promoteJob()).isEqualTo(Code.APPLIED);
+    assertThat(job.listCommands()).hasSize(6).containsOnly("v2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SERVICE, 3, SYSTEM, 0, 0", "SYSTEM, 0, SERVICE, 3, 0", "SYSTEM, 0, SERVICE, 3, 1"})
+  void failedTaskOfTheFormerTypeRestartsWithTheStableVersion(
+      JobType oldType, int oldCount, JobType newType, int newCount, int maxSurge) {
+    spec.setType(oldType).setCount(oldCount);
+    job.runRelease("v1");
+    spec.setType(newType).setCount(newCount).getUpdateBuilder().setMaxSurge(maxSurge);
+    job.submitRelease("v2");
+    assertOneCanaryWaits();
+    fleet.reportEnds(List.of(job.getTask(1), job.getTask(2)), StopReason.FAILED);
+
+    assertOneCanaryWaits();
   }
 
   @Test

@@ -235,6 +235,7 @@ class RandomRolloutTest {
       case 0 -> fleet.disconnectWorker(workerId);
       case 1 -> setDraining(workerId, true);
       case 2 -> swapWorkerIds(workerId, (workerId + 1) % WORKER_COUNT);
+      case 3 -> IntStream.range(workerId, WORKER_COUNT).forEach(id -> setDraining(id, true));
       default -> restoreWorker(workerId);
     }
   }

@@ -2,6 +2,7 @@ package dev.tiller.core.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.JobVersion;
@@ -97,16 +98,14 @@ final class RolloutInvariants {
     }
     Rollout rollout = job.job().getRollout();
     UpdatePolicy policy = job.getSpec().getUpdate();
-    if (!rollout.getPromoted() && stable.getSpec().getType() != job.getSpec().getType()) {
-      // The stable version cannot fill an empty slot of another type.
-      return;
-    } else if (!rollout.getPromoted()) {
+    if (!rollout.getPromoted()) {
       assertThat(countTasks(job, revision))
           .as("the tasks of the unpromoted version")
           .isLessThanOrEqualTo(Math.max(policy.getCanary(), countCanarySlots(old, revision)));
     } else if (rollout.getVersion() == old.job().getRollout().getVersion()
         && !old.job().getRollout().getPromoted()
         && !command.getPromoteJob().getName().equals(name)
+        && !restoresEarlierRun(old, revision, command)
         && !policy.getAutoPromote()
         && policy.getCanary() > 0) {
       assertThat(old.job().getRollout().getStatus())
@@ -120,18 +119,45 @@ final class RolloutInvariants {
     }
   }
 
+  /** Such a version has another revision, and may have passed its canaries in its own run. */
+  private static boolean restoresEarlierRun(JobState old, long revision, Command command) {
+    JobVersion restored = old.findVersion(command.getRevertJob().getVersion());
+    return restored != null
+        && restored.getRevision() != revision
+        && !old.job().getUnpromotedRevisionsList().contains(restored.getRevision());
+  }
+
   private static void checkSuccess(ClusterState state, JobState old, JobState job) {
     if (job.job().getRollout().getStatus() != Rollout.Status.SUCCEEDED
         || job.job().getRollout().equals(old.job().getRollout())) {
       return;
     }
+    long revision = job.getCurrentVersion().getRevision();
     assertThat(listActiveSlots(job))
         .filteredOn(slot ->
             job.getSpec().getType() == JobType.SYSTEM
                 ? state.findWorker(slot.getTask().getWorkerId()).status() == Worker.Status.READY
                 : slot.getIndex() < job.getSpec().getCount())
         .as("the slots of a rollout that has succeeded")
-        .allMatch(slot -> slot.getTask().getRevision() == job.getCurrentVersion().getRevision());
+        .allMatch(slot -> slot.getTask().getRevision() == revision);
+    JobVersion stable = old.findVersion(old.job().getStableVersion());
+    if ((stable == null || stable.getRevision() != revision) && hasSlots(state, job)) {
+      // The healthy task may have been stopped later in the step.
+      assertThat(Iterables.concat(old.slots().toList(), job.slots().toList()))
+          .as("the slots of a new version whose rollout has succeeded")
+          .anyMatch(
+              slot -> slot.getTask().getRevision() == revision && slot.getTask().getHealthy());
+    }
+  }
+
+  /** A system job has a slot for each worker of its datacenters, whatever the worker's status. */
+  private static boolean hasSlots(ClusterState state, JobState job) {
+    List<String> datacenters = job.getSpec().getPlacement().getDatacentersList();
+    return job.getSpec().getType() == JobType.SYSTEM
+        ? state.getWorkers().toList().stream()
+            .anyMatch(worker ->
+                datacenters.isEmpty() || datacenters.contains(worker.info().getDatacenter()))
+        : job.getSpec().getCount() > 0;
   }
 
   private static long countTasks(JobState job, long revision) {

@@ -229,4 +229,22 @@ class SystemRolloutTest {
 
     assertThat(job.listCommands()).hasSize(4).containsOnly("v2");
   }
+
+  @ParameterizedTest
+  @CsvSource({"v2, v2", "bad, v1"})
+  void rolloutWaitsWhileAllWorkersAreDrained(String command, String expectedCommand) {
+    job.runRelease("v1");
+    job.submitRelease(command);
+    List.of(0, 1, 2, 3).forEach(workerId -> fleet.drainWorker(workerId, HOUR_MILLIS));
+    job.runSeconds(70);
+
+    assertThat(job.getStatus()).isEqualTo(RUNNING);
+    assertThat(job.getRollout().getVersion()).isEqualTo(2);
+    assertThat(job.getJob().job().getBlockedReason()).contains("no ready worker");
+
+    fleet.addWorkers(1, 1000, "dc1");
+    job.runSeconds(20);
+    assertThat(job.listCommands()).containsExactly(expectedCommand);
+    assertThat(job.getJob().job().getBlockedReason()).isEmpty();
+  }
 }
