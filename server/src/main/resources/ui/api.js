@@ -1,8 +1,13 @@
 // Calls the HTTP API with the token of this browser tab.
 
+import { formatClockReadings, recordClockReading } from "./server-clocks.js";
+
 const SESSION_KEY = "tiller.session";
 const REQUEST_TIMEOUT_MS = 10_000;
 const MAX_PAGE_SIZE = 10_000;
+const MISSING_READING_STATUS = 428;
+/** A load balancer may pass a write to this many servers, each of which needs a clock reading. */
+const MAX_CLOCK_COUNT = 16;
 const ROLES = ["read", "deploy", "admin"];
 
 export const ALL_NAMESPACES = "*";
@@ -38,20 +43,53 @@ export function encodePath(strings, ...segments) {
   return String.raw(strings, ...segments.map(encodeURIComponent));
 }
 
+/** Sends one attempt, which must end by `deadlineMs` on the clock of `performance.now`. */
+async function sendAttempt(url, options, deadlineMs) {
+  const timeoutMs = Math.max(0, Math.floor(deadlineMs - performance.now()));
+  const expiry = { "tiller-clock": formatClockReadings(), "tiller-timeout-ms": timeoutMs };
+  const response = await fetch(url, {
+    ...options,
+    headers: { ...options.headers, ...(options.method !== "GET" && expiry) },
+    signal: AbortSignal.timeout(timeoutMs),
+  }).catch(() => {
+    throw new ApiError(0, `the server at ${location.host} does not respond`);
+  });
+  recordClockReading(response.headers.get("tiller-clock"));
+  return response;
+}
+
 export async function sendRequest(
   method,
   path,
   { parameters = {}, headers, body, secret = getSession()?.secret } = {},
 ) {
-  const response = await fetch(path + formatQuery(parameters), {
+  const isWrite = method !== "GET";
+  const deadlineMs = performance.now() + REQUEST_TIMEOUT_MS;
+  const options = {
     method,
-    headers: { authorization: `Bearer ${secret}`, "content-type": "application/json", ...headers },
+    headers: {
+      authorization: `Bearer ${secret}`,
+      "content-type": "application/json",
+      // A browser or a proxy repeats a request whose connection is reset.
+      ...(isWrite && { "idempotency-key": crypto.getRandomValues(new Uint32Array(4)).join("-") }),
+      ...headers,
+    },
     body: JSON.stringify(body),
     cache: "no-store",
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
-  }).catch(() => {
-    throw new ApiError(0, `the server at ${location.host} does not respond`);
-  });
+  };
+  let response;
+  try {
+    let attemptCount = 0;
+    do {
+      response = undefined;
+      response = await sendAttempt(path + formatQuery(parameters), options, deadlineMs);
+    } while (response.status === MISSING_READING_STATUS && ++attemptCount < MAX_CLOCK_COUNT);
+  } finally {
+    // Unless a server has answered, the write can still arrive until it expires.
+    if (isWrite && (!response || (response.status >= 500 && !response.headers.has("tiller-clock")))) {
+      await new Promise((resolve) => setTimeout(resolve, deadlineMs - performance.now()));
+    }
+  }
   if (!response.ok) {
     const problem = await response.json().catch(() => ({}));
     throw new ApiError(response.status, problem.detail ?? `HTTP status ${response.status}`);

@@ -364,6 +364,27 @@ class WebUiTest {
   }
 
   @Test
+  void writeThatAProxyDelayedIsRefused() {
+    Object problem =
+        browser.driver.executeScript(
+            """
+            const { sendRequest } = await import("/ui/api.js");
+            const realFetch = window.fetch;
+            let held;
+            window.fetch = (url, options) => {
+              held = { url, options: { ...options, signal: null } };
+              return Promise.reject(new TypeError());
+            };
+            const write = sendRequest("DELETE", "/v1/jobs/absent").catch(() => {});
+            window.fetch = realFetch;
+            await write;
+            return (await fetch(held.url, held.options)).text();
+            """);
+
+    assertThat(problem).asString().contains("outlasted its Tiller-Timeout-Ms");
+  }
+
+  @Test
   void workerMapNamesEveryConditionOfAWorker() {
     Object tooltip =
         browser.driver.executeScript(

@@ -33,6 +33,11 @@ final class Attempt implements Transport.Listener {
   }
 
   @Override
+  public long getTimeoutMillis() {
+    return call.getTimeoutMillis();
+  }
+
+  @Override
   public void onReply(HttpReply reply) {
     call.handleReply(this, reply);
   }

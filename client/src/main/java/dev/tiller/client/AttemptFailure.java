@@ -10,6 +10,13 @@ import tools.jackson.core.JacksonException;
 record AttemptFailure(String message, @Nullable Problem problem) {
   static final AttemptFailure NO_RESPONSE = new AttemptFailure("no server responded", null);
 
+  private static final String FOREIGN_TITLE = "Unexpected response";
+
+  /** Returns whether {@code problem} describes a reply that is not Tiller's, such as a proxy's. */
+  static boolean isForeign(Problem problem) {
+    return FOREIGN_TITLE.equals(problem.title());
+  }
+
   static AttemptFailure fromException(ServerRoute route, Throwable cause) {
     return new AttemptFailure(
         route.name + ": " + Objects.requireNonNullElse(cause.getMessage(), cause.toString()), null);
@@ -26,7 +33,7 @@ record AttemptFailure(String message, @Nullable Problem problem) {
     }
     return new Problem(
         "about:blank",
-        "Unexpected response",
+        FOREIGN_TITLE,
         reply.status(),
         "HTTP status %d without a problem document".formatted(reply.status()),
         reply.status() < 500 ? Problem.Outcome.REFUSED : Problem.Outcome.UNKNOWN,

@@ -47,6 +47,13 @@ final class Call {
   private boolean finished;
   private boolean behindUnknownOutcome;
   private boolean endedAttemptMayTakeEffect;
+
+  /**
+   * Whether an attempt of this write ended without a server's answer. A proxy or the network may
+   * still deliver it, so an unknown outcome is reported only once it has expired.
+   */
+  private boolean endedAttemptMayArrive;
+
   private int certificateFailureCount;
   private @Nullable ServerSearch search;
 
@@ -94,6 +101,10 @@ final class Call {
 
   boolean mayTakeEffect() {
     return request.write && (endedAttemptMayTakeEffect || isInFlight());
+  }
+
+  private boolean hasOutstandingAttempt() {
+    return isInFlight() || endedAttemptMayArrive;
   }
 
   /** Returns the server of the newest live attempt, or null. */
@@ -240,6 +251,13 @@ final class Call {
         : 0;
   }
 
+  /** Returns the time until the latest end of this call, when all its attempts expire. */
+  long getTimeoutMillis() {
+    long elapsedNanos = dispatcher.clock.getAsLong() - startNanos;
+    return TimeUnit.NANOSECONDS.toMillis(
+        Math.max(0, dispatcher.timeout.toNanos() + serverTimeNanos - elapsedNanos));
+  }
+
   private void updateWindowSlot() {
     boolean needsSlot = isWindowed() && isInFlight() && !finished;
     if (needsSlot && !occupiesWindow) {
@@ -281,7 +299,7 @@ final class Call {
                   getLastFailure().message()),
           mayTakeEffect());
     } else if (request.write
-        && !isInFlight()
+        && !hasOutstandingAttempt()
         && remainingNanos < dispatcher.timeout.toNanos() / 4
         && (dispatcher.pool.hasHealthyRoute() || !sequence.isFirst(this))) {
       // Sent this late, it would probably time out with an unknown outcome.
@@ -296,9 +314,10 @@ final class Call {
     return startNanos + dispatcher.timeout.toNanos() + getExtensionNanos() - nowNanos;
   }
 
-  /** {@link #serverTimeNanos} extends the timeout only as far as a server has had the request. */
+  /** {@link #serverTimeNanos} extends the timeout only as far as a server may have the request. */
   private long getExtensionNanos() {
-    return inFlight.stream().anyMatch(attempt -> attempt.route.transport.isConnected())
+    return endedAttemptMayArrive
+            || inFlight.stream().anyMatch(attempt -> attempt.route.transport.isConnected())
         ? serverTimeNanos
         : Math.min(serverTimeNanos, endedAttemptNanos);
   }
@@ -313,7 +332,7 @@ final class Call {
       probeIfLate(live, nowNanos);
       hedgeIfDue(live, nowNanos);
     } else if (registryFailureNanos > 0
-        && !isInFlight()
+        && !hasOutstandingAttempt()
         && getRemainingNanos(nowNanos) < registryFailureNanos * 3 / 2) {
       failAsRefused();
     }
@@ -393,7 +412,12 @@ final class Call {
         flow.window.recordRefusal(attempt.sentNanos, nowNanos);
       }
       backoff.recordOverload(nowNanos);
-    } else if (status == 500 || status == 502) {
+    } else if (request.write && AttemptFailure.isForeign(problem)) {
+      recordServerFailure(attempt, nowNanos);
+    } else if (status == 500) {
+      pendingRefusal = new AttemptFailure(problem.detail(), problem);
+    } else if (status == 502) {
+      // Only logs and exec get this, and no other write depends on their order.
       failCall(problem.detail(), mayTakeEffect());
     } else {
       recordServerFailure(attempt, nowNanos);
@@ -484,6 +508,7 @@ final class Call {
     inFlight.clear();
     updateWindowSlot();
     endedAttemptMayTakeEffect = false;
+    endedAttemptMayArrive = false;
     refusedPredecessorKey = Objects.requireNonNull(sentRequest).getPredecessorKey();
     sentRequest = null;
     idempotencyKey =
@@ -500,6 +525,7 @@ final class Call {
     updateWindowSlot();
     long nowNanos = dispatcher.clock.getAsLong();
     endedAttemptMayTakeEffect |= transmitted;
+    endedAttemptMayArrive |= transmitted && request.write;
     endedAttemptNanos += transmitted ? nowNanos - attempt.sentNanos : 0;
     if (lastFailure == null || lastFailure.problem() == null) {
       lastFailure = AttemptFailure.fromException(attempt.route, cause);
@@ -507,7 +533,7 @@ final class Call {
     if (ExceptionUtils.indexOfType(cause, CertificateException.class) >= 0) {
       certificateFailureCount++;
     }
-    if (certificateFailureCount >= dispatcher.pool.routes.size()) {
+    if (certificateFailureCount >= dispatcher.pool.routes.size() && !endedAttemptMayArrive) {
       failCall(
           "TLS handshake failed; check the CA certificate (TILLER_CA_FILE): %s: %s"
               .formatted(attempt.route.name, ExceptionUtils.getRootCause(cause).getMessage()),
@@ -537,7 +563,7 @@ final class Call {
     if (!finished && search != null && search.isExhausted()) {
       finishSearch(search.fallbackReply);
     }
-    if (pendingRefusal != null && !(request.write && isInFlight())) {
+    if (pendingRefusal != null && !(request.write && hasOutstandingAttempt())) {
       failCall(pendingRefusal.message(), mayTakeEffect());
     }
     sequence.sendReadyCalls();
@@ -548,6 +574,8 @@ final class Call {
     Problem problem = AttemptFailure.parseProblem(reply);
     lastFailure = new AttemptFailure(attempt.route.name + ": " + problem.detail(), problem);
     endedAttemptMayTakeEffect |= problem.outcome() == Problem.Outcome.UNKNOWN;
+    endedAttemptMayArrive |=
+        request.write && reply.status() >= 500 && AttemptFailure.isForeign(problem);
     return problem;
   }
 

@@ -64,6 +64,7 @@ final class Http2Transport implements Transport {
   private final AsciiString authorization;
   private final AsciiString authority;
   private final Map<Listener, StreamHandler> handlersByListener = new HashMap<>();
+  private final ServerClocks clocks = new ServerClocks();
   private @Nullable Connection connection;
 
   Http2Transport(EventLoop eventLoop, URI server, @Nullable SslContext sslContext, String token) {
@@ -77,19 +78,22 @@ final class Http2Transport implements Transport {
   @Override
   public void sendRequest(
       ApiRequest<?> request, @Nullable String idempotencyKey, Listener listener) {
+    submitHandler(new StreamHandler(request, idempotencyKey, listener, 0));
+  }
+
+  private void submitHandler(StreamHandler handler) {
     if (connection == null || connection.retired) {
       connection = new Connection();
       connection.openConnection();
     }
     Connection current = connection;
     Promise<Channel> ready = current.ready;
-    var handler = new StreamHandler(listener);
-    handlersByListener.put(listener, handler);
+    handlersByListener.put(handler.listener, handler);
     ready.addListener(_ -> {
       if (!ready.isSuccess()) {
         handler.failRequest(ready.cause(), false);
       } else if (!handler.finished) {
-        current.enqueueRequest(new QueuedRequest(request, idempotencyKey, handler));
+        current.enqueueRequest(handler);
       }
     });
   }
@@ -117,11 +121,7 @@ final class Http2Transport implements Transport {
     }
   }
 
-  private void openStream(
-      Connection parent,
-      ApiRequest<?> request,
-      @Nullable String idempotencyKey,
-      StreamHandler handler) {
+  private void openStream(Connection parent, StreamHandler handler) {
     Future<? extends Channel> opened =
         new Http2StreamChannelBootstrap(parent.ready.getNow()).handler(handler).open();
     opened.addListener(_ -> {
@@ -133,11 +133,11 @@ final class Http2Transport implements Transport {
       Channel stream = opened.getNow();
       handler.stream = stream;
       stream.closeFuture().addListener(_ -> parent.releaseStream());
-      byte[] body = request.body;
+      byte[] body = handler.request.body;
       stream
           .write(
               new DefaultHttp2HeadersFrame(
-                  createHeaders(request, idempotencyKey, handler.listener.getKeyAgeMillis()),
+                  createHeaders(handler.request, handler.idempotencyKey, handler.listener),
                   body == null))
           .addListener(written -> {
             if (!written.isSuccess()) {
@@ -153,7 +153,7 @@ final class Http2Transport implements Transport {
   }
 
   private Http2Headers createHeaders(
-      ApiRequest<?> request, @Nullable String idempotencyKey, long keyAgeMillis) {
+      ApiRequest<?> request, @Nullable String idempotencyKey, Listener listener) {
     Http2Headers headers =
         new DefaultHttp2Headers(false)
             .method(request.method)
@@ -167,6 +167,14 @@ final class Http2Transport implements Transport {
     if (idempotencyKey != null) {
       headers.add(ApiHeaders.IDEMPOTENCY_KEY, idempotencyKey);
     }
+    if (request.write) {
+      String readings = clocks.formatReadings(System.nanoTime());
+      if (!readings.isEmpty()) {
+        headers.add(ApiHeaders.CLOCK, readings);
+      }
+      headers.addLong(ApiHeaders.TIMEOUT, listener.getTimeoutMillis());
+    }
+    long keyAgeMillis = listener.getKeyAgeMillis();
     if (keyAgeMillis > 0) {
       headers.addLong(ApiHeaders.KEY_AGE, keyAgeMillis);
     }
@@ -177,9 +185,6 @@ final class Http2Transport implements Transport {
     return headers;
   }
 
-  private record QueuedRequest(
-      ApiRequest<?> request, @Nullable String idempotencyKey, StreamHandler handler) {}
-
   /** Ready once the server's settings arrive, so no request is sent to a server that never ran. */
   private final class Connection extends SimpleChannelInboundHandler<Object> {
     private final Promise<Channel> ready = eventLoop.newPromise();
@@ -187,14 +192,14 @@ final class Http2Transport implements Transport {
     private boolean retired;
 
     /** The requests that exceed {@link #maxStreamCount}, which the peer sets. */
-    private final ArrayDeque<QueuedRequest> queue = new ArrayDeque<>();
+    private final ArrayDeque<StreamHandler> queue = new ArrayDeque<>();
 
     private long maxStreamCount = Long.MAX_VALUE;
     private int streamCount;
 
-    void enqueueRequest(QueuedRequest queued) {
+    void enqueueRequest(StreamHandler queued) {
       // A probe measures the server, not this queue.
-      if (queued.request().equals(ReadinessProber.PROBE)) {
+      if (queued.request.equals(ReadinessProber.PROBE)) {
         queue.addFirst(queued);
       } else {
         queue.addLast(queued);
@@ -212,12 +217,12 @@ final class Http2Transport implements Transport {
 
     private void drainQueue() {
       while (!queue.isEmpty() && (retired || streamCount < maxStreamCount)) {
-        QueuedRequest next = queue.remove();
+        StreamHandler next = queue.remove();
         if (retired) {
-          next.handler().failRequest(new IOException("connection closed"), false);
-        } else if (!next.handler().finished) {
+          next.failRequest(new IOException("connection closed"), false);
+        } else if (!next.finished) {
           streamCount++;
-          openStream(this, next.request(), next.idempotencyKey(), next.handler());
+          openStream(this, next);
         }
       }
     }
@@ -341,13 +346,20 @@ final class Http2Transport implements Transport {
 
   /** Collects one response. */
   private final class StreamHandler extends SimpleChannelInboundHandler<Http2StreamFrame> {
+    private final ApiRequest<?> request;
+    private final @Nullable String idempotencyKey;
     private final Listener listener;
+    private final int resendCount;
     private final List<byte[]> bodyParts = new ArrayList<>(1);
     private @Nullable Channel stream;
     private @Nullable Http2Headers headers;
     private boolean finished;
 
-    StreamHandler(Listener listener) {
+    StreamHandler(
+        ApiRequest<?> request, @Nullable String idempotencyKey, Listener listener, int resendCount) {
+      this.request = request;
+      this.idempotencyKey = idempotencyKey;
+      this.resendCount = resendCount;
       this.listener = listener;
     }
 
@@ -356,6 +368,7 @@ final class Http2Transport implements Transport {
       boolean last = false;
       if (frame instanceof Http2HeadersFrame headersFrame) {
         headers = headers == null ? headersFrame.headers() : headers;
+        clocks.recordReading(headersFrame.headers().get(ApiHeaders.CLOCK), System.nanoTime());
         last = headersFrame.isEndStream();
       } else if (frame instanceof Http2DataFrame dataFrame) {
         bodyParts.add(ByteBufUtil.getBytes(dataFrame.content()));
@@ -369,7 +382,13 @@ final class Http2Transport implements Transport {
                 ByteBufUtil.getBytes(Unpooled.wrappedBuffer(bodyParts.toArray(byte[][]::new))));
         finished = true;
         handlersByListener.remove(listener, this);
-        listener.onReply(reply);
+        // Such a refusal has the missing reading. A load balancer may select another server next.
+        if (reply.status() == ServerClocks.MISSING_READING_STATUS
+            && resendCount < ServerClocks.MAX_CLOCK_COUNT) {
+          submitHandler(new StreamHandler(request, idempotencyKey, listener, resendCount + 1));
+        } else {
+          listener.onReply(reply);
+        }
       }
     }
 

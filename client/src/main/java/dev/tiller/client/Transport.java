@@ -27,6 +27,11 @@ interface Transport {
       return 0;
     }
 
+    /** Returns for how much longer the client may wait for the request. */
+    default long getTimeoutMillis() {
+      return 0;
+    }
+
     /** {@code sent} is false only if the server cannot have received the request. */
     void onFailure(Throwable cause, boolean sent);
   }

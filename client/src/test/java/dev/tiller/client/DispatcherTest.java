@@ -1,5 +1,6 @@
 package dev.tiller.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.client.json.ApiJson;
@@ -590,6 +591,23 @@ class DispatcherTest {
     runLoad(200, 0);
 
     assertThat(results.getFirst().failure().isOutcomeUnknown()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 400", "true, 503", "false, 400", "false, 500"})
+  void writeThatAProxyMayStillDeliverFailsOnlyOnceItHasExpired(boolean isReset, int otherStatus) {
+    FakeServer first = startWriteOnPausedServer(otherStatus);
+    assertThat(first.pending.getFirst().listener().getTimeoutMillis()).isEqualTo(TIMEOUT_MILLIS);
+    first.paused = false;
+    first.dropsConnections = isReset;
+    first.status = 502;
+    first.body = "<html>Bad Gateway</html>".getBytes(UTF_8);
+
+    runLoad(TIMEOUT_MILLIS - 1, 0);
+    assertThat(results).isEmpty();
+
+    runLoad(10, 0);
+    assertThat(results.getFirst().failure().isOutcomeUnknown()).isTrue();
   }
 
   @Test

@@ -9,6 +9,7 @@ import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.Member;
+import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.RemoveServer;
 import dev.tiller.protocol.wire.Decision;
 import dev.tiller.protocol.wire.Decisions;
@@ -119,6 +120,22 @@ class LateCommandTest extends DirectedTest {
     cluster.runFor(3 * SECOND);
 
     assertThat(getCount()).isEqualTo(expectedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"500, true", "1010, false"})
+  void commandExpiresWithItsClientsTimeout(long delayMillis, boolean expectedApplied) {
+    Runnable deliver = faults.delayCommands(origin);
+    Command command =
+        Command.newBuilder().setPutNamespace(Namespace.newBuilder().setName("late")).build();
+    var _ = origin.getNode().submitCommand(command, 0, SECOND, () -> true);
+    cluster.runFor(delayMillis * MILLISECOND);
+
+    deliver.run();
+    cluster.runFor(5 * SECOND);
+
+    assertThat(cluster.getState().getNamespaces().findNamespace("late") != null)
+        .isEqualTo(expectedApplied);
   }
 
   @Test
@@ -287,7 +304,7 @@ class LateCommandTest extends DirectedTest {
         leader.getNode().submitCommand(createAddition(ADDED_ID + 1, true));
     cluster.runFor(10 * MILLISECOND);
     var isWaiting = new AtomicBoolean(true);
-    var _ = origin.getNode().submitCommand(createAddition(ADDED_ID, false), 0, isWaiting::get);
+    var _ = origin.getNode().submitCommand(createAddition(ADDED_ID, false), 0, Long.MAX_VALUE, isWaiting::get);
     cluster.runFor(2 * SECOND);
 
     isWaiting.set(!client.equals("disconnects"));

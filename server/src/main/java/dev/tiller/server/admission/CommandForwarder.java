@@ -351,7 +351,8 @@ public final class CommandForwarder {
 
   private ForwardedCommand createCopy(Pending pending, long nowNanos) {
     ForwardedCommand.Builder copy = pending.message.clearLeaderNanos().clearWaitedNanos();
-    long acceptedNanos = pending.acceptance.nanos();
+    // The leader checks only an age, so a command with an earlier deadline counts as older.
+    long acceptedNanos = pending.acceptance.deadlineNanos() - Timeouts.MAX_COMMAND_DELAY_NANOS;
     if (leaderId == context.serverId()) {
       copy.setLeaderNanos(nowNanos).setWaitedNanos(nowNanos - acceptedNanos);
     } else if (leaderChecksTimestamps) {

@@ -29,6 +29,7 @@ import dev.tiller.server.apply.SnapshotDecoder;
 import dev.tiller.server.apply.StartLatencies;
 import dev.tiller.server.apply.StatePublisher;
 import dev.tiller.server.concurrent.CoalescedTask;
+import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.consensus.ReplicatedLog;
 import dev.tiller.server.consensus.ReplicatedLog.SnapshotParser;
 import dev.tiller.server.consensus.storage.SnapshotContent;
@@ -166,15 +167,15 @@ public final class ServerNode implements ReplicatedLog.Listener {
 
   /** Never completes exceptionally. A command without an idempotency key gets a random one. */
   public CompletableFuture<CommandResult> submitCommand(Command command) {
-    return submitCommand(command, 0, () -> true);
+    return submitCommand(command, 0, Long.MAX_VALUE, () -> true);
   }
 
   /**
-   * {@code waitedNanos} counts toward the command's age. A membership command leaves the leader's
-   * queue once {@code isClientWaiting} is false.
+   * {@code waitedNanos} counts toward the command's age, and the leader refuses it after {@code
+   * timeoutNanos} at the latest. A membership command leaves the leader's queue once {@code isClientWaiting} is false.
    */
   public CompletableFuture<CommandResult> submitCommand(
-      Command command, long waitedNanos, BooleanSupplier isClientWaiting) {
+      Command command, long waitedNanos, long timeoutNanos, BooleanSupplier isClientWaiting) {
     Hop.ACCEPTED.recordCommand(command);
     long startNanos = context.readNanos();
     CommandResult refusal = findRefusal(startNanos);
@@ -182,7 +183,8 @@ public final class ServerNode implements ReplicatedLog.Listener {
       return CompletableFuture.completedFuture(refusal);
     }
     ClusterState state = getLocalState();
-    var acceptance = new Acceptance(state.getSequence(), startNanos - waitedNanos, isClientWaiting);
+    var acceptance = new Acceptance(state.getSequence(), startNanos - waitedNanos,
+        startNanos + Math.min(timeoutNanos, Timeouts.MAX_COMMAND_DELAY_NANOS - waitedNanos), isClientWaiting);
     Command packed = PackedSpec.packCommand(command);
     pendingRequestCount.incrementAndGet();
     CompletableFuture<CommandResult> result =

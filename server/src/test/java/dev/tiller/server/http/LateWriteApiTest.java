@@ -11,6 +11,7 @@ import dev.tiller.client.TillerClient;
 import dev.tiller.client.TillerException;
 import io.vertx.core.MultiMap;
 import io.vertx.core.Vertx;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Old writes whose age a server cannot determine. */
+/** Writes that reach a server long after they were first sent. */
 class LateWriteApiTest {
   private static final String SCALE_TARGET = "/v1/jobs/web/scale";
 
@@ -51,26 +52,63 @@ class LateWriteApiTest {
   }
 
   @Test
-  @ExpectedToFail("H10: the age of a write omits the time before it reached the server")
   void writeThatAProxyDelayedDoesNotOverwriteANewerWrite() {
     String[] headers = captureTimedOutWrite(Duration.ofSeconds(5));
     long expectedVersion = api.cluster.execute(Api.scaleJob("web", 2)).version();
 
-    scaleToOne(headers);
+    HttpResponse<String> delayed = sendScale(headers);
+
+    assertThat(getVersion()).isEqualTo(expectedVersion);
+    assertThat(delayed.body()).contains("outlasted its Tiller-Timeout-Ms");
+  }
+
+  @Test
+  @ExpectedToFail("H10: without Tiller-Timeout-Ms, a delayed write looks like a new one")
+  void delayedWriteWithoutATimeoutDoesNotOverwriteANewerWrite() {
+    String[] heldHeaders = {"Idempotency-Key", "delayed"};
+    long expectedVersion = api.cluster.execute(Api.scaleJob("web", 2)).version();
+
+    scaleToOne(heldHeaders);
 
     assertThat(getVersion()).isEqualTo(expectedVersion);
   }
 
-  /** Returns Tiller's headers of the first attempt that a proxy receives and does not answer. */
+  @Test
+  void timeoutCountsFromAReadingOfTheServersClock() {
+    long initialVersion = getVersion();
+    HttpResponse<String> undated = sendScale("Tiller-Timeout-Ms", "600000");
+    String readings = "other:5, " + undated.headers().firstValue("Tiller-Clock").orElseThrow();
+
+    HttpResponse<String> expired = sendScale("Tiller-Timeout-Ms", "0", "Tiller-Clock", readings);
+
+    assertThat(undated.statusCode()).isEqualTo(428);
+    assertThat(expired.body()).contains("503", "outlasted", "refused");
+    assertThat(getVersion()).isEqualTo(initialVersion);
+    scaleToOne("Tiller-Timeout-Ms", "600000", "Tiller-Clock", readings);
+    assertThat(getVersion()).isGreaterThan(initialVersion);
+  }
+
+  /**
+   * Returns Tiller's headers of the first attempt that a proxy does not answer. The proxy passes on
+   * the server's demand for a reading of its clock.
+   */
   private String[] captureTimedOutWrite(Duration timeout) {
     var headers = new CompletableFuture<MultiMap>();
+    String reading =
+        api.sendRequest("GET", "/health/live", null)
+            .headers()
+            .firstValue("Tiller-Clock")
+            .orElseThrow();
     Vertx vertx = Vertx.vertx();
     try {
       int port =
           vertx
               .createHttpServer()
               .requestHandler(request -> {
-                if (request.path().equals(SCALE_TARGET)) {
+                if (request.headers().contains("Tiller-Timeout-Ms")
+                    && !request.headers().contains("Tiller-Clock")) {
+                  request.response().setStatusCode(428).putHeader("Tiller-Clock", reading).end();
+                } else if (request.path().equals(SCALE_TARGET)) {
                   headers.complete(request.headers());
                 }
               })
@@ -95,8 +133,12 @@ class LateWriteApiTest {
   /** Repeats the request while the server is overloaded or out of service. */
   private void scaleToOne(String... headers) {
     awaitValue(
-        () -> api.sendRequest("POST", SCALE_TARGET, "{\"count\": 1}", headers).statusCode(),
+() -> sendScale(headers).statusCode(),
         status -> status < 429);
+  }
+
+  private HttpResponse<String> sendScale(String... headers) {
+    return api.sendRequest("POST", SCALE_TARGET, "{\"count\": 1}", headers);
   }
 
   private long getVersion() {

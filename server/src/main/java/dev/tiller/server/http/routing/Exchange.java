@@ -67,6 +67,7 @@ public final class Exchange {
   private final Executor eventLoop;
   private final RequestResources resources;
   private final LongSupplier pausedNanos;
+  private final ServerClock.Deadline deadline;
   private final long startNanos = System.nanoTime();
   private @Nullable String entityTag;
   private final AtomicReference<ReadLane.@Nullable Permit> permit = new AtomicReference<>();
@@ -81,7 +82,9 @@ public final class Exchange {
       ServerNode node,
       Executor eventLoop,
       RequestResources resources,
-      LongSupplier pausedNanos) {
+      LongSupplier pausedNanos,
+      ServerClock.Deadline deadline) {
+    this.deadline = deadline;
     this.pausedNanos = pausedNanos;
     this.route = route;
     this.pathVariable = pathVariable;
@@ -393,6 +396,7 @@ public final class Exchange {
     }
     long keyAgeMillis =
         request.getKeyAgeMillis()
+            + deadline.transitMillis()
             + TimeUnit.NANOSECONDS.toMillis(
                 System.nanoTime() - startNanos + pausedNanos.getAsLong());
     if (resources.keyHorizon.mayHaveExpired(state, keyAgeMillis)
@@ -413,6 +417,7 @@ public final class Exchange {
     if (pausedNanos.getAsLong() >= Timeouts.MAX_COMMAND_DELAY_NANOS) {
       throw ProblemException.createPaused();
     }
+    deadline.requireNotPassed();
     checkRequestIsOpen();
   }
 
@@ -424,6 +429,11 @@ public final class Exchange {
   }
 
   private CompletableFuture<CommandResult> forwardItem(Command.Builder command, int itemNumber) {
+    return forwardCommand(command, itemNumber)
+        .thenApplyAsync(result -> requireSuccess(result, itemNumber), eventLoop);
+  }
+
+  private CompletableFuture<CommandResult> forwardCommand(Command.Builder command, int itemNumber) {
     checkClientIsWaiting();
     // The token may have expired while the body or a registry was awaited.
     Authenticator.requireUnexpired(caller.token());
@@ -437,8 +447,8 @@ public final class Exchange {
     return node.submitCommand(
             Objects.requireNonNull(write).completeCommand(command, itemNumber).build(),
             pausedNanos.getAsLong(),
-            () -> !response.closed())
-        .thenApplyAsync(result -> requireSuccess(result, itemNumber), eventLoop);
+            deadline.remainingNanos().getAsLong(),
+            () -> !response.closed() && !deadline.hasPassed());
   }
 
   private CommandResult requireSuccess(CommandResult result, int itemNumber) {

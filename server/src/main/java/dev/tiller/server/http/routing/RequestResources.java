@@ -51,6 +51,7 @@ public final class RequestResources implements AutoCloseable {
 
   public final KeyHorizon keyHorizon = new KeyHorizon(System::nanoTime);
   public final PauseClock pauses = new PauseClock(System::nanoTime);
+  final ServerClock clock = new ServerClock(System::nanoTime);
 
   /** For reads that may visit the whole cluster. */
   final ReadLane scans;

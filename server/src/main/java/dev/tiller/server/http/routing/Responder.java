@@ -1,5 +1,6 @@
 package dev.tiller.server.http.routing;
 
+import dev.tiller.client.ApiHeaders;
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.model.Problem;
 import dev.tiller.core.fairness.Flow;
@@ -33,9 +34,11 @@ final class Responder {
   private final HttpServerRequest request;
   private final HttpServerResponse response;
   private final UnsentResponses unsentResponses;
+  private final ServerClock clock;
   private final long receivedNanos = System.nanoTime();
 
-  Responder(HttpServerRequest request, UnsentResponses unsentResponses) {
+  Responder(HttpServerRequest request, UnsentResponses unsentResponses, ServerClock clock) {
+    this.clock = clock;
     this.request = request;
     this.response = request.response();
     this.unsentResponses = unsentResponses;
@@ -130,6 +133,7 @@ final class Responder {
     return response
         .setStatusCode(status)
         .putHeader(HttpHeaders.CONTENT_TYPE, mediaType)
+        .putHeader(ApiHeaders.CLOCK, clock.formatReading())
         .putHeader("x-content-type-options", "nosniff");
   }
 

@@ -125,12 +125,13 @@ public final class Router implements Handler<HttpServerRequest> {
     private @Nullable Exchange exchange;
     private @Nullable Future<?> bodyTimer;
     private Flow flow = UNIDENTIFIED;
+    private ServerClock.Deadline deadline = ServerClock.Deadline.NONE;
     private PermitPool.@Nullable Permit permit;
     private boolean finished;
 
     Call(HttpServerRequest request) {
       this.request = request;
-      this.responder = new Responder(request, resources.unsentResponses);
+      this.responder = new Responder(request, resources.unsentResponses, resources.clock);
       this.channelLoop = Responder.getEventLoop(request);
       // Netty runs a task that is scheduled, unlike one that is executed, only after the next poll.
       this.loopShares =
@@ -232,6 +233,9 @@ public final class Router implements Handler<HttpServerRequest> {
     }
 
     private void admitRequest(Route route, String pathVariable, Caller caller) {
+      if (route.isWrite()) {
+        deadline = resources.clock.parseDeadline(request.headers());
+      }
       boolean exempt = route.role == null || route.monitoring;
       permit = (exempt ? resources.exemptRequests : resources.requests).takePermit(flow, 1);
       var newBody = new RequestBody(resources, flow);
@@ -287,7 +291,8 @@ public final class Router implements Handler<HttpServerRequest> {
               node,
               eventLoop,
               resources,
-              pausedNanos);
+              pausedNanos,
+              deadline);
       exchange = started;
       var _ =
           started

@@ -1,0 +1,69 @@
+package dev.tiller.client;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.concurrent.TimeUnit;
+import org.apache.commons.lang3.math.NumberUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lower bounds of the monotonic clocks of the servers behind one address, which can be that of a
+ * load balancer. A write carries them, so that its server can tell how long it was in transit.
+ */
+final class ServerClocks {
+  /** The status of a write that has no reading of its server's clock. */
+  static final int MISSING_READING_STATUS = 428;
+
+  static final int MAX_CLOCK_COUNT = 16;
+
+  /** Drift makes the bound from an older reading more than 100 ms too low. */
+  private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final double MIN_RELATIVE_RATE = 0.98;
+
+  private record Reading(long serverMillis, long receivedNanos) {
+    long getLowerBoundMillis(long nowNanos) {
+      return serverMillis
+          + TimeUnit.NANOSECONDS.toMillis((long) ((nowNanos - receivedNanos) * MIN_RELATIVE_RATE));
+    }
+
+    boolean isExpired(long nowNanos) {
+      return nowNanos - receivedNanos > MAX_AGE_NANOS;
+    }
+  }
+
+  private final Map<String, Reading> readingsByClockId = new HashMap<>();
+
+  /** {@code header} is a response's Tiller-Clock, which a server of version 0.2.0 omits. */
+  void recordReading(@Nullable CharSequence header, long nowNanos) {
+    String text = header == null ? "" : header.toString();
+    int separatorIndex = text.indexOf(':');
+    long serverMillis = NumberUtils.toLong(text.substring(separatorIndex + 1), -1);
+    if (separatorIndex <= 0 || serverMillis < 0) {
+      return;
+    }
+    removeExpiredReadings(nowNanos);
+    String clockId = text.substring(0, separatorIndex);
+    Reading previous = readingsByClockId.get(clockId);
+    // A delayed response gives a lower bound than an earlier, prompt one.
+    if (previous == null
+        ? readingsByClockId.size() < MAX_CLOCK_COUNT
+        : previous.getLowerBoundMillis(nowNanos) <= serverMillis) {
+      readingsByClockId.put(clockId, new Reading(serverMillis, nowNanos));
+    }
+  }
+
+  /** Returns the value of Tiller-Clock for a request that is sent now. It is empty if none. */
+  String formatReadings(long nowNanos) {
+    removeExpiredReadings(nowNanos);
+    var header = new StringJoiner(",");
+    readingsByClockId.forEach(
+        (clockId, reading) -> header.add(clockId + ':' + reading.getLowerBoundMillis(nowNanos)));
+    return header.toString();
+  }
+
+  private void removeExpiredReadings(long nowNanos) {
+    readingsByClockId.values().removeIf(reading -> reading.isExpired(nowNanos));
+  }
+}
