@@ -1,13 +1,27 @@
-# L22: a cut-off server accepts a revoked token on four endpoints
+# L22: a server that is out of service accepted a revoked token on four endpoints, for ever
 
 **Found by.** A review of the project's documented limits (by a model).
 
 **Symptom.** On real processes, a server that had missed a revocation and had no quorum answered `/v1/token` and `/v1/cluster` for that token.
 `/v1/jobs` got 503.
 
-**Why no fix is possible.** The server receives the same messages, none, whether the others are down or have revoked the token behind a partition. In
-the first case it must answer `/metrics` and `/v1/cluster`, for as long as the outage lasts. Any time limit would end the monitoring of a long outage.
+**Cause.** Those endpoints, `/metrics` and `/v1/cluster/activity` check the token against the server's own state, and only the log changed that.
 
-**What the token sees.** The health of that server, and figures of a state from before the revocation, which it was allowed to read.
+**An argument that was too broad.** We first held that no fix is possible: the server receives no messages, whether the others are down or have revoked the token,
+and in the first case monitoring must continue. That covers only a server that is wholly cut off. One with a stalled disk, in recovery, or cut off from the leader alone
+hears peers that know better. A removed server knows that it will never learn more.
 
-**Test.** `PartitionedTokenTest.partitionedServerRefusesATokenThatTheMajorityRevoked` is expected to fail: all four endpoints answer 200.
+**Fix.**
+
+| Server | Bound |
+|---|---|
+| It hears a peer that has applied the revocation | 10 s. Peers send the hashes of their tokens to a server that stays out of service and behind (`RevocationRelay`) |
+| It knows of its removal | It accepts no token |
+| It hears no such peer | After 5 minutes `/metrics` omits the series of jobs and namespaces, for every token |
+
+**Tests.** `RevokedTokenTest`, in the simulator.
+
+**Cost.** A message of 66 bytes for each token, every 5 s, from each peer to a server that is behind. A long outage has no metrics of jobs, which would not change during it.
+
+**What remains.** A server that hears no such peer shows a revoked token its own health and the cluster's totals. Refusing it would refuse every token, and end the monitoring of
+an outage. `PartitionedTokenTest.partitionedServerRefusesATokenThatTheMajorityRevoked` is expected to fail.

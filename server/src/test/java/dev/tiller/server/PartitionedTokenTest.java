@@ -21,7 +21,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PartitionedTokenTest {
   @Test
-  @ExpectedToFail("L22: a server without a quorum authenticates monitoring from its local state")
+  @ExpectedToFail("L22: a server that hears no peer cannot tell a revoked token from a valid one")
   void partitionedServerRefusesATokenThatTheMajorityRevoked(@TempDir Path directory)
       throws Exception {
     try (var cluster = TestCluster.start(directory, 3);

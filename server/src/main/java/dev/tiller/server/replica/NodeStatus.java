@@ -35,6 +35,10 @@ public record NodeStatus(
     return unavailableReason.isEmpty();
   }
 
+  public boolean isMember(int memberId) {
+    return servers.stream().anyMatch(server -> server.member().getId() == memberId);
+  }
+
   /** Returns this status unchanged without a quorum, or if {@code newTerm} is outdated. */
   NodeStatus withLeader(int newLeaderId, long newTerm) {
     return hasQuorum && newTerm >= term

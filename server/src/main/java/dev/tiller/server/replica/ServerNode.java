@@ -46,6 +46,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -59,6 +60,9 @@ import org.jspecify.annotations.Nullable;
  * thread. Futures complete on the replica's executor, so their callbacks must be brief.
  */
 public final class ServerNode implements ReplicatedLog.Listener {
+  /** Without service for this long, a server cannot tell that a token is still valid. */
+  private static final long MAX_STATE_AGE_NANOS = TimeUnit.MINUTES.toNanos(5);
+
   private final NodeContext context;
   private final ChangeLog changeLog = new ChangeLog();
   private final StartLatencies startLatencies;
@@ -67,6 +71,7 @@ public final class ServerNode implements ReplicatedLog.Listener {
   private final CommandForwarder forwarder;
   private final ReadBarriers barriers;
   private final RevocationGuard revocations;
+  private final RevocationRelay revocationRelay;
   private final StatePublisher publisher;
   private final Replica replica;
   private final Gateway gateway;
@@ -79,6 +84,7 @@ public final class ServerNode implements ReplicatedLog.Listener {
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
   private volatile @Nullable ReplicatedLog log;
   private volatile boolean shuttingDown;
+  private volatile long servedNanos;
   private volatile Runnable stateListener = () -> {};
 
   /** {@code seed} must differ for each start of a server. */
@@ -102,6 +108,8 @@ public final class ServerNode implements ReplicatedLog.Listener {
     gateway = new Gateway(serverId, environment.getExecutor(Component.GATEWAY), new Host());
     startLatencies = new StartLatencies(environment.readWallMillis());
     revocations = new RevocationGuard(environment);
+    revocationRelay = new RevocationRelay(context);
+    servedNanos = context.readNanos();
     publisher =
         new StatePublisher(forwarder, changeLog, startLatencies, revocations, this::announceState);
     replica = new Replica(context, peers, forwarder, publisher);
@@ -145,6 +153,10 @@ public final class ServerNode implements ReplicatedLog.Listener {
     protocol.handleTick();
     plannerService.handleTimers();
     writeAdmission.expireWaiters();
+    revocationRelay.handleTimers(getStatus(), getLocalState());
+    if (getStatus().isServing()) {
+      servedNanos = context.readNanos();
+    }
     if (getStatus().hasCaughtUp()) {
       revocations.retryWrite(publisher.getState());
     }
@@ -276,11 +288,24 @@ public final class ServerNode implements ReplicatedLog.Listener {
     return publisher.getState();
   }
 
-  /** Returns the token as this server last knew it, also before its restart. */
+  /**
+   * Returns the token as this server last knew it, also before its restart, unless a peer has
+   * reported its revocation. A removed server learns of no further revocation, so it knows no token.
+   */
   public @Nullable Token findLocalToken(String hash) {
-    return getStatus().hasCaughtUp()
-        ? getLocalState().findToken(hash)
-        : revocations.findToken(getLocalState(), hash);
+    NodeStatus status = getStatus();
+    ClusterState state = getLocalState();
+    if (!status.isServing()
+        && ((status.hasCaughtUp() && !status.isMember(context.serverId()))
+            || revocationRelay.isRevokedAfter(state, hash))) {
+      return null;
+    }
+    return status.hasCaughtUp() ? state.findToken(hash) : revocations.findToken(state, hash);
+  }
+
+  /** Returns whether monitoring may show the jobs and namespaces of the local state. */
+  public boolean hasRecentState() {
+    return getStatus().hasCaughtUp() && context.readNanos() - servedNanos < MAX_STATE_AGE_NANOS;
   }
 
   public NodeStatus getStatus() {
@@ -328,6 +353,10 @@ public final class ServerNode implements ReplicatedLog.Listener {
   private void dispatchMessage(int peerId, PeerMessage message) {
     if (message.hasEvaluations()) {
       plannerService.planEvaluations(peerId, message.getEvaluations());
+    } else if (message.hasUnrevokedTokens()) {
+      if (getStatus().isMember(peerId)) {
+        context.runOnReplica(() -> revocationRelay.recordPeerTokens(message.getUnrevokedTokens()));
+      }
     } else if (log != null) {
       context.runOnReplica(() -> protocol.handleMessage(peerId, message));
     }

@@ -74,13 +74,14 @@ public final class MonitoringEndpoints {
             0,
             MAX_JOB_LIMIT);
     return exchange.runMonitoring(() -> {
+      boolean hasRecentState = node.hasRecentState();
       String jobMetrics =
-          node.getStatus().hasCaughtUp()
+          hasRecentState
               ? JobMetrics.renderMetrics(
                   node.getLocalState(), exchange.getScope()::isCovered, jobLimit)
               : "";
       String serverMetrics =
-          ShareMetrics.filterSeries(metrics.get(), exchange.getScope()::isCovered);
+          ShareMetrics.filterSeries(metrics.get(), namespace -> hasRecentState && exchange.getScope().isCovered(namespace));
       return new Content(PROMETHEUS_TEXT, (serverMetrics + jobMetrics).getBytes(UTF_8));
     });
   }

@@ -1,0 +1,72 @@
+package dev.tiller.simulator;
+
+import static dev.tiller.simulator.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.core.model.Command;
+import dev.tiller.core.model.CommandResult.Code;
+import dev.tiller.core.model.RevokeToken;
+import dev.tiller.core.model.Token;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a server that is out of service accepts from a token that the cluster has revoked. */
+class RevokedTokenTest extends DirectedTest {
+  private Server leader;
+  private Server follower;
+
+  @BeforeEach
+  void startWithTwoTokens() {
+    startCluster(3, 1);
+    leader = cluster.findLeader();
+    follower = getFollower();
+    for (String name : List.of("kept", "revoked")) {
+      Token.Builder token = Token.newBuilder().setName(name).setHash(name).setRole(Token.Role.READ);
+      executeOnLeader(Command.newBuilder().setPutToken(token));
+    }
+  }
+
+  private void executeOnLeader(Command.Builder command) {
+    var answer = leader.getNode().submitCommand(command.build());
+    cluster.runFor(SECOND);
+    assertThat(answer.getNow(null).getCode()).isEqualTo(Code.APPLIED);
+  }
+
+  @Test
+  void serverThatGetsNoEntriesLearnsOfARevocationFromAPeer() {
+    Runnable heal = faults.partitionServers(List.of(leader.id), List.of(follower.id));
+    cluster.runFor(SECOND);
+
+    executeOnLeader(
+        Command.newBuilder().setRevokeToken(RevokeToken.newBuilder().setName("revoked")));
+    cluster.runFor(11 * SECOND);
+
+    assertThat(follower.getNode().getLocalState().findToken("revoked")).isNotNull();
+    assertThat(follower.getNode().findLocalToken("revoked")).isNull();
+    assertThat(follower.getNode().findLocalToken("kept")).isNotNull();
+    heal.run();
+  }
+
+  @Test
+  void isolatedServerShowsNoJobsAfterFiveMinutes() {
+    Runnable heal = faults.isolateHost(follower.hostId);
+
+    cluster.runFor(299 * SECOND);
+    assertThat(follower.getNode().hasRecentState()).isTrue();
+    cluster.runFor(3 * SECOND);
+    assertThat(follower.getNode().hasRecentState()).isFalse();
+    assertThat(follower.getNode().findLocalToken("kept")).isNotNull();
+
+    heal.run();
+    cluster.runUntil("its state is recent", 10 * SECOND, follower.getNode()::hasRecentState);
+  }
+
+  @Test
+  void removedServerAcceptsNoToken() {
+    cluster.operator.removeServer(leader);
+    cluster.runFor(5 * SECOND);
+
+    assertThat(leader.getNode().findLocalToken("kept")).isNull();
+  }
+}
