@@ -2,6 +2,7 @@ package dev.tiller.simulator;
 
 import static dev.tiller.simulator.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult.Code;
@@ -10,8 +11,10 @@ import dev.tiller.core.model.Token;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** What a server that is out of service accepts from a token that the cluster has revoked. */
+/** What a faulty server accepts from a token that is no longer valid. */
 class RevokedTokenTest extends DirectedTest {
   private Server leader;
   private Server follower;
@@ -60,6 +63,17 @@ class RevokedTokenTest extends DirectedTest {
 
     heal.run();
     cluster.runUntil("its state is recent", 10 * SECOND, follower.getNode()::hasRecentState);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-7_200_000, 7_200_000})
+  void tokensExpireByTheClocksOfTheMajority(long stepMillis) {
+    Runnable undo = faults.stepWallClock(follower, stepMillis);
+    cluster.runFor(SECOND);
+
+    assertThat(follower.getNode().readWallMillis())
+        .isCloseTo(leader.getNode().readWallMillis(), within(1000L));
+    undo.run();
   }
 
   @Test

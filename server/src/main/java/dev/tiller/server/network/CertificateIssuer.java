@@ -112,7 +112,7 @@ final class CertificateIssuer {
     if (token == null || token.getRole() != Token.Role.JOIN) {
       return createRefusal("the join token is unknown or revoked");
     }
-    if (token.getExpiresAtMs() != 0 && token.getExpiresAtMs() <= System.currentTimeMillis()) {
+    if (token.getExpiresAtMs() != 0 && token.getExpiresAtMs() <= node.readWallMillis()) {
       return createRefusal(
           "the join token expired at " + Instant.ofEpochMilli(token.getExpiresAtMs()));
     }

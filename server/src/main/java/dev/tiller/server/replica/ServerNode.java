@@ -1,5 +1,7 @@
 package dev.tiller.server.replica;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import dev.tiller.core.commands.FeatureGate;
@@ -85,6 +87,8 @@ public final class ServerNode implements ReplicatedLog.Listener {
   private volatile @Nullable ReplicatedLog log;
   private volatile boolean shuttingDown;
   private volatile long servedNanos;
+  // The cluster's wall time less this server's monotonic time.
+  private volatile long wallOffsetMillis;
   private volatile Runnable stateListener = () -> {};
 
   /** {@code seed} must differ for each start of a server. */
@@ -110,6 +114,7 @@ public final class ServerNode implements ReplicatedLog.Listener {
     revocations = new RevocationGuard(environment);
     revocationRelay = new RevocationRelay(context);
     servedNanos = context.readNanos();
+    wallOffsetMillis = environment.readWallMillis() - NANOSECONDS.toMillis(context.readNanos());
     publisher =
         new StatePublisher(forwarder, changeLog, startLatencies, revocations, this::announceState);
     replica = new Replica(context, peers, forwarder, publisher);
@@ -151,6 +156,10 @@ public final class ServerNode implements ReplicatedLog.Listener {
 
   private void handleTick() {
     protocol.handleTick();
+    long nowNanos = context.readNanos();
+    wallOffsetMillis =
+        peers.correctWallMillis(context.environment().readWallMillis(), nowNanos)
+            - NANOSECONDS.toMillis(nowNanos);
     plannerService.handleTimers();
     writeAdmission.expireWaiters();
     revocationRelay.handleTimers(getStatus(), getLocalState());
@@ -306,6 +315,11 @@ public final class ServerNode implements ReplicatedLog.Listener {
   /** Returns whether monitoring may show the jobs and namespaces of the local state. */
   public boolean hasRecentState() {
     return getStatus().hasCaughtUp() && context.readNanos() - servedNanos < MAX_STATE_AGE_NANOS;
+  }
+
+  /** Returns this server's wall time, or that of a majority of the voters if they contradict it. */
+  public long readWallMillis() {
+    return wallOffsetMillis + NANOSECONDS.toMillis(context.readNanos());
   }
 
   public NodeStatus getStatus() {

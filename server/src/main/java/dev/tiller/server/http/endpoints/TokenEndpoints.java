@@ -98,7 +98,7 @@ public final class TokenEndpoints {
   private static CompletableFuture<?> submitToken(
       Exchange exchange, Token.Builder token, TokenRequest request) {
     try {
-      token.setExpiresAtMs(parseExpiry(request));
+      token.setExpiresAtMs(parseExpiry(request, Instant.ofEpochMilli(exchange.readWallMillis())));
     } catch (InvalidFieldException invalid) {
       return Results.acknowledgeRepeat(exchange, invalid);
     }
@@ -128,14 +128,13 @@ public final class TokenEndpoints {
         : Fields.parseSet("namespaces", names, MAX_NAMESPACE_COUNT, Fields::parseName);
   }
 
-  private static long parseExpiry(TokenRequest request) {
+  private static long parseExpiry(TokenRequest request, Instant now) {
     Instant expiry = request.expiresAt();
     if (expiry == null && request.role() == TokenRole.JOIN) {
       throw new InvalidFieldException("expires_at", "is required for a join token");
     } else if (expiry == null) {
       return 0;
     }
-    Instant now = Instant.now();
     if (!expiry.isAfter(now) || expiry.isAfter(now.plus(MAX_LIFETIME))) {
       throw new InvalidFieldException(
           "expires_at", "must be within the next 100 years, found " + expiry);

@@ -6,7 +6,6 @@ import com.google.common.cache.LoadingCache;
 import dev.tiller.client.TokenBucket;
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.core.model.Token;
-import dev.tiller.core.state.ClusterState;
 import dev.tiller.protocol.tls.Secrets;
 import dev.tiller.server.replica.ServerNode;
 import java.util.concurrent.CompletableFuture;
@@ -52,7 +51,7 @@ final class Authenticator {
                 .formatted(limits.requestsPerSecondPerToken()));
       }
       return CompletableFuture.completedFuture(
-          new Caller(checkRole(requireUnexpired(localToken), role), secret));
+          new Caller(checkRole(requireUnexpired(localToken, node.readWallMillis()), role), secret));
     }
     if (!unknownTokenLimiter.tryAcquire(System.nanoTime())) {
       throw new ProblemException(429, "too many requests have unknown tokens");
@@ -60,16 +59,12 @@ final class Authenticator {
     // The token may have been created through another server a moment ago.
     return node.readState()
         .thenApply(
-            current -> new Caller(checkRole(requireValidToken(current, hash), role), secret));
+            current -> new Caller(checkRole(requireUnexpired(current.findToken(hash), node.readWallMillis()), role), secret));
   }
 
-  static Token requireValidToken(ClusterState state, String hash) {
-    return requireUnexpired(state.findToken(hash));
-  }
-
-  static Token requireUnexpired(@Nullable Token token) {
+  static Token requireUnexpired(@Nullable Token token, long nowMillis) {
     if (token == null
-        || (token.getExpiresAtMs() != 0 && token.getExpiresAtMs() <= System.currentTimeMillis())) {
+        || (token.getExpiresAtMs() != 0 && token.getExpiresAtMs() <= nowMillis)) {
       throw ProblemException.createUnauthorized();
     }
     return token;

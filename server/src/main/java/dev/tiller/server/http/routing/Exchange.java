@@ -146,6 +146,11 @@ public final class Exchange {
     return node.getMaxLeaseMillis();
   }
 
+  /** See {@link ServerNode#readWallMillis}. */
+  public long readWallMillis() {
+    return node.readWallMillis();
+  }
+
   public boolean hasFeatureLevel3() {
     return FeatureLevels.hasLevel3(node.getLocalState());
   }
@@ -317,7 +322,7 @@ public final class Exchange {
 
   /** Throws unless the request's token is valid in {@code state}, and unchanged. */
   public ClusterState checkToken(ClusterState state) {
-    if (!Authenticator.requireValidToken(state, caller.token().getHash()).equals(caller.token())) {
+    if (!Authenticator.requireUnexpired(state.findToken(caller.token().getHash()), readWallMillis()).equals(caller.token())) {
       throw ProblemException.createUnauthorized();
     }
     return state;
@@ -436,7 +441,7 @@ public final class Exchange {
   private CompletableFuture<CommandResult> forwardCommand(Command.Builder command, int itemNumber) {
     checkClientIsWaiting();
     // The token may have expired while the body or a registry was awaited.
-    Authenticator.requireUnexpired(caller.token());
+    Authenticator.requireUnexpired(caller.token(), readWallMillis());
     String namespace =
         Api.isNamespaced(route.path)
             ? Objects.requireNonNullElse(scope.findRequested(), Namespaces.DEFAULT)
