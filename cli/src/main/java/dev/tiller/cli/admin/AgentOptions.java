@@ -6,6 +6,7 @@ import com.google.common.base.Splitter;
 import com.google.common.net.InetAddresses;
 import dev.tiller.cli.support.CommandException;
 import dev.tiller.cli.support.ServerPorts;
+import dev.tiller.client.jobfile.TextFiles;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.protocol.tls.Credentials;
 import dev.tiller.protocol.tls.JoinToken;
@@ -206,10 +207,10 @@ final class AgentOptions {
   private @Nullable JoinToken readJoinToken(Path file) throws IOException {
     boolean isEnrolled =
         Credentials.existIn(new WorkerDirectory(requireNonNull(dataDirectory)).getTlsDirectory());
-    if (isEnrolled && (!Files.exists(file) || Files.readString(file).isBlank())) {
+    if (isEnrolled && (!Files.exists(file) || TextFiles.readText(file).isBlank())) {
       return null;
     }
-    return JoinToken.parse(Files.readString(file));
+    return JoinToken.parse(TextFiles.readText(file));
   }
 
   private WorkerConfig.Capacity createCapacity() {

@@ -2,6 +2,7 @@ package dev.tiller.cli.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
 import dev.tiller.cli.support.ClientOptions;
 import dev.tiller.cli.support.CommandException;
 import dev.tiller.cli.support.Output;
@@ -44,7 +45,7 @@ public final class SecretCommands {
       name = "put",
       description = {
         "Store a secret, whose value is read from standard input or typed at a prompt.",
-        "A single line is stored without its line ending."
+        "A single line is stored without its line ending or byte-order mark."
       })
   void putSecret(
       @Parameters(paramLabel = "NAME") String name,
@@ -126,7 +127,9 @@ public final class SecretCommands {
       throw new CommandException(
           "standard input is empty; to store an empty value, pass '' as VALUE");
     }
-    return text.lines().count() == 1 ? text.lines().findFirst().orElseThrow() : text;
+    return text.lines().count() == 1
+        ? CharMatcher.is('\uFEFF').trimLeadingFrom(text.lines().findFirst().orElseThrow())
+        : text;
   }
 
   private static String readText(InputStream input) throws IOException {

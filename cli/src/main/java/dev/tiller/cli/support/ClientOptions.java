@@ -1,6 +1,5 @@
 package dev.tiller.cli.support;
 
-import com.google.common.base.CharMatcher;
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -8,11 +7,11 @@ import dev.tiller.client.ApiRequest;
 import dev.tiller.client.ClientConfig;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.TillerException;
+import dev.tiller.client.jobfile.TextFiles;
 import dev.tiller.client.model.Page;
 import dev.tiller.core.model.Namespaces;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -173,7 +172,7 @@ public final class ClientOptions {
       return requireVariable("TILLER_TOKEN", "--token-file");
     }
     try {
-      return CharMatcher.is('\uFEFF').trimLeadingFrom(Files.readString(tokenFile));
+      return TextFiles.readText(tokenFile);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

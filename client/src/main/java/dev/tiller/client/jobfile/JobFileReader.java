@@ -5,10 +5,8 @@ import static dev.tiller.client.json.InvalidFieldException.quoteValue;
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.client.model.JobDefinition;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
-import org.snakeyaml.engine.v2.api.YamlUnicodeReader;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.ObjectReader;
 
@@ -110,8 +107,8 @@ public final class JobFileReader {
       throw new JobFileException(
           sourceName, 0, "the file exceeds %d bytes".formatted(MAX_FILE_BYTES));
     }
-    try (Reader reader = new YamlUnicodeReader(new ByteArrayInputStream(content))) {
-      return reader.readAllAsString();
+    try {
+      return TextFiles.decodeText(content);
     } catch (IOException failure) {
       throw new JobFileException(sourceName, 0, "the file is not valid UTF-8; save it as UTF-8");
     }

@@ -2,6 +2,7 @@ package dev.tiller.server.config;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.tiller.client.jobfile.TextFiles;
 import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.core.model.Leases;
 import dev.tiller.core.model.Member;
@@ -66,7 +67,7 @@ public final class ServerConfigFile {
     if (!Files.exists(file)) {
       throw new IOException("the configuration file %s does not exist".formatted(file));
     }
-    byte[] content = Files.readAllBytes(file);
+    String content = TextFiles.readText(file);
     try {
       Header header = requireField(MAPPER.readValue(content, Header.class), "version");
       int version = requireField(header.version(), "version");

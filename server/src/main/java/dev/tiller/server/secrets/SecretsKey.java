@@ -6,10 +6,10 @@ import com.google.common.hash.Hashing;
 import com.google.crypto.tink.DeterministicAead;
 import com.google.crypto.tink.subtle.AesSiv;
 import com.google.protobuf.ByteString;
+import dev.tiller.client.jobfile.TextFiles;
 import dev.tiller.core.model.Secret;
 import dev.tiller.protocol.tls.PrivateFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
@@ -46,7 +46,7 @@ public final class SecretsKey {
   }
 
   public static SecretsKey readFrom(Path file) throws IOException {
-    String text = Files.readString(file).strip();
+    String text = TextFiles.readText(file).strip();
     if (text.matches(PREFIX + "[A-Za-z0-9+/]{86}==")) {
       return new SecretsKey(Base64.getDecoder().decode(text.substring(PREFIX.length())));
     }
