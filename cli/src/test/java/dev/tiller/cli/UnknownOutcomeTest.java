@@ -85,7 +85,11 @@ class UnknownOutcomeTest {
               .createHttpServer()
               .requestHandler(request -> {
                 receivedKeys.addAll(request.headers().getAll("idempotency-key"));
-                request.response().setStatusCode(500).end("{\"status\": 500, \"detail\": \"internal error\", \"outcome\": \"unknown\"}");
+                request
+                    .response()
+                    .setStatusCode(500)
+                    .end(
+                        "{\"status\": 500, \"detail\": \"internal error\", \"outcome\": \"unknown\"}");
               })
               .listen(0, "127.0.0.1")
               .await()

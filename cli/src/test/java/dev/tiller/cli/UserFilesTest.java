@@ -30,7 +30,8 @@ class UserFilesTest {
   void byteOrderMarkAndLineEndingsChangeNothing(Charset charset) throws IOException {
     Path configFile =
         ClusterInitializer.initializeCluster(
-                directory.resolve("cluster"), List.of(ServerPorts.createVoter(1, "127.0.0.1", 7400)))
+                directory.resolve("cluster"),
+                List.of(ServerPorts.createVoter(1, "127.0.0.1", 7400)))
             .getConfigFile(1);
     ServerConfig expectedConfig = ServerConfig.loadConfig(configFile);
     Path keyFile = directory.resolve("key");

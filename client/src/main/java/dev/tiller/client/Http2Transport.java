@@ -356,7 +356,10 @@ final class Http2Transport implements Transport {
     private boolean finished;
 
     StreamHandler(
-        ApiRequest<?> request, @Nullable String idempotencyKey, Listener listener, int resendCount) {
+        ApiRequest<?> request,
+        @Nullable String idempotencyKey,
+        Listener listener,
+        int resendCount) {
       this.request = request;
       this.idempotencyKey = idempotencyKey;
       this.resendCount = resendCount;

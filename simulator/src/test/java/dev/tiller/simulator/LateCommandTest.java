@@ -304,7 +304,10 @@ class LateCommandTest extends DirectedTest {
         leader.getNode().submitCommand(createAddition(ADDED_ID + 1, true));
     cluster.runFor(10 * MILLISECOND);
     var isWaiting = new AtomicBoolean(true);
-    var _ = origin.getNode().submitCommand(createAddition(ADDED_ID, false), 0, Long.MAX_VALUE, isWaiting::get);
+    var _ =
+        origin
+            .getNode()
+            .submitCommand(createAddition(ADDED_ID, false), 0, Long.MAX_VALUE, isWaiting::get);
     cluster.runFor(2 * SECOND);
 
     isWaiting.set(!client.equals("disconnects"));

@@ -11,7 +11,8 @@ import java.util.function.BooleanSupplier;
  * @param deadlineNanos from when the leader must refuse the command, on the same clock
  * @param isClientWaiting called on the replica's executor
  */
-public record Acceptance(long sequence, long nanos, long deadlineNanos, BooleanSupplier isClientWaiting) {
+public record Acceptance(
+    long sequence, long nanos, long deadlineNanos, BooleanSupplier isClientWaiting) {
   /** For a command of this server itself. */
   public Acceptance(long sequence, long nanos) {
     this(sequence, nanos, nanos + Timeouts.MAX_COMMAND_DELAY_NANOS, () -> true);

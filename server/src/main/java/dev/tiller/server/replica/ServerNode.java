@@ -193,7 +193,8 @@ public final class ServerNode implements ReplicatedLog.Listener {
 
   /**
    * {@code waitedNanos} counts toward the command's age, and the leader refuses it after {@code
-   * timeoutNanos} at the latest. A membership command leaves the leader's queue once {@code isClientWaiting} is false.
+   * timeoutNanos} at the latest. A membership command leaves the leader's queue once {@code
+   * isClientWaiting} is false.
    */
   public CompletableFuture<CommandResult> submitCommand(
       Command command, long waitedNanos, long timeoutNanos, BooleanSupplier isClientWaiting) {
@@ -204,8 +205,12 @@ public final class ServerNode implements ReplicatedLog.Listener {
       return CompletableFuture.completedFuture(refusal);
     }
     ClusterState state = getLocalState();
-    var acceptance = new Acceptance(state.getSequence(), startNanos - waitedNanos,
-        startNanos + Math.min(timeoutNanos, Timeouts.MAX_COMMAND_DELAY_NANOS - waitedNanos), isClientWaiting);
+    var acceptance =
+        new Acceptance(
+            state.getSequence(),
+            startNanos - waitedNanos,
+            startNanos + Math.min(timeoutNanos, Timeouts.MAX_COMMAND_DELAY_NANOS - waitedNanos),
+            isClientWaiting);
     Command packed = PackedSpec.packCommand(command);
     pendingRequestCount.incrementAndGet();
     CompletableFuture<CommandResult> result =
@@ -299,7 +304,8 @@ public final class ServerNode implements ReplicatedLog.Listener {
 
   /**
    * Returns the token as this server last knew it, also before its restart, unless a peer has
-   * reported its revocation. A removed server learns of no further revocation, so it knows no token.
+   * reported its revocation. A removed server learns of no further revocation, so it knows no
+   * token.
    */
   public @Nullable Token findLocalToken(String hash) {
     NodeStatus status = getStatus();

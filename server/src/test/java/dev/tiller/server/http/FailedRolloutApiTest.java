@@ -38,6 +38,11 @@ class FailedRolloutApiTest {
               parseBody(api.sendRequest("GET", "/v1/jobs/web/tasks", null))
                   .findValuesAsString("id"))
           .containsOnlyOnce(taskId);
+      assertThat(
+              parseBody(api.sendRequest("GET", "/v1/events?job=web", null)).get("events").values())
+          .filteredOn(event -> event.get("type").asString().equals("rollout.failed"))
+          .extracting(event -> event.get("message").asString())
+          .containsExactly("version 2: " + reverted.rollout().detail());
       var log = api.cluster.getServer(1).getLog();
       long commitIndex = log.getStatus().commitIndex();
       awaitValue(

@@ -132,9 +132,7 @@ class LateWriteApiTest {
 
   /** Repeats the request while the server is overloaded or out of service. */
   private void scaleToOne(String... headers) {
-    awaitValue(
-() -> sendScale(headers).statusCode(),
-        status -> status < 429);
+    awaitValue(() -> sendScale(headers).statusCode(), status -> status < 429);
   }
 
   private HttpResponse<String> sendScale(String... headers) {

@@ -267,6 +267,25 @@ class RegistryOutageApiTest {
   }
 
   @Test
+  void repeatedBatchDoesNotApplyAFailedItemAfterALaterOneOfItsJob() {
+    String batch =
+        "{\"jobs\": [%s, {\"name\": \"ordered\", \"command\": [\"later\"]}]}"
+            .formatted(defineJob("ordered", "1", "a"));
+    manifestStatus = 503;
+    assertThat(
+            api.sendRequest("POST", "/v1/batch/submit", batch, "Idempotency-Key", "ordered").body())
+        .contains("503", "created");
+    manifestStatus = 200;
+
+    JsonNode repeat =
+        parseBody(api.sendRequest("POST", "/v1/batch/submit", batch, "Idempotency-Key", "ordered"));
+
+    assertThat(getStoredImage("ordered")).isNull();
+    assertThat(repeat.at("/results/0/problem/status").asInt()).isEqualTo(409);
+    assertThat(repeat.at("/results/1/change/outcome").asString()).isEqualTo("created");
+  }
+
+  @Test
   void batchRepeatsItsResultsAndAnUnavailableRegistryFailsOnlyItsItems() {
     String first = "{\"jobs\": [%s]}".formatted(defineJob("item", "1", "a"));
     String expected =

@@ -27,6 +27,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -65,6 +66,28 @@ class StateViewsApiTest {
         .filteredOn(event -> event.path("task_id").asLong(0) == taskId)
         .extracting(event -> event.get("type").asString())
         .endsWith("task.stopping");
+  }
+
+  @Test
+  void templateWithABlockedChildRanksBeforeHealthyJobs() {
+    api.sendRequest("PUT", "/v1/namespaces/ranked", "{}");
+    api.sendRequest(
+        "POST",
+        "/v1/batch/submit?namespace=ranked",
+        """
+        {"jobs": [{"name": "large", "command": ["run"], "count": 3},
+          {"name": "report", "type": "batch", "command": ["run"], "resources": {"cpu": "999"},
+           "parameters": {"optional": ["A"]}}]}
+        """);
+    String child =
+        api.cluster.execute(Api.dispatchJob("report", Map.of()).withNamespace("ranked")).name();
+
+    awaitValue(
+        () -> api.sendRequest("GET", "/metrics?namespace=ranked&job_limit=1", null).body(),
+        metrics -> metrics.contains("job_name=\"report\""));
+    for (String name : List.of(child, "report", "large")) {
+      api.cluster.execute(Api.stopJob(name, true).withNamespace("ranked"));
+    }
   }
 
   @Test

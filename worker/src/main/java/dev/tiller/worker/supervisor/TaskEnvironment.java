@@ -99,9 +99,17 @@ final class TaskEnvironment {
             "environment variable name \"%s\" does not match %s"
                 .formatted(variable.getKey(), NAME));
       }
-      script.append("export %s=%s\n".formatted(variable.getKey(), quoteWord(variable.getValue())));
+      script.append(formatExport(variable.getKey(), variable.getValue()));
     }
-    script.append("cd \"$TILLER_TASK_DIR\" || exit\nunset OLDPWD\nset --");
+    script.append("cd \"$TILLER_TASK_DIR\" || exit\nunset OLDPWD\n");
+    // The change of directory has overwritten these.
+    for (String name : List.of("PWD", "OLDPWD")) {
+      String value = variables.get(name);
+      if (value != null) {
+        script.append(formatExport(name, value));
+      }
+    }
+    script.append("set --");
     for (String argument : command) {
       script.append(' ').append(quoteWord(argument));
     }
@@ -151,6 +159,10 @@ final class TaskEnvironment {
         escaped
             ? reference.group().substring(1)
             : variables.getOrDefault(reference.group(2), reference.group()));
+  }
+
+  private static String formatExport(String name, String value) throws IOException {
+    return "export %s=%s\n".formatted(name, quoteWord(value));
   }
 
   private static String quoteWord(String text) throws IOException {

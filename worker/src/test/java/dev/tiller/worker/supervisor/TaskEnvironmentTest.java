@@ -24,6 +24,16 @@ final class TaskEnvironmentTest {
         .containsExactly("x${TILLER_JOB}\\1y", "${A}", "${B}", "${B}", "$A");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"PWD", "OLDPWD"})
+  void variableThatTheShellMaintainsKeepsTheJobsValue(String name) throws Exception {
+    String script = createEnvironment(name, "secret").createScript(List.of("printenv", name));
+
+    Process shell = new ProcessBuilder("/bin/sh", "-c", script).redirectErrorStream(true).start();
+
+    assertThat(shell.getInputStream()).hasContent("\nsecret\n");
+  }
+
   @Test
   void valueNeverBecomesPartOfAShellScript() {
     TaskEnvironment environment = createEnvironment("A", "; exit");
@@ -105,6 +115,6 @@ final class TaskEnvironmentTest {
             ExecSettings.getDefaultInstance(),
             new WorkerDirectory(Path.of("/data")));
     TaskCommand command = TaskCommand.listCommands(task.getTemplate()).getLast();
-    return new TaskEnvironment(task, command, Map.of("SHELL", "/bin/sh"), Path.of("/work"));
+    return new TaskEnvironment(task, command, Map.of("SHELL", "/bin/sh"), Path.of("/"));
   }
 }

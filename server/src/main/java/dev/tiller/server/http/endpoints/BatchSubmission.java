@@ -10,6 +10,7 @@ import dev.tiller.server.jobspec.Fields;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -82,22 +83,35 @@ final class BatchSubmission {
     return items
         .get(index)
         .change()
+        .exceptionallyCompose(failure ->
+            recordFailure(index, failure).thenCompose(_ -> CompletableFuture.failedFuture(failure)))
         .thenCompose(change -> change.submitChange(exchange, index + 1))
         .handle((change, failure) ->
             new Item(
                 name, change, failure == null ? null : ProblemException.describeFailure(failure)));
   }
 
+  /** A repeat of the batch must not apply a failed item after a later one of the same job. */
+  private CompletableFuture<?> recordFailure(int index, Throwable failure) {
+    String name = items.get(index).name();
+    return items.stream().skip(index + 1).anyMatch(later -> Objects.equals(later.name(), name))
+            && !failsRequest(ProblemException.describeFailure(failure))
+        ? exchange.skipItem(index + 1)
+        : CompletableFuture.completedFuture(true);
+  }
+
+  /** A 503 with a field says that the item's registry is unavailable. */
+  private static boolean failsRequest(Problem problem) {
+    return problem.status() == 401
+        || problem.status() == 429
+        || (problem.status() > 500 && problem.field() == null);
+  }
+
   /** A failure that is not the item's own fails the request, which its key makes safe to repeat. */
   private void checkResultsAreFinal() {
     for (int index = 0; index < results.size(); index++) {
       Problem problem = results.get(index).problem();
-      // An item that could not be prepared has a 503 if its registry is unavailable.
-      boolean submitted = !items.get(index).change().isCompletedExceptionally();
-      if (problem != null
-          && (problem.status() == 401
-              || problem.status() == 429
-              || (submitted && problem.status() > 500))) {
+      if (problem != null && failsRequest(problem)) {
         boolean allRefused =
             results.stream()
                 .map(Item::problem)

@@ -81,7 +81,9 @@ public final class MonitoringEndpoints {
                   node.getLocalState(), exchange.getScope()::isCovered, jobLimit)
               : "";
       String serverMetrics =
-          ShareMetrics.filterSeries(metrics.get(), namespace -> hasRecentState && exchange.getScope().isCovered(namespace));
+          ShareMetrics.filterSeries(
+              metrics.get(),
+              namespace -> hasRecentState && exchange.getScope().isCovered(namespace));
       return new Content(PROMETHEUS_TEXT, (serverMetrics + jobMetrics).getBytes(UTF_8));
     });
   }

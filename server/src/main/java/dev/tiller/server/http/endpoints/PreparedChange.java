@@ -28,7 +28,13 @@ record PreparedChange(
             ? exchange.submitItem(command, itemNumber)
             : CompletableFuture.completedFuture(earlierResult)
                 .thenApply(ProblemException::requireSuccess);
-    return decided.thenApply(
-        result -> Results.renderJobChange(command.build(), result).withWarnings(warnings));
+    return decided.thenApply(result -> {
+      if (result.getCode() == CommandResult.Code.BATCH_BEGUN) {
+        throw new ProblemException(
+            409,
+            "the item failed in an earlier attempt with this Idempotency-Key, and a later item of its job may have applied");
+      }
+      return Results.renderJobChange(command.build(), result).withWarnings(warnings);
+    });
   }
 }

@@ -58,13 +58,14 @@ final class Authenticator {
     }
     // The token may have been created through another server a moment ago.
     return node.readState()
-        .thenApply(
-            current -> new Caller(checkRole(requireUnexpired(current.findToken(hash), node.readWallMillis()), role), secret));
+        .thenApply(current ->
+            new Caller(
+                checkRole(requireUnexpired(current.findToken(hash), node.readWallMillis()), role),
+                secret));
   }
 
   static Token requireUnexpired(@Nullable Token token, long nowMillis) {
-    if (token == null
-        || (token.getExpiresAtMs() != 0 && token.getExpiresAtMs() <= nowMillis)) {
+    if (token == null || (token.getExpiresAtMs() != 0 && token.getExpiresAtMs() <= nowMillis)) {
       throw ProblemException.createUnauthorized();
     }
     return token;

@@ -322,7 +322,8 @@ public final class Exchange {
 
   /** Throws unless the request's token is valid in {@code state}, and unchanged. */
   public ClusterState checkToken(ClusterState state) {
-    if (!Authenticator.requireUnexpired(state.findToken(caller.token().getHash()), readWallMillis()).equals(caller.token())) {
+    if (!Authenticator.requireUnexpired(state.findToken(caller.token().getHash()), readWallMillis())
+        .equals(caller.token())) {
       throw ProblemException.createUnauthorized();
     }
     return state;
@@ -417,6 +418,11 @@ public final class Exchange {
         .thenCompose(_ -> forwardItem(command, itemNumber));
   }
 
+  /** Uses the key of a batch's item without a change. A repeat of it gets BATCH_BEGUN. */
+  public CompletableFuture<?> skipItem(int itemNumber) {
+    return submitItem(createUnauditedCommand(), itemNumber);
+  }
+
   /** Throws if the client may have given up, so that the request could undo its later changes. */
   public void checkClientIsWaiting() {
     if (pausedNanos.getAsLong() >= Timeouts.MAX_COMMAND_DELAY_NANOS) {
@@ -450,10 +456,10 @@ public final class Exchange {
         AuditRecords.describeCommand(command.build(), namespace, pathVariable)
             .setTokenName(caller.token().getName()));
     return node.submitCommand(
-            Objects.requireNonNull(write).completeCommand(command, itemNumber).build(),
-            pausedNanos.getAsLong(),
-            deadline.remainingNanos().getAsLong(),
-            () -> !response.closed() && !deadline.hasPassed());
+        Objects.requireNonNull(write).completeCommand(command, itemNumber).build(),
+        pausedNanos.getAsLong(),
+        deadline.remainingNanos().getAsLong(),
+        () -> !response.closed() && !deadline.hasPassed());
   }
 
   private CommandResult requireSuccess(CommandResult result, int itemNumber) {

@@ -46,6 +46,8 @@ public final class EventViews {
   /** These come last, so that the other events keep the cursors that version 0.2.0 gives them. */
   private final Map<Long, Runnable> stoppingEventsByTaskId = new LinkedHashMap<>();
 
+  private final List<Runnable> failedRolloutEvents = new ArrayList<>();
+
   private EventViews(
       ClusterState state, RemovedWorkers removedWorkers, Entry entry, Visibility visibility) {
     this.visibility = visibility;
@@ -60,6 +62,7 @@ public final class EventViews {
     var views = new EventViews(state, removedWorkers, entry, visibility);
     entry.getTransactionsList().forEach(views::addTransaction);
     views.stoppingEventsByTaskId.values().forEach(Runnable::run);
+    views.failedRolloutEvents.forEach(Runnable::run);
     return views.events;
   }
 
@@ -210,6 +213,7 @@ public final class EventViews {
       type = job.getFinishedAtMs() == 0 ? "job.stopping" : "job.stopped";
     } else if (write.getPutVersionsCount() > 0) {
       JobVersion version = write.getPutVersions(0);
+      addFailedRollout(write, version);
       type =
           version.getRevertedToVersion() != 0
               ? "job.reverted"
@@ -245,6 +249,19 @@ public final class EventViews {
         null,
         null,
         "version " + job.getVersion() + (detail.isEmpty() ? "" : ": " + detail));
+  }
+
+  /** An automatic revert replaces the failed rollout before any record has that status. */
+  private void addFailedRollout(JobWrite write, JobVersion version) {
+    Rollout rollout = write.getJob().getRollout();
+    if (version.getRevertedToVersion() != 0
+        && version.getTokenName().isEmpty()
+        && rollout.getVersion() == version.getVersion()
+        && rollout.getFailedVersion() != 0) {
+      String message = "version %d: %s".formatted(rollout.getFailedVersion(), rollout.getDetail());
+      failedRolloutEvents.add(
+          () -> addEvent("rollout.failed", write.getName(), null, null, message));
+    }
   }
 
   private void addTaskEvent(

@@ -32,6 +32,7 @@ public final class JobMetrics {
     long runningCount;
     long healthyCount;
     long failedCount;
+    boolean hasProblem;
 
     Row(JobState job) {
       this.job = job;
@@ -49,13 +50,15 @@ public final class JobMetrics {
       runningCount += summary.runningCount();
       healthyCount += summary.healthyCount();
       failedCount += summary.failedCount();
+      hasProblem |=
+          switch (JobViews.getStatus(source)) {
+            case BLOCKED, CRASH_LOOPING, FAILED, QUARANTINED -> true;
+            default -> summary.failedCount() > 0;
+          };
     }
 
     boolean isWell() {
-      return switch (status) {
-        case BLOCKED, CRASH_LOOPING, FAILED, QUARANTINED -> false;
-        default -> failedCount == 0;
-      };
+      return !hasProblem;
     }
   }
 
