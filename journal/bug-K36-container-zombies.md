@@ -5,15 +5,18 @@
 **Cause.** The check's processes were killed together, so the children passed to the container's PID 1, which is the job's program and may
 reap nothing.
 
-**Fix.** The supervisor sets `RLIMIT_NPROC` of the check's processes to 0, and kills those without children first, so that their parents
-reap them. After 2 s it kills all.
+**Fix.** The supervisor stops the processes of a check or exec command, and kills them from the leaves up. Before it kills a parent, it
+makes that reap its children, also those that it would never have waited for. [N86](bug-N86-timed-out-check-continues.md) says how.
 
-**Failed attempt.** At first the check's output was closed at the timeout. The shell then died of SIGPIPE when it printed "Killed", before
-it had reaped its second child.
+**Failed attempts.** At first the parents kept running while their children were killed. That caused [N30](bug-N30-timed-out-check.md) and
+N86, and missed a child that its parent never waits for.
 
-**Open** for a child that the check never waits for; `checkThatTimesOutWithABackgroundProcessLeavesNoZombie` is expected to fail. That needs
-another PID 1, and the documentation promises that the program is PID 1.
+**Open** for a process whose parent has exited earlier. The kernel looks for a subreaper only within the PID namespace of the exiting
+parent, so nothing outside the container can adopt the orphan. Inside, it would take another PID 1, whereas the documentation promises that
+the program is PID 1, or a helper that runs in every image, which a Java distribution lacks. Forcing `wait4` on the program itself would
+interrupt its system calls, and could take an exit status that it expects. `orphanOfACheckLeavesNoZombie` is expected to fail.
 
-**Test.** `ContainerTest.checkThatTimesOutLeavesNoZombie` failed without the fix. The tester's reproduction on real processes passes.
+**Test.** `ContainerTest.checkThatTimesOutLeavesNoZombie` and `checkThatTimesOutWithABackgroundProcessLeavesNoZombie` failed without their
+fixes. The tester's reproduction on real processes passes.
 
-**Cost.** A check's script can continue for up to 2 s after its timeout, without forking, running a program or opening a file.
+**Cost.** As for N86.

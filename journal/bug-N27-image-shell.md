@@ -8,5 +8,6 @@ if `/bin` was an absolute link. dash dropped variables such as `app.port`.
 **Fix.** [W17](bug-W17-container-background-process.md) is now fixed outside the container, so commands run unwrapped.
 
 **Test.** `ContainerTest.checkDoesNotDependOnTheShellOfTheImage` failed without the fix. The tester's reproduction on real processes passes.
+`backgroundProcessWithholdsNoResultInAnImageWithoutAShell`, which the fix had removed, is back.
 
 **Cost.** As for W17.

@@ -4,8 +4,8 @@
 
 **Cause.** `runc exec` copies the output through its own pipes, and waits for their end.
 
-**Fix.** The supervisor reads the exit code from runc's debug log, which is on a tmpfs, and kills runc once that is idle and its output has
-been read.
+**Fix.** The supervisor reads the exit code from runc's debug log, which is on a tmpfs, and kills runc once it has copied the
+command's output, as [N85](bug-N85-background-output-in-container.md) describes.
 
 **Failed attempt.** The image's `/bin/sh` first replaced runc's pipes, which caused [N27](bug-N27-image-shell.md). `runc exec --detach`
 would avoid the pipes, but gives no exit code.

@@ -46,6 +46,7 @@ for image; do
   case $image in
     tools) options+=(--config.entrypoint=cat --config.cmd=/etc/image) ;;
     app) options+=(--config.user=app --config.workingdir=/srv) ;;
+    no-shell) rm "$root/bin/sh" ;;
     root-directory) options+=(--config.user=app --config.workingdir=/ --config.env=HOME=/tmp) ;;
     large-id) options+=(--config.user=1000650000:70000) ;;
     other-architecture) options+=(--architecture=mips) ;;

@@ -38,6 +38,7 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -69,6 +70,7 @@ record ContainerTest(User user) {
         new TestRegistry(
             directory,
             "tools",
+            "no-shell",
             "app",
             "root-directory",
             "large-id",
@@ -304,6 +306,113 @@ record ContainerTest(User user) {
     gateway.waitForEnd(lastTaskId);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void backgroundProcessOfACheckOrExecCommandSurvivesItsOutput(boolean hasImage) throws Exception {
+    // Each round writes more than the capacity of a pipe.
+    String script =
+        "(until [ -e go ]; do echo waiting; sleep .01; done; for n in 1 2 3; do seq 20000 && seq 20000 >&2 || exit; sleep .1; done; touch %s) &";
+    TaskLaunch.Builder launch =
+        createCheckedTask(
+            "[ -e checked ] && exit; %s touch checked".formatted(script.formatted("check-done")),
+            30_000);
+    if (!hasImage) {
+      launch.getTemplateBuilder().clearImage();
+    }
+    launch.getTemplateBuilder().getHealthCheckBuilder().setStartPeriodMs(0).setFailureThreshold(1);
+    gateway.launchTask(launch);
+    gateway.waitForReport(lastTaskId, TaskReport::getHealthy);
+    readExecOutput(script.formatted("exec-done") + " exit 3", 3);
+
+    Path workDirectory = getTaskDirectory().resolve("work");
+    Files.createFile(workDirectory.resolve("go"));
+
+    for (String name : List.of("check-done", "exec-done")) {
+      waitUntil(name, () -> Files.exists(workDirectory.resolve(name)));
+    }
+    gateway.stopTask(lastTaskId);
+    gateway.waitForEnd(lastTaskId);
+  }
+
+  @Test
+  void execOutputIsCompleteAlthoughABackgroundProcessNeverStopsWriting() throws Exception {
+    launchCheckedTask("true", 30_000);
+
+    String stdout = readExecOutput("yes >&2 & seq 50000; exit 3", 3);
+
+    gateway.stopTask(lastTaskId);
+    gateway.waitForEnd(lastTaskId);
+    assertThat(stdout.lines())
+        .isEqualTo(IntStream.rangeClosed(1, 50_000).mapToObj(Integer::toString).toList());
+  }
+
+  @Test
+  void execCommandThatClosesItsInputGetsNoSignal() throws Exception {
+    launchCheckedTask("true", 30_000);
+    // The input exceeds the capacity of a pipe and the first read.
+    ExecInput.Builder input =
+        ExecInput.newBuilder()
+            .setSessionId("session")
+            .addAllCommand(List.of("sh", "-c", "read _; exec </dev/null; sleep .5; exit 3"))
+            .setStdin(ByteString.copyFromUtf8("line\n".repeat(20_000)))
+            .setReadOutput(true);
+    LogRequest.Builder request = LogRequest.newBuilder().setTaskId(lastTaskId).setExec(input);
+
+    waitUntil("the command's exit", () -> gateway.sendLogRequest(request).getExec().hasExitCode());
+
+    int exitCode = gateway.sendLogRequest(request).getExec().getExitCode();
+    gateway.stopTask(lastTaskId);
+    gateway.waitForEnd(lastTaskId);
+    assertThat(exitCode).isEqualTo(3);
+  }
+
+  /** Runs {@code script} in the last task, and returns its standard output. */
+  private static String readExecOutput(String script, int expectedExitCode) {
+    ExecInput.Builder input =
+        ExecInput.newBuilder()
+            .setSessionId(script)
+            .addAllCommand(List.of("sh", "-c", script))
+            .setCloseStdin(true)
+            .setReadOutput(true);
+    var stdout = new StringBuilder();
+    waitUntil(
+        "exitCode=" + expectedExitCode,
+        () -> {
+          ExecOutput output =
+              gateway
+                  .sendLogRequest(LogRequest.newBuilder().setTaskId(lastTaskId).setExec(input))
+                  .getExec();
+          stdout.append(output.getStdout().toStringUtf8());
+          input.setStdoutOffset(stdout.length());
+          input.setStderrOffset(input.getStderrOffset() + output.getStderr().size());
+          return output.hasExitCode() && output.getExitCode() == expectedExitCode;
+        });
+    return stdout.toString();
+  }
+
+  @Test
+  void backgroundProcessWithholdsNoResultInAnImageWithoutAShell() throws Exception {
+    TaskLaunch.Builder launch = createTask("no-shell", "sleep", "1000");
+    launch
+        .getTemplateBuilder()
+        .setStopTimeoutMs(0)
+        .setHealthCheck(
+            createCheck(HealthCheck.Kind.COMMAND)
+                .setTimeoutMs(30_000)
+                .setStartPeriodMs(0)
+                .setFailureThreshold(1)
+                .addAllCommand(List.of("ash", "-c", "sleep 1000 & exit 0")));
+    gateway.launchTask(launch);
+
+    TaskReport report =
+        gateway.waitForReport(
+            lastTaskId, latest -> latest.getHealthy() || latest.getStopReason() != StopReason.NONE);
+
+    gateway.stopTask(lastTaskId);
+    gateway.waitForEnd(lastTaskId);
+    assertThat(report.getHealthy()).as(report.getDetail()).isTrue();
+  }
+
   @Test
   void checkThatTimesOutLeavesNoZombie() throws Exception {
     assertLeavesNoZombie("[ -e /hung ] || while touch /hung || :; do sleep 1000 | cat; done");
@@ -332,9 +441,24 @@ record ContainerTest(User user) {
   }
 
   @Test
-  @ExpectedToFail("K36: the container's PID 1 inherits a child that the check never waits for")
   void checkThatTimesOutWithABackgroundProcessLeavesNoZombie() throws Exception {
     assertLeavesNoZombie("[ -e /hung ] || { sleep 1000 & touch /hung; exec sleep 1000; }");
+  }
+
+  @Test
+  @ExpectedToFail("K36: the container's PID 1 inherits a process that outlives its parent")
+  void orphanOfACheckLeavesNoZombie() throws Exception {
+    assertLeavesNoZombie("[ -e /hung ] || { (sleep 1000 &); touch /hung; exec sleep 1000; }");
+  }
+
+  @Test
+  void checkThatTimesOutRunsNoBuiltinCommand() throws Exception {
+    launchCheckedTask(
+        "[ -e /hung ] && exit; exec >/task/late; touch /hung; sleep 1000 || echo ran", 1500);
+
+    gateway.stopTask(lastTaskId);
+    gateway.waitForEnd(lastTaskId);
+    assertThat(getTaskDirectory().resolve("work/late")).isEmptyFile();
   }
 
   @Test
@@ -493,6 +617,12 @@ record ContainerTest(User user) {
 
   /** Returns once the task is healthy. */
   private static void launchCheckedTask(String checkScript, int timeoutMs) throws IOException {
+    gateway.launchTask(createCheckedTask(checkScript, timeoutMs));
+    gateway.waitForReport(lastTaskId, TaskReport::getHealthy);
+  }
+
+  private static TaskLaunch.Builder createCheckedTask(String checkScript, int timeoutMs)
+      throws IOException {
     TaskLaunch.Builder launch = createTask("tools", "sleep", "1000");
     launch
         .getTemplateBuilder()
@@ -501,8 +631,7 @@ record ContainerTest(User user) {
             createCheck(HealthCheck.Kind.COMMAND)
                 .setTimeoutMs(timeoutMs)
                 .addAllCommand(List.of("sh", "-c", checkScript)));
-    gateway.launchTask(launch);
-    gateway.waitForReport(lastTaskId, TaskReport::getHealthy);
+    return launch;
   }
 
   @Test

@@ -41,6 +41,7 @@ final class ExecSession {
     }
   }
 
+  private final EnteredCommand command;
   private final Process process;
   private final Buffer stdin = new Buffer();
   private final Buffer stdout = new Buffer();
@@ -51,14 +52,15 @@ final class ExecSession {
   private boolean killed;
   private boolean resultSent;
 
-  ExecSession(Process process) {
-    this.process = process;
+  ExecSession(EnteredCommand command) {
+    this.command = command;
+    this.process = command.getShell();
   }
 
   /** {@code executor} must have a platform thread for each task, because pipes block a carrier. */
   void startThreads(Executor executor) {
-    executor.execute(() -> copyOutput(process.getInputStream(), stdout));
-    executor.execute(() -> copyOutput(process.getErrorStream(), stderr));
+    executor.execute(() -> copyOutput(command.getStdout(), stdout));
+    executor.execute(() -> copyOutput(command.getStderr(), stderr));
     executor.execute(this::copyInput);
     Thread.startVirtualThread(this::waitForExit);
   }
@@ -109,6 +111,7 @@ final class ExecSession {
     if (exitCode != null && isComplete()) {
       output.setExitCode(exitCode);
       resultSent = true;
+      notifyAll();
     }
     return output.build();
   }
@@ -116,7 +119,7 @@ final class ExecSession {
   /** Also releases the threads that copy its streams. */
   synchronized void killProcesses() {
     if (!killed && isRunning()) {
-      new EnteredProcess(process).killCommand();
+      command.killProcesses();
     }
     killed = true;
     notifyAll();
@@ -156,10 +159,10 @@ final class ExecSession {
     try (input) {
       for (int count = input.read(bytes); count >= 0; count = input.read(bytes)) {
         synchronized (this) {
-          while (buffer.data.size() >= BUFFER_BYTES && !killed) {
+          while (buffer.data.size() >= BUFFER_BYTES && !killed && !resultSent) {
             wait();
           }
-          if (killed) {
+          if (killed || resultSent) {
             break;
           }
           buffer.data = buffer.data.concat(ByteString.copyFrom(bytes, 0, count));
@@ -178,7 +181,11 @@ final class ExecSession {
 
   private void copyInput() {
     try (OutputStream output = process.getOutputStream()) {
-      for (ByteString data = takeInput(); !data.isEmpty(); data = takeInput()) {
+      ByteString data = takeInput();
+      if (!data.isEmpty()) {
+        command.prepareInput();
+      }
+      for (; !data.isEmpty(); data = takeInput()) {
         data.writeTo(output);
         output.flush();
       }
@@ -206,7 +213,8 @@ final class ExecSession {
     } catch (InterruptedException _) {
       killProcesses();
     }
-    int code = process.onExit().join().exitValue();
+    process.onExit().join();
+    int code = command.getExitCode();
     synchronized (this) {
       exitCode = code;
       activeNanos = System.nanoTime();

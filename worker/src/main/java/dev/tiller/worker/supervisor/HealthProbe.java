@@ -14,6 +14,7 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
@@ -130,12 +131,12 @@ final class HealthProbe {
     }
   }
 
-  private Process startCommand() throws IOException, InterruptedException {
+  private EnteredCommand startCommand() throws IOException, InterruptedException {
     commandPermit.acquire();
     try {
-      Process process = entrance.startCheck();
-      var _ = process.onExit().thenRun(commandPermit::release);
-      return process;
+      EnteredCommand command = entrance.startCheck();
+      var _ = command.getShell().onExit().thenRun(commandPermit::release);
+      return command;
     } catch (IOException e) {
       commandPermit.release();
       // Only this error can be the job's fault.
@@ -149,34 +150,33 @@ final class HealthProbe {
   }
 
   private @Nullable String checkCommand() throws IOException, InterruptedException {
-    Process process = startCommand();
+    EnteredCommand command = startCommand();
     // A read of a pipe would block this virtual thread's carrier, so the output is polled.
     byte[] head = new byte[0];
-    // The JDK closes it at the exit. Before that, SIGPIPE would keep a shell from reaping.
-    InputStream output = process.getInputStream();
     try {
-      process.getOutputStream().close();
+      command.getShell().getOutputStream().close();
       boolean exited;
       do {
-        exited = process.waitFor(OUTPUT_POLL_INTERVAL);
-        byte[] more = output.readNBytes(output.available());
-        if (head.length < MAX_OUTPUT_BYTES + TextMask.MARGIN_BYTES) {
-          head = Bytes.concat(head, more);
+        exited = command.getShell().waitFor(OUTPUT_POLL_INTERVAL);
+        for (InputStream output : List.of(command.getStdout(), command.getStderr())) {
+          byte[] more = output.readNBytes(output.available());
+          if (head.length < MAX_OUTPUT_BYTES + TextMask.MARGIN_BYTES) {
+            head = Bytes.concat(head, more);
+          }
         }
       } while (!exited);
     } catch (IOException | InterruptedException e) {
-      if (task.getTemplate().getImage().isEmpty()) {
-        new EnteredProcess(process).killCommand();
-      } else {
-        new EnteredProcess(process).killContainerCommand();
-      }
+      command.killProcesses();
       throw e;
+    } finally {
+      // Before the exit, a script could continue after a child's SIGPIPE.
+      var _ = command.getShell().onExit().thenRun(command::closeOutput);
     }
-    if (process.exitValue() == 0) {
+    if (command.getExitCode() == 0) {
       return null;
     }
     String text = secrets.createMask(task.launch()).maskHead(head, MAX_OUTPUT_BYTES);
-    return "exit code %s %s".formatted(process.exitValue(), text).strip();
+    return "exit code %s %s".formatted(command.getExitCode(), text).strip();
   }
 
   private int getPortIndex(HealthCheck check) throws IOException {

@@ -29,10 +29,7 @@ public final class Linux {
   private static final short F_WRLCK = 1;
   private static final int FLOCK_BYTES = 32;
   private static final int FLOCK_PID_OFFSET = 24;
-  private static final int RLIMIT_CORE = 4;
   private static final int RLIMIT_NPROC = 6;
-  private static final int RLIMIT_NOFILE = 7;
-  private static final int RLIMIT_AS = 9;
 
   // The size of struct statvfs and the indexes of its fields, in longs.
   private static final int STATVFS_LENGTH = 14;
@@ -44,7 +41,7 @@ public final class Linux {
   private static final Map<String, Integer> SIGNAL_NUMBERS =
       Map.of(
           "SIGHUP", 1, "SIGINT", 2, "SIGQUIT", 3, "SIGKILL", SIGKILL, "SIGUSR1", 10, "SIGUSR2", 12,
-          "SIGTERM", 15);
+          "SIGTERM", 15, "SIGSTOP", 19);
   private static final long NANOS_PER_SECOND = 1_000_000_000;
 
   /** Holds the timer functions before glibc 2.34. A lookup in it also searches libc. */
@@ -61,9 +58,6 @@ public final class Linux {
   private static final MethodHandle FCNTL = linkFunction("fcntl", JAVA_INT, JAVA_INT, ADDRESS);
   private static final MethodHandle KILL = linkFunction("kill", JAVA_INT, JAVA_INT);
   private static final MethodHandle GETRLIMIT = linkFunction("getrlimit", JAVA_INT, ADDRESS);
-
-  private static final MethodHandle PRLIMIT =
-      linkFunction("prlimit", JAVA_INT, JAVA_INT, ADDRESS, ADDRESS);
   private static final MethodHandle STATVFS = linkFunction("statvfs", ADDRESS, ADDRESS);
 
   private Linux() {}
@@ -144,16 +138,6 @@ public final class Linux {
     return callFunction(KILL, (int) pid, 0) == 0;
   }
 
-  /** Leaves an unprivileged process unable to fork, run a program or open a file. */
-  static void revokeResources(long pid) {
-    try (var arena = Arena.ofConfined()) {
-      MemorySegment rlimit = arena.allocate(JAVA_LONG, 2);
-      for (int resource : new int[] {RLIMIT_NPROC, RLIMIT_CORE, RLIMIT_NOFILE, RLIMIT_AS}) {
-        var _ = callFunction(PRLIMIT, (int) pid, resource, rlimit, MemorySegment.NULL);
-      }
-    }
-  }
-
   /** Returns the soft RLIMIT_NPROC of this process. */
   static long readProcessRlimit() {
     try (var arena = Arena.ofConfined()) {
@@ -197,7 +181,7 @@ public final class Linux {
     requireSuccess("close", callFunction(CLOSE, descriptor));
   }
 
-  private static int openPath(Path path) throws IOException {
+  static int openPath(Path path) throws IOException {
     try (var arena = Arena.ofConfined()) {
       int descriptor = callFunction(OPEN, arena.allocateFrom(path.toString()), O_RDONLY_CLOEXEC);
       if (descriptor < 0) {

@@ -18,6 +18,8 @@ final class ProcessTable {
   private static final Splitter FIELDS = Splitter.on(' ').omitEmptyStrings();
 
   /** In /proc/PID/stat, counted from the end of the command's name. */
+  private static final int STATE_INDEX = 0;
+
   private static final int FLAGS_INDEX = 6;
 
   private static final long PF_EXITING = 4;
@@ -65,11 +67,23 @@ final class ProcessTable {
   /** Returns true from before the kernel closes the files of an exiting process. */
   static boolean hasBegunExit(long pid) {
     try {
-      String stat = Files.readString(Path.of("/proc/" + pid + "/stat"), ISO_8859_1);
-      List<String> fields = FIELDS.splitToList(stat.substring(stat.lastIndexOf(')') + 1));
-      return (Long.parseLong(fields.get(FLAGS_INDEX)) & PF_EXITING) != 0;
+      return (Long.parseLong(readStatFields(pid).get(FLAGS_INDEX)) & PF_EXITING) != 0;
     } catch (IOException _) {
       return !Linux.isProcessPresent(pid);
     }
+  }
+
+  /** Returns whether the main thread runs, or sleeps so that a signal would wake it. */
+  static boolean isRunnable(long pid) {
+    try {
+      return List.of("R", "S").contains(readStatFields(pid).get(STATE_INDEX));
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private static List<String> readStatFields(long pid) throws IOException {
+    String stat = Files.readString(Path.of("/proc/" + pid + "/stat"), ISO_8859_1);
+    return FIELDS.splitToList(stat.substring(stat.lastIndexOf(')') + 1));
   }
 }
