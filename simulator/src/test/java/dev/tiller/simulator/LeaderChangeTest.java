@@ -243,6 +243,30 @@ class LeaderChangeTest extends DirectedTest {
     stopped.start();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {86_400_000, -86_400_000})
+  void serverThatRestartsWithAWrongWallClockLeadsByItsPeersTime(long stepMillis) {
+    runJob(createCronJob(Schedule.Overlap.SKIP, 1_000));
+    Server leader = cluster.findLeader();
+    Server restarted = getFollower();
+    Server stopped = cluster.getFollowers().getLast();
+    stopped.losePower();
+    restarted.crashProcess(false);
+
+    Runnable undoStep = faults.stepWallClock(restarted, stepMillis);
+    restarted.start();
+    cluster.runUntil("both servers serve", 10 * SECOND, restarted::isServing);
+    var _ = leader.getLog().transferLeadership(restarted.id);
+    awaitOtherLeader(leader, SECOND);
+    cluster.runFor(50 * SECOND - cluster.events.getNowNanos());
+    assertThat(cluster.getState().getJobCount()).isOne();
+    cluster.runFor(20 * SECOND);
+
+    assertThat(getRuns(FIRST_CHILD)).hasSize(1);
+    undoStep.run();
+    stopped.start();
+  }
+
   /** A new leader ignores the overlap policy: https://github.com/hashicorp/nomad/issues/11052 */
   @ParameterizedTest
   @CsvSource({"SKIP, 0, 0", "WAIT, 0, 1", "ALLOW, 1, 1"})

@@ -201,6 +201,7 @@ public final class Replica {
     if (!checkFeatureLevel()) {
       return;
     }
+    peers.recordLoggedWallMillis(success.entry().getProposedAtMs());
     recentJobs.recordEntry(summary);
     publisher.addEntry(success.state(), summary, bytes);
     if (success.entry().getProposerId() != context.serverId()

@@ -14,6 +14,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The members, and the latest that this server has heard from each of the others. */
@@ -48,6 +49,8 @@ public final class PeerTable {
   // The last wall time that a majority confirmed, or 0, and the monotonic time of that.
   private long confirmedWallMillis;
   private long confirmedNanos;
+  // That of the latest entry that this process has applied, or 0.
+  private long loggedWallMillis;
 
   public PeerTable(int serverId, Supplier<HealthView> health) {
     this.serverId = serverId;
@@ -171,6 +174,23 @@ public final class PeerTable {
     return getMedian(PeerStatus::getAppliedIndex, nowNanos);
   }
 
+  public void recordLoggedWallMillis(long wallMillis) {
+    loggedWallMillis = wallMillis;
+  }
+
+  /**
+   * Like {@link #correctWallMillis}, but a leader that has yet to hear a majority's clocks does not
+   * advance the log's time, because it deletes records by that.
+   */
+  public long correctLeaderWallMillis(long ownMillis, long nowNanos) {
+    long correctedMillis = correctWallMillis(ownMillis, nowNanos);
+    return confirmedWallMillis == 0
+            && loggedWallMillis != 0
+            && !isSharedByMajority(true, _ -> true, nowNanos)
+        ? Math.min(correctedMillis, loggedWallMillis)
+        : correctedMillis;
+  }
+
   /**
    * Returns {@code ownMillis}, or the peers' median if a majority of the voters contradicts it. So
    * one wrong wall clock launches no schedule early, and shortens no drain or restart delay. While
@@ -186,14 +206,33 @@ public final class PeerTable {
       confirmedWallMillis = ownMillis;
     } else if (isSharedByMajority(false, contradicts, nowNanos)) {
       confirmedWallMillis = getMedian(PeerStatus::getWallTimeMs, nowNanos);
+    } else if (confirmedWallMillis == 0) {
+      return selectUnconfirmedWallMillis(ownMillis, nowNanos);
     } else {
       long expectedMillis = confirmedWallMillis + (nowNanos - confirmedNanos) / 1_000_000;
-      return confirmedWallMillis != 0 && ownMillis - expectedMillis > MAX_WALL_CLOCK_SKEW_MILLIS
-          ? expectedMillis
-          : ownMillis;
+      return ownMillis - expectedMillis > MAX_WALL_CLOCK_SKEW_MILLIS ? expectedMillis : ownMillis;
     }
     confirmedNanos = nowNanos;
     return confirmedWallMillis;
+  }
+
+  /**
+   * Returns the earliest of the known clocks that is not behind the log. A time that is too early
+   * only delays what is due, whereas one that is too late deletes records.
+   */
+  private long selectUnconfirmedWallMillis(long ownMillis, long nowNanos) {
+    LongStream peerMillis =
+        peers.values().stream()
+            .filter(peer -> peer.isResponsive(nowNanos))
+            .mapToLong(peer -> peer.status == null ? 0 : peer.status.getWallTimeMs());
+    long earliestMillis =
+        LongStream.concat(LongStream.of(ownMillis), peerMillis)
+            .filter(millis -> millis > Math.max(0, loggedWallMillis - MAX_WALL_CLOCK_SKEW_MILLIS))
+            .min()
+            .orElse(ownMillis);
+    return Math.abs(earliestMillis - ownMillis) > MAX_WALL_CLOCK_SKEW_MILLIS
+        ? earliestMillis
+        : ownMillis;
   }
 
   private long getMedian(ToLongFunction<PeerStatus> getValue, long nowNanos) {

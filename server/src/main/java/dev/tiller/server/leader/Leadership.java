@@ -277,6 +277,6 @@ public final class Leadership {
   private void setTime() {
     long nowNanos = context.readNanos();
     tip.setTime(
-        nowNanos, peers.correctWallMillis(context.environment().readWallMillis(), nowNanos));
+        nowNanos, peers.correctLeaderWallMillis(context.environment().readWallMillis(), nowNanos));
   }
 }

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A leader that has lost its majority still decides, and those entries may commit later. */
@@ -44,6 +45,27 @@ class WallClockCorrectionTest {
         .isEqualTo(LATER_WALL_MILLIS);
     assertThat(peers.correctWallMillis(LATER_WALL_MILLIS + 10_000, SILENCE_NANOS))
         .isEqualTo(LATER_WALL_MILLIS + 10_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"70000, 0", "-70000, 0", "0, 70000", "0, -70000"})
+  void logDecidesBetweenTwoUnconfirmedClocks(long ownStepMillis, long peerStepMillis) {
+    peers.recordLoggedWallMillis(WALL_MILLIS - 30_000);
+    reportWallTime(WALL_MILLIS + peerStepMillis);
+    peers.findPeer(3).status = null;
+
+    assertThat(peers.correctLeaderWallMillis(WALL_MILLIS + ownStepMillis, 0))
+        .isEqualTo(WALL_MILLIS);
+  }
+
+  @Test
+  void leaderKeepsTheTimeOfTheLogUntilItHearsAMajority() {
+    peers.recordLoggedWallMillis(WALL_MILLIS - 30_000);
+
+    assertThat(peers.correctLeaderWallMillis(WALL_MILLIS, SILENCE_NANOS))
+        .isEqualTo(WALL_MILLIS - 30_000);
+    assertThat(peers.correctWallMillis(WALL_MILLIS, SILENCE_NANOS)).isEqualTo(WALL_MILLIS);
+    assertThat(peers.correctLeaderWallMillis(WALL_MILLIS, 0)).isEqualTo(WALL_MILLIS);
   }
 
   @Test
