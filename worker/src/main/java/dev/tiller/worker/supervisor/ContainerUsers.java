@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * The user namespace of a worker's containers. A container's root is the task user, so it has no
@@ -49,6 +50,13 @@ record ContainerUsers(List<IdMapping> userMappings, List<IdMapping> groupMapping
         List.of(new IdMapping(0, settings.getGroupId(), 1), otherIds, largeIds));
   }
 
+  /** Returns the content of /proc/PID/uid_map or gid_map. */
+  static String formatKernelMap(List<IdMapping> mappings) {
+    return mappings.stream()
+        .map(range -> "%s %s %s\n".formatted(range.containerId(), range.hostId(), range.size()))
+        .collect(Collectors.joining());
+  }
+
   UserIds mapToHost(UserIds ids) throws IOException {
     return new UserIds(mapId(userMappings, ids.userId()), mapId(groupMappings, ids.groupId()));
   }
@@ -74,7 +82,7 @@ record ContainerUsers(List<IdMapping> userMappings, List<IdMapping> groupMapping
   /** Looks up a name or a number in an image's /etc/passwd. A number need not be listed. */
   static UserIds lookUpUser(Path rootfs, String user) throws IOException {
     Path passwd = rootfs.resolve("etc/passwd");
-    if (Files.isRegularFile(passwd) && passwd.toRealPath().startsWith(rootfs)) {
+    if (Files.isRegularFile(passwd) && passwd.toRealPath().startsWith(rootfs.toRealPath())) {
       try (InputStream input = Files.newInputStream(passwd)) {
         String text = new String(input.readNBytes(MAX_PASSWD_BYTES), ISO_8859_1);
         for (String line : Splitter.on('\n').split(text)) {

@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
 /** Runs a command from the worker's own file system, without privileges. */
 final class HostSandbox implements Sandbox {
   private static final Logger logger = LoggerFactory.getLogger(HostSandbox.class);
+  private static final String CONTAINER_ROOT_SCRIPT = Programs.readScript("task-container-root.sh");
   private static final Path ROOT = Path.of("/");
 
   /** All that the tasks of a worker that is not root see, since they have its user id. */
@@ -190,14 +191,22 @@ final class HostSandbox implements Sandbox {
   private List<String> createUnprivilegedShell() {
     long userId = ids.userId();
     long groupId = ids.groupId();
-    List<String> shell = new ArrayList<>(List.of("setpriv", "--no-new-privs"));
+    List<String> shell = new ArrayList<>();
     if (settings.getRootless()) {
+      Collections.addAll(shell, "setpriv", "--no-new-privs");
       // A nested user namespace restores the worker's ids, and locks the mounts of the outer one.
       Collections.addAll(shell, "unshare", "--map-user=" + userId, "--map-group=" + groupId);
       if (task.needsProcessRlimit()) {
         Collections.addAll(shell, "prlimit", "--nproc=" + task.getProcessRlimit());
       }
+    } else if (unpacksForContainer() && userId == settings.getUserId()) {
+      // The container's root may have given the volume to another of its users.
+      ContainerUsers users = ContainerUsers.forWorker(settings);
+      Collections.addAll(shell, "/bin/sh", "-c", CONTAINER_ROOT_SCRIPT, "tiller-container-root");
+      shell.add(ContainerUsers.formatKernelMap(users.userMappings()));
+      shell.add(ContainerUsers.formatKernelMap(users.groupMappings()));
     } else {
+      Collections.addAll(shell, "setpriv", "--no-new-privs");
       Collections.addAll(shell, "--reuid=" + userId, "--regid=" + groupId, "--clear-groups");
       Collections.addAll(shell, "--inh-caps=-all", "--bounding-set=-all");
     }

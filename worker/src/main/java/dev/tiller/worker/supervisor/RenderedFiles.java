@@ -46,7 +46,8 @@ final class RenderedFiles {
       for (String name : Splitter.on('\0').omitEmptyStrings().split(Files.readString(list))) {
         Path path = workDirectory.resolve(name).normalize();
         Path parent = Objects.requireNonNull(path.getParent());
-        if (Files.isRegularFile(path) && parent.toRealPath().startsWith(workDirectory)) {
+        if (Files.isRegularFile(path)
+            && parent.toRealPath().startsWith(workDirectory.toRealPath())) {
           Files.delete(path);
         }
       }

@@ -116,6 +116,7 @@ final class TaskProcesses {
     Files.createDirectory(task.getTaskDirectory());
     task.directory().createLogDirectory(task.launch());
     files.createWorkDirectory();
+    TaskVolumes.createMountParents(task, files.owner());
     TaskVolumes.createSlotVolumes(task, mainSandbox);
   }
 

@@ -93,6 +93,21 @@ final class TaskVolumes {
     }
   }
 
+  /**
+   * Creates the volumes' ancestors in the task's directory, which would otherwise belong to root.
+   */
+  static void createMountParents(TaskContext task, UserIds owner) throws IOException {
+    checkPaths(task.getTemplate());
+    for (VolumeMount mount : task.getTemplate().getVolumesList()) {
+      Path path = Path.of(VolumeMounts.normalizePath(task.getTemplate(), mount));
+      for (int count = 1; count < path.getNameCount() && !path.isAbsolute(); count++) {
+        Path parent = task.getWorkDirectory().resolve(path.subpath(0, count));
+        owner.changeOwner(
+            task.settings(), Directories.createBelow(task.getWorkDirectory(), parent));
+      }
+    }
+  }
+
   private static Path getSlotVolume(TaskContext task, VolumeMount mount) {
     return getSlotDirectory(task).resolve(mount.getName());
   }

@@ -22,9 +22,13 @@ final class VolumeOwnership {
   static void updateOwner(TaskContext task, Sandbox main, Path volume) throws IOException {
     UserIds user = main.getHostIds();
     Path record = volume.resolveSibling(".user-" + volume.getFileName());
+    // A container's root has the task user's id, but leaves the volume to the previous owner.
+    boolean isContainerRoot =
+        main instanceof ContainerSandbox container && container.canOverrideOwner(user);
+    String userText = user.userId() + (isContainerRoot ? " container-root" : "");
     boolean hasRecord = Files.exists(record);
     if (task.settings().getRootless()
-        || (hasRecord && Files.readString(record, ISO_8859_1).equals("" + user.userId()))) {
+        || (hasRecord && Files.readString(record, ISO_8859_1).equals(userText))) {
       return;
     }
     var owner = new UserIds(readId(volume, "unix:uid"), readId(volume, "unix:gid"));
@@ -36,7 +40,7 @@ final class VolumeOwnership {
       changeOwners(volume, "" + owner.userId(), "" + user.userId());
     }
     try {
-      Files.writeString(record, "" + user.userId());
+      Files.writeString(record, userText);
     } catch (IOException e) {
       logger.warn("cannot write {}: {}", record, e.toString());
     }

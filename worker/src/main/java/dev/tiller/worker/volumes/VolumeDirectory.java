@@ -16,6 +16,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.List;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
@@ -76,10 +78,10 @@ record VolumeDirectory(Path path, String jobName, long id) {
     }
     SortedSet<String> names = new TreeSet<>(file.getNamesList());
     names.addAll(presentNames);
-    tryUpdateFile(file, file.getManifest(), names);
+    tryUpdateFile(file, createFile(file.getManifest(), names, file.getMountedNamesList()));
     return HeldVolume.newBuilder()
         .setManifest(file.getManifest())
-        .setIncomplete(names.size() > presentNames.size())
+        .setIncomplete(findMissingName(file, file.getMountedNamesList(), presentNames) != null)
         .build();
   }
 
@@ -94,36 +96,47 @@ record VolumeDirectory(Path path, String jobName, long id) {
             .setNamespaceCreationId(launch.getNamespaceCreationId())
             .setPerWorker(launch.getJobType() == JobType.SYSTEM)
             .build();
+    List<String> mountedNames =
+        launch.getTemplate().getVolumesList().stream()
+            .filter(VolumeMount::hasName)
+            .map(VolumeMount::getName)
+            .toList();
     if (file == null && presentNames.isEmpty()) {
       if (launch.getVolumeCreated()) {
         return path;
       }
-      PrivateFiles.writeString(getFile(), formatFile(createFile(manifest, presentNames)));
+      PrivateFiles.writeString(
+          getFile(), formatFile(createFile(manifest, presentNames, mountedNames)));
       return null;
     }
-    for (VolumeMount mount : launch.getTemplate().getVolumesList()) {
-      if (file != null
-          && file.getNamesList().contains(mount.getName())
-          && !presentNames.contains(mount.getName())) {
-        return path.resolve(mount.getName());
-      }
+    String missingName = file == null ? null : findMissingName(file, mountedNames, presentNames);
+    if (file != null && missingName != null) {
+      tryUpdateFile(file, createFile(file.getManifest(), file.getNamesList(), mountedNames));
+      return path.resolve(missingName);
     }
-    tryUpdateFile(file, manifest, presentNames);
+    tryUpdateFile(file, createFile(manifest, presentNames, mountedNames));
     return null;
+  }
+
+  private static @Nullable String findMissingName(
+      VolumeFile file, List<String> mountedNames, Set<String> presentNames) {
+    return mountedNames.stream()
+        .filter(name -> file.getNamesList().contains(name) && !presentNames.contains(name))
+        .findFirst()
+        .orElse(null);
   }
 
   void replaceManifest(VolumeManifest manifest) throws IOException {
     VolumeFile file = readFile();
-    Collection<String> names = file == null ? listNames() : file.getNamesList();
-    if (file != null || !names.isEmpty()) {
-      tryUpdateFile(file, manifest, names);
+    if (file != null) {
+      tryUpdateFile(file, createFile(manifest, file.getNamesList(), file.getMountedNamesList()));
+    } else if (!listNames().isEmpty()) {
+      tryUpdateFile(null, createFile(manifest, listNames(), List.of()));
     }
   }
 
   /** A full disk must neither hide an existing volume nor keep its task from starting. */
-  private void tryUpdateFile(
-      @Nullable VolumeFile old, VolumeManifest manifest, Collection<String> names) {
-    VolumeFile file = createFile(manifest, names);
+  private void tryUpdateFile(@Nullable VolumeFile old, VolumeFile file) {
     try {
       if (!file.equals(old) && Files.isDirectory(path)) {
         PrivateFiles.writeString(getFile(), formatFile(file));
@@ -179,11 +192,13 @@ record VolumeDirectory(Path path, String jobName, long id) {
     return path.resolve(FILE_NAME);
   }
 
-  private static VolumeFile createFile(VolumeManifest manifest, Collection<String> names) {
+  private static VolumeFile createFile(
+      VolumeManifest manifest, Collection<String> names, List<String> mountedNames) {
     return VolumeFile.newBuilder()
         .setFormatVersion(FORMAT_VERSION)
         .setManifest(manifest)
         .addAllNames(names)
+        .addAllMountedNames(mountedNames)
         .build();
   }
 

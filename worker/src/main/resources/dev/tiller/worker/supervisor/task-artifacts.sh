@@ -233,7 +233,7 @@ prepare_volume() {
   for record in "$records"/*.pending; do
     [ ! -f "$record" ] || filter_files <"$record" | delete_files
   done
-  rm -f -- "$records"/*.pending "$records"/*.files
+  [ ! -d "$records" ] || rm -f -- "$records"/*.pending "$records"/*.files
   obsolete_ids=$(list_obsolete_records)
   checks_unrecorded_files=false
   if may_have_unrecorded_files; then checks_unrecorded_files=true; fi
@@ -256,7 +256,7 @@ list_repeated_members() {
 # --skip-old-files also skips a member that supersedes an earlier one.
 unpack_tar() {
   repeated_names=$(list_repeated_members)
-  set -- --extract --no-same-owner --file "$file" --directory "$target"
+  set -- --extract --no-same-owner --no-same-permissions --file "$file" --directory "$target"
   tar "$@" --skip-old-files || return
   [ -n "$repeated_names" ] || return 0
   read_only_names=$(printf '%s\n' "$repeated_names" | make_parents_writable "$target")

@@ -42,6 +42,23 @@ final class TaskFilesTest {
   }
 
   @Test
+  void renderedFilesAreDeletedBelowALinkedTasksDirectory(@TempDir Path root) throws IOException {
+    Files.createSymbolicLink(root.resolve("tasks"), Files.createDirectory(root.resolve("disk")));
+    TaskLaunch.Builder launch = createLaunch(1);
+    launch.getTemplateBuilder().addFiles(InlineFile.newBuilder().setPath("key").setTemplate(true));
+    var task =
+        new TaskContext(
+            launch.build(),
+            ExecSettings.newBuilder().setRootless(true).build(),
+            WorkerDirectory.create(root));
+    new TaskFiles(task, new UserIds(0, 0)).createWorkDirectory();
+
+    RenderedFiles.deleteFiles(task.directory(), 1);
+
+    assertThat(task.getWorkDirectory()).isEmptyDirectory();
+  }
+
+  @Test
   void replacementFollowsNoLinkOfTheTask(@TempDir Path root) throws IOException {
     InlineFile file = InlineFile.newBuilder().setPath("conf/app").setContent("new").build();
     TaskLaunch.Builder launch = createLaunch(1);

@@ -77,6 +77,21 @@ class DiskVolumeStoreTest {
   }
 
   @Test
+  void temporaryCopyThatIsRenamedCompletesTheVolume() throws IOException {
+    prepareVolume(false);
+    Files.createDirectory(volume.resolve("data"));
+    readInventory();
+    Files.move(volume.resolve("data"), volume.resolve("data.tmp"));
+    assertThat(prepareVolume(true).getVolumeMissing()).isTrue();
+    assertThat(readInventory().getFirst().getIncomplete()).isTrue();
+
+    Files.move(volume.resolve("data.tmp"), volume.resolve("data"));
+
+    assertThat(readInventory().getFirst().getIncomplete()).isFalse();
+    assertThat(prepareVolume(true).getVolumeMissing()).isFalse();
+  }
+
+  @Test
   void directoryWithoutAValidManifestKeepsItsDataAndGetsOne() throws IOException {
     Path rows = Files.createDirectories(volume.resolve("data")).resolve("rows");
     Files.writeString(rows, "row");
