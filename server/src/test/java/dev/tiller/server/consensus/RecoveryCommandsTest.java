@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import java.util.List;
 
 /** {@code tiller cluster recover} on disks and clusters for which it is a mistake. */
 class RecoveryCommandsTest {
@@ -67,6 +68,24 @@ class RecoveryCommandsTest {
     first.stop();
     first.deleteMark();
     for (Path segment : first.listFiles(".log").reversed().stream().skip(1).toList()) {
+      Files.delete(segment);
+    }
+
+    assertThatThrownBy(() -> RaftAdmin.trustDisk(first.getStorageOptions()))
+        .hasMessageContaining("lost its log");
+  }
+
+  @ParameterizedTest(name = "the spare segment remains: {0}")
+  @ValueSource(booleans = {false, true})
+  void trustDiskRefusesADirectoryThatLostItsLastSegment(boolean keepsSpare) throws IOException {
+    for (int count = 0; count < 3; count++) {
+      cluster.commitValue(VirtualTimeCluster.SEGMENT_BYTES * 2 / 3);
+    }
+    first.stop();
+    first.deleteMark();
+    List<Path> segments = first.listFiles(".log").reversed();
+    assertThat(segments).hasSize(4);
+    for (Path segment : segments.subList(keepsSpare ? 1 : 0, 2)) {
       Files.delete(segment);
     }
 

@@ -83,9 +83,10 @@ public final class DataDirectory implements Closeable {
         new SegmentedLog(
             directory,
             mark,
+            metadata,
             options,
             snapshot,
-            SegmentScanner.openSegments(directory, snapshot, detachedSegments, this::recordDamage));
+            SegmentScanner.openSegments(directory, metadata, snapshot, detachedSegments, this::recordDamage));
   }
 
   public static DataDirectory open(Options options) throws IOException {

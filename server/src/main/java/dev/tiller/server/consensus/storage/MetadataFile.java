@@ -37,6 +37,16 @@ final class MetadataFile {
     metadata = updated;
   }
 
+  /**
+   * Records the last segment that holds entries, or 0, so that its loss is detected without a mark.
+   * Call it after the first entries of a segment are durable, and before its deletion.
+   */
+  void recordLastSegment(long fileNumber) throws IOException {
+    if (fileNumber != metadata.getLastSegmentNumber()) {
+      updateMetadata(builder -> builder.setLastSegmentNumber(fileNumber));
+    }
+  }
+
   /** Returns false if there is no file. */
   boolean loadFile() throws IOException {
     if (!directory.getDisk().listFiles().contains(FILE_NAME)) {

@@ -29,6 +29,7 @@ final class Segment implements Closeable {
   private static final byte[] ZERO_PAGE = new byte[PAGE_BYTES];
 
   private final String name;
+  private final long fileNumber;
   private final Disk.File file;
   private final RecordCodec codec;
 
@@ -46,6 +47,7 @@ final class Segment implements Closeable {
 
   private Segment(String name, Disk.File file, byte[] salt, int capacityBytes) {
     this.name = name;
+    fileNumber = parseFileNumber(name);
     this.file = file;
     this.codec = new RecordCodec(salt);
     this.capacityBytes = capacityBytes;
@@ -55,7 +57,7 @@ final class Segment implements Closeable {
   static Segment create(DurableFiles directory, long fileNumber, int capacityBytes)
       throws IOException {
     byte[] salt = Longs.toByteArray(directory.drawSalt());
-    String name = "%016d%s".formatted(fileNumber, SUFFIX);
+    String name = formatName(fileNumber);
     directory.writeFile(
         name,
         Target.SEGMENT,
@@ -91,8 +93,20 @@ final class Segment implements Closeable {
     }
   }
 
+  static String formatName(long fileNumber) {
+    return "%016d%s".formatted(fileNumber, SUFFIX);
+  }
+
+  static long parseFileNumber(String name) {
+    return Long.parseLong(name.replace(SUFFIX, ""));
+  }
+
   String getName() {
     return name;
+  }
+
+  long getFileNumber() {
+    return fileNumber;
   }
 
   NavigableMap<Long, Long> getTermsByFirstIndex() {

@@ -28,6 +28,7 @@ final class SegmentScanner {
   private ByteBuffer buffer = ByteBuffer.allocate(0);
   private String damage = "";
   private @Nullable String emptyFile;
+  private long lastNonEmptyNumber;
 
   private SegmentScanner(long snapshotIndex, DetachedSegments detachedSegments) {
     this.detachedSegments = detachedSegments;
@@ -37,6 +38,7 @@ final class SegmentScanner {
   /** Returns consecutive, non-empty and durable segments. */
   static List<Segment> openSegments(
       DurableFiles directory,
+      MetadataFile metadata,
       Position snapshot,
       DetachedSegments detachedSegments,
       DamageRecorder recorder)
@@ -47,12 +49,19 @@ final class SegmentScanner {
       for (String file : files) {
         scanner.scanFile(directory.getDisk(), file);
       }
+      long recordedNumber = metadata.get().getLastSegmentNumber();
+      if (scanner.lastNonEmptyNumber < recordedNumber) {
+        scanner.noteDamage(
+            "the data directory has lost its log segment " + Segment.formatName(recordedNumber));
+      }
       if (!scanner.damage.isEmpty()) {
         recorder.recordDamage(scanner.damage);
       }
       if (!scanner.continuesSnapshot(snapshot)) {
         scanner.closeSegments();
       }
+      long keptNumber = scanner.segments.isEmpty() ? 0 : scanner.segments.getLast().getFileNumber();
+      metadata.recordLastSegment(Math.min(recordedNumber, keptNumber));
       scanner.removeOtherData(directory, files);
       return scanner.segments;
     } catch (IOException e) {
@@ -76,6 +85,7 @@ final class SegmentScanner {
       noteDamage(String.valueOf(e.getMessage()));
       return;
     }
+    lastNonEmptyNumber = segment.isEmpty() ? lastNonEmptyNumber : segment.getFileNumber();
     if (segment.isEmpty()) {
       segment.close();
       emptyFile = file;

@@ -29,6 +29,7 @@ public final class SegmentedLog implements Closeable {
 
   private final DurableFiles directory;
   private final HighWaterMark mark;
+  private final MetadataFile metadata;
   private final int segmentBytes;
   private final Executor allocationExecutor;
   private final ConcurrentNavigableMap<Long, Segment> segmentsByFirstIndex =
@@ -48,12 +49,14 @@ public final class SegmentedLog implements Closeable {
   SegmentedLog(
       DurableFiles directory,
       HighWaterMark mark,
+      MetadataFile metadata,
       DataDirectory.Options options,
       Position snapshot,
       List<Segment> segments)
       throws IOException {
     this.directory = directory;
     this.mark = mark;
+    this.metadata = metadata;
     segmentBytes = options.segmentBytes();
     allocationExecutor = options.allocationExecutor();
     scratch = ByteBuffer.allocateDirect(Math.min(segmentBytes, MAX_SCRATCH_BYTES));
@@ -63,7 +66,7 @@ public final class SegmentedLog implements Closeable {
       lastPosition = Positions.of(segment.getTerm(segment.getLastIndex()), segment.getLastIndex());
     }
     for (String name : directory.listFiles(Segment.SUFFIX)) {
-      lastFileNumber = Long.parseLong(name.replace(Segment.SUFFIX, ""));
+      lastFileNumber = Segment.parseFileNumber(name);
     }
   }
 
@@ -119,6 +122,7 @@ public final class SegmentedLog implements Closeable {
       allocationExecutor.execute(this::tryAllocateSpareSegment);
     }
     setLastPosition(Positions.of(entries.getLast().getTerm(), entries.getLast().getIndex()));
+    recordLastSegment(lastPosition.getIndex());
   }
 
   /** Deletes whole segments before {@code firstIndexKept}, which a durable snapshot must cover. */
@@ -227,6 +231,7 @@ public final class SegmentedLog implements Closeable {
   /** Proceeds from the newest segment, so that a crash leaves a prefix of the log. */
   private void deleteEntriesAfter(long index) throws IOException {
     directory.beginWrite(Target.LOG);
+    recordLastSegment(index);
     synchronized (removalLock) {
       deleteSegments(segmentsByFirstIndex.tailMap(index, false).descendingMap());
       Map.Entry<Long, Segment> last = segmentsByFirstIndex.lastEntry();
@@ -234,6 +239,11 @@ public final class SegmentedLog implements Closeable {
         last.getValue().sealAtIndex(index);
       }
     }
+  }
+
+  private void recordLastSegment(long lastIndex) throws IOException {
+    Map.Entry<Long, Segment> holder = segmentsByFirstIndex.floorEntry(lastIndex);
+    metadata.recordLastSegment(holder == null ? 0 : holder.getValue().getFileNumber());
   }
 
   private void deleteSegments(Map<Long, Segment> segments) throws IOException {

@@ -134,6 +134,7 @@ class DataDirectoryTest {
   void markDetectsAnOldVoteAndAnOverwrittenEntry() throws IOException {
     appendBatch(2, 3, 20);
     Map<Path, byte[]> beforeOverwrite = readFiles(dataDirectory);
+    Map<Path, byte[]> markBeforeOverwrite = readFiles(markDirectory);
     storage.getLog().truncateSuffix(1);
     expected.subList(1, 3).clear();
     appendBatch(3, 1, 20);
@@ -147,6 +148,13 @@ class DataDirectoryTest {
 
     restoreFiles(dataDirectory, beforeOverwrite);
     restoreFiles(markDirectory, mark);
+    reopenDirectory();
+    assertThat(storage.getDamage()).contains("high-water mark");
+
+    // The overwrite has changed the metadata too, which the mark now omits.
+    restoreFiles(dataDirectory, beforeOverwrite);
+    restoreFiles(markDirectory, markBeforeOverwrite);
+    new HighWaterMark(new LocalDisk(dataDirectory, markDirectory, 1)).setLogPosition(Positions.of(3, 2));
     reopenDirectory();
     assertThat(storage.getDamage()).contains("high-water mark, index 2");
   }
