@@ -57,6 +57,28 @@ class ForkTest {
   }
 
   @Test
+  void imageOfAWaitingSurvivorVouchesForNoOtherServer() {
+    TestCluster cluster = TestCluster.startCluster(5);
+    forceRecovery(cluster, 1, 2, 3, 4, 5);
+    TestDisk waitingImage = cluster.getServer(1).disk.copy();
+    cluster.electLeader(cluster.getServer(3));
+    TestDisk laterImage = cluster.getServer(2).disk.copy();
+    cluster.isolateServers(cluster.listServers(4, 5));
+    cluster.commitValue("acknowledged");
+    cluster.healNetwork();
+    cluster.isolateServers(cluster.listServers(3));
+
+    cluster.getServer(1).restoreImage(waitingImage).start();
+    cluster.getServer(2).restoreImage(laterImage).start();
+    cluster.runFor(10_000);
+    assertThat(cluster.findLeader()).isNull();
+
+    cluster.healNetwork();
+    cluster.commitValue("after");
+    assertThat(cluster.listValues(cluster.awaitLeader())).containsExactly("acknowledged", "after");
+  }
+
+  @Test
   void survivorsWaitForAllAndAgreeOnTheEpoch() {
     TestCluster cluster = TestCluster.startCluster(5);
     cluster.servers.forEach(TestServer::crash);

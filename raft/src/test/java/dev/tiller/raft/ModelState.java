@@ -24,6 +24,10 @@ final class ModelState {
     STATUS,
     /** NONE while the server neither votes nor acknowledges. */
     FLOOR,
+    /** The term bound that came with its floor. */
+    TERM_BOUND,
+    /** Its log after a rollback. */
+    IMAGE_LOG,
     /** The campaign that this server runs, or 0. */
     CAMPAIGN,
     /** The campaign that it has won and ended, until it restarts or its log changes. */
@@ -55,7 +59,7 @@ final class ModelState {
     WIPES,
     ROLLBACKS,
     REBOOTS,
-    /** 1 while the round finds the term bound, 2 while it finds the floor. */
+    /** 1 while the round finds the term bound, 2 while it finds the floor, 3 if it asks all survivors for both. */
     STEP,
     TERM_BOUND,
     NEWEST_LOG,

@@ -16,6 +16,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * An exhaustive model of elections, replication and membership changes, with disk loss and
@@ -25,6 +26,9 @@ import java.util.function.Consumer;
  * continues to count what a server sent before that server lost its disk. Any number of servers may
  * await recovery, and one of them collects answers at a time. The invariants are that a term has
  * one leader, and that a leader holds every entry that commits in an earlier term.
+ *
+ * <p>A search can begin after a forced recovery. Campaign 1 is then the former epoch, and only
+ * server 0 holds its entry.
  */
 final class RecoveryModel {
   /** The rules of the protocol. A mutation omits one of them. */
@@ -45,7 +49,8 @@ final class RecoveryModel {
     CONFIRM_VOTES,
     CONFIRM_WITHIN_ONE_BOOT,
     JOINT_CONSENSUS,
-    SUFFICE_FOR_LATER_MEMBERSHIPS
+    SUFFICE_FOR_LATER_MEMBERSHIPS,
+    MARK_WAITING_SURVIVOR_UNVERIFIED
   }
 
   /**
@@ -55,16 +60,18 @@ final class RecoveryModel {
    * @param wipeCount disk losses that the server detects
    * @param rollbackCount disk losses that look like a reboot
    * @param rebootCount reboots that lose nothing
+   * @param isForced whether the voters start as the survivors of a forced recovery
    */
   record Bounds(
       List<Integer> voterSets,
       int campaignCount,
       int wipeCount,
       int rollbackCount,
-      int rebootCount) {}
+      int rebootCount,
+      boolean isForced) {}
 
   /** The outcome of a search. {@code violation} is empty, or the steps that break an invariant. */
-  record Result(int stateCount, boolean hasRecovered, int lastCommittedStage, String violation) {}
+  record Result(int stateCount, boolean hasRecovered, boolean hasLoweredFloor, int lastCommittedStage, String violation) {}
 
   // Values of STATUS.
   private static final int INTACT = 0;
@@ -87,12 +94,18 @@ final class RecoveryModel {
   private static final int VERIFIED_ANSWER = 3;
   private static final int COLLECTOR = 4;
 
+  // The value of STEP in which a survivor asks all others.
+  private static final int SURVIVOR_STEP = 3;
+
+  private static final int FORMER_EPOCH_LOG = createLog(1, 0);
+
   private final Bounds bounds;
   private final Set<Rule> rules;
   private final int[] serverClasses;
   private final LongOpenHashSet visited = new LongOpenHashSet();
   private final Deque<ModelState> frontier = new ArrayDeque<>();
   private boolean hasRecovered;
+  private boolean hasLoweredFloor;
   private int lastCommittedStage = NONE;
   private String violation = "";
 
@@ -110,8 +123,26 @@ final class RecoveryModel {
     return new RecoveryModel(bounds, rules).searchStates();
   }
 
+  private ModelState createInitialState() {
+    var state = new ModelState(serverClasses.length);
+    if (bounds.isForced()) {
+      state.set(Round.CAMPAIGNS, 1);
+      state.set(1, Campaign.TERM, 1);
+      state.set(1, Campaign.PHASE, ELECTED);
+      state.set(1, Campaign.COMMITTED, 1);
+      state.set(0, Server.TERM, 1);
+      state.set(0, Server.LOG, FORMER_EPOCH_LOG);
+      state.set(0, Server.IMAGE_LOG, FORMER_EPOCH_LOG);
+      for (int server = 0; server < serverClasses.length; server++) {
+        state.set(server, Server.STATUS, UNVERIFIED);
+        state.set(server, Server.FLOOR, NONE);
+      }
+    }
+    return state;
+  }
+
   private Result searchStates() {
-    frontier.add(new ModelState(serverClasses.length));
+    frontier.add(createInitialState());
     while (!frontier.isEmpty() && violation.isEmpty()) {
       ModelState state = frontier.removeLast();
       for (int server = 0; server < serverClasses.length; server++) {
@@ -123,11 +154,13 @@ final class RecoveryModel {
         }
       }
     }
-    return new Result(visited.size(), hasRecovered, lastCommittedStage, violation);
+    return new Result(visited.size(), hasRecovered, hasLoweredFloor, lastCommittedStage, violation);
   }
 
   private void addFaults(ModelState state, int server) {
-    if (state.get(Round.WIPES) < bounds.wipeCount()) {
+    // The former epoch's entry is guaranteed only while a survivor holds it.
+    boolean isLastHolder = state.get(server, Server.IMAGE_LOG) != 0 && !hasEpochBegun(state);
+    if (state.get(Round.WIPES) < bounds.wipeCount() && !isLastHolder) {
       addStep(state, "wipe", server, server, next -> restartServer(next, server, Round.WIPES));
     }
     if (state.get(Round.ROLLBACKS) < bounds.rollbackCount()) {
@@ -143,9 +176,7 @@ final class RecoveryModel {
     state.set(fault, state.get(fault) + 1);
     endCampaign(state, server);
     state.set(server, Server.FORMER_CAMPAIGN, 0);
-    if (state.get(server, Server.ANSWERED) == COLLECTOR) {
-      clearRound(state, Round.STEP);
-    }
+    endOwnRound(state, server);
     int status = fault == Round.WIPES ? DAMAGED : UNVERIFIED;
     state.set(
         server,
@@ -153,7 +184,10 @@ final class RecoveryModel {
         Math.max(status, fault == Round.REBOOTS ? state.get(server, Server.STATUS) : 0));
     forgetRecovery(state, server, NONE);
     if (fault != Round.REBOOTS) {
-      List.of(Server.TERM, Server.VOTE, Server.LOG).forEach(field -> state.set(server, field, 0));
+      int log = fault == Round.WIPES ? 0 : state.get(server, Server.IMAGE_LOG);
+      state.set(server, Server.TERM, log == 0 ? 0 : 1);
+      state.set(server, Server.VOTE, 0);
+      state.set(server, Server.LOG, log);
     }
     for (int campaign = 1; campaign <= state.get(Round.CAMPAIGNS); campaign++) {
       if (state.get(campaign, Campaign.PHASE) < ELECTED
@@ -292,20 +326,27 @@ final class RecoveryModel {
           server,
           next -> {
             next.set(server, Server.STATUS, INTACT);
+            endOwnRound(next, server);
             forgetRecovery(next, server, 0);
           });
     }
-    // A floor that later answers lower is one that the server could have found first.
-    if (floor != NONE) {
+    if (floor != NONE && !state.isOlder(state.get(server, Server.LOG), floor)) {
       return;
     }
     if (state.get(Round.STEP) == 0) {
-      addStep(state, "start recovery", server, server, next -> startRound(next, server, 1));
+      boolean isSurvivor = isWaitingSurvivor(state, server);
+      if (isSurvivor) {
+        addStep(state, "ask all survivors", server, server, next -> startRecovery(next, server, SURVIVOR_STEP));
+      }
+      if (!isSurvivor || hasEpochBegun(state)) {
+        int step = floor == NONE ? 1 : 2;
+        addStep(state, "start recovery", server, server, next -> startRecovery(next, server, step));
+      }
     } else if (state.get(server, Server.ANSWERED) == COLLECTOR) {
       for (int index = 0; index < serverClasses.length; index++) {
         int peer = index;
         if (state.get(peer, Server.ANSWERED) == 0) {
-          addStep(state, "query", server, peer, next -> queryPeer(next, server, peer));
+          addQueries(state, server, peer);
         }
         if (state.get(Round.STEP) == 2
             && isLeader(state, peer)
@@ -322,8 +363,31 @@ final class RecoveryModel {
     }
   }
 
-  private int classifyAnswer(ModelState state, int server) {
-    if (state.get(server, Server.FLOOR) != NONE) {
+  /** A recovering server that has a floor answers both with and without it. */
+  private void addQueries(ModelState state, int server, int peer) {
+    if (state.get(peer, Server.FLOOR) != NONE) {
+      addStep(state, "query", server, peer, next -> queryPeer(next, server, peer, VERIFIED_ANSWER, true));
+    }
+    if (state.get(peer, Server.STATUS) != INTACT) {
+      int kind = classifyDiskAnswer(state, peer);
+      addStep(state, "query the disk of", server, peer, next -> queryPeer(next, server, peer, kind, false));
+    }
+  }
+
+  /** Returns whether {@code server} was forced, and lacks the first entry of the new epoch. */
+  private boolean isWaitingSurvivor(ModelState state, int server) {
+    return bounds.isForced()
+        && state.get(server, Server.STATUS) == UNVERIFIED
+        && state.get(server, Server.LOG) <= FORMER_EPOCH_LOG;
+  }
+
+  private static boolean hasEpochBegun(ModelState state) {
+    return IntStream.rangeClosed(2, state.get(Round.CAMPAIGNS))
+        .anyMatch(campaign -> state.get(campaign, Campaign.COMMITTED) > 0);
+  }
+
+  private int classifyDiskAnswer(ModelState state, int server) {
+    if (!rules.contains(Rule.MARK_WAITING_SURVIVOR_UNVERIFIED) && isWaitingSurvivor(state, server)) {
       return VERIFIED_ANSWER;
     }
     if (state.get(server, Server.STATUS) == DAMAGED
@@ -331,6 +395,18 @@ final class RecoveryModel {
       return DAMAGED_ANSWER;
     }
     return rules.contains(Rule.REQUIRE_ALL_IF_UNVERIFIED) ? UNVERIFIED_ANSWER : VERIFIED_ANSWER;
+  }
+
+  /** A server that has a floor keeps its term bound, and can only lower the floor. */
+  private void startRecovery(ModelState state, int server, int step) {
+    state.set(Round.TERM_BOUND, state.get(server, Server.TERM_BOUND));
+    startRound(state, server, step);
+  }
+
+  private static void endOwnRound(ModelState state, int server) {
+    if (state.get(server, Server.ANSWERED) == COLLECTOR) {
+      clearRound(state, Round.STEP);
+    }
   }
 
   private void startRound(ModelState state, int server, int step) {
@@ -342,33 +418,39 @@ final class RecoveryModel {
     addMemberships(state, state.get(server, Server.LOG));
   }
 
-  private void queryPeer(ModelState state, int server, int peer) {
-    state.set(peer, Server.ANSWERED, classifyAnswer(state, peer));
+  private void queryPeer(ModelState state, int server, int peer, int kind, boolean includesFloor) {
+    state.set(peer, Server.ANSWERED, kind);
     int log = state.get(peer, Server.LOG);
-    addMemberships(state, log);
+    boolean reportsFloor =
+        includesFloor
+            && rules.contains(Rule.REPORT_FLOOR)
+            && state.get(peer, Server.STATUS)
+                >= (rules.contains(Rule.REPORT_FLOOR_IF_UNVERIFIED) ? UNVERIFIED : DAMAGED);
+    if (kind != DAMAGED_ANSWER && !reportsFloor) {
+      addMemberships(state, log);
+    }
     if (state.get(peer, Server.FORMER_CAMPAIGN) != 0) {
       log = getLeaderFloor(state, state.get(peer, Server.FORMER_CAMPAIGN));
     }
-    if (state.get(peer, Server.STATUS)
-            >= (rules.contains(Rule.REPORT_FLOOR_IF_UNVERIFIED) ? UNVERIFIED : DAMAGED)
-        && state.get(peer, Server.FLOOR) != NONE
-        && rules.contains(Rule.REPORT_FLOOR)) {
+    if (reportsFloor) {
       log = state.selectNewer(log, state.get(peer, Server.FLOOR));
       addMemberships(
           state,
           state.get(peer, Server.COMMITTED_MEMBERSHIP),
           state.get(peer, Server.LATER_MEMBERSHIPS));
     }
-    if (state.get(Round.STEP) == 2) {
-      if (rules.contains(Rule.ADVANCE_TERM_WITHOUT_LEADER)) {
-        raiseTerm(state, peer, state.get(Round.TERM_BOUND) + 1);
-      }
+    int step = state.get(Round.STEP);
+    if (step != 1) {
       state.set(Round.NEWEST_LOG, state.selectNewer(state.get(Round.NEWEST_LOG), log));
-      return;
+    }
+    if (step == 2 && rules.contains(Rule.ADVANCE_TERM_WITHOUT_LEADER)) {
+      raiseTerm(state, peer, state.get(Round.TERM_BOUND) + 1);
     }
     int term = state.get(peer, Server.TERM);
-    state.set(Round.TERM_BOUND, Math.max(state.get(Round.TERM_BOUND), term));
-    if (isLeader(state, peer)) {
+    if (step != 2 && state.get(server, Server.FLOOR) == NONE) {
+      state.set(Round.TERM_BOUND, Math.max(state.get(Round.TERM_BOUND), term));
+    }
+    if (step == 1 && isLeader(state, peer)) {
       state.set(Round.LEADER_TERM, term);
       state.set(Round.LEADER_FLOOR, queryLeader(state, server, peer));
     }
@@ -420,6 +502,12 @@ final class RecoveryModel {
   }
 
   private void evaluateAnswers(ModelState state, int server) {
+    if (state.get(Round.STEP) == SURVIVOR_STEP) {
+      if (state.selectServers(Server.ANSWERED, UNVERIFIED_ANSWER) == getVoters(0)) {
+        adoptBounds(state, server, state.get(Round.NEWEST_LOG));
+      }
+      return;
+    }
     int later =
         rules.contains(Rule.SUFFICE_FOR_LATER_MEMBERSHIPS) ? state.get(Round.LATER_MEMBERSHIPS) : 0;
     int memberships = later | (1 << state.get(Round.COMMITTED_MEMBERSHIP));
@@ -458,17 +546,28 @@ final class RecoveryModel {
   }
 
   private void adoptBounds(ModelState state, int server, int floor) {
+    int earlierFloor = state.get(server, Server.FLOOR);
+    if (earlierFloor == NONE) {
+      adoptTermBound(state, server);
+    }
+    if (earlierFloor == NONE || state.isOlder(floor, earlierFloor)) {
+      hasLoweredFloor |= earlierFloor != NONE;
+      state.set(server, Server.FLOOR, floor);
+      state.set(server, Server.COMMITTED_MEMBERSHIP, state.get(Round.COMMITTED_MEMBERSHIP));
+      state.set(server, Server.LATER_MEMBERSHIPS, state.get(Round.LATER_MEMBERSHIPS));
+    }
+    clearRound(state, Round.STEP);
+  }
+
+  private void adoptTermBound(ModelState state, int server) {
     int termBound = state.get(Round.TERM_BOUND);
+    state.set(server, Server.TERM_BOUND, termBound);
     if (rules.contains(Rule.ADOPT_TERM_BOUND)) {
       raiseTerm(state, server, termBound);
     }
     if (rules.contains(Rule.SPEND_VOTE) && state.get(server, Server.TERM) <= termBound) {
       state.set(server, Server.VOTE, NONE);
     }
-    state.set(server, Server.FLOOR, floor);
-    state.set(server, Server.COMMITTED_MEMBERSHIP, state.get(Round.COMMITTED_MEMBERSHIP));
-    state.set(server, Server.LATER_MEMBERSHIPS, state.get(Round.LATER_MEMBERSHIPS));
-    clearRound(state, Round.STEP);
   }
 
   private static void clearRound(ModelState state, Round firstField) {
@@ -478,6 +577,7 @@ final class RecoveryModel {
 
   private static void forgetRecovery(ModelState state, int server, int floor) {
     state.set(server, Server.FLOOR, floor);
+    state.set(server, Server.TERM_BOUND, 0);
     state.set(server, Server.COMMITTED_MEMBERSHIP, 0);
     state.set(server, Server.LATER_MEMBERSHIPS, 0);
   }

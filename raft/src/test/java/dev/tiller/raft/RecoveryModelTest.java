@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** A set of voters is written with one binary digit for each server. */
 class RecoveryModelTest {
+  private static final String FORCED_PREFIX = "forced ";
   private static final String CASE = "{0}: {1} campaigns, {2} wipes, {3} rollbacks, {4} reboots";
 
   @ParameterizedTest(name = CASE)
@@ -87,7 +88,7 @@ class RecoveryModelTest {
   private static Bounds parseBounds(
       String voterSets, int campaigns, int wipes, int rollbacks, int reboots) {
     List<Integer> sets =
-        Stream.of(voterSets.split(" ", -1)).map(digits -> Integer.parseInt(digits, 2)).toList();
-    return new Bounds(sets, campaigns, wipes, rollbacks, reboots);
+        Stream.of(voterSets.replace(FORCED_PREFIX, "").split(" ", -1)).map(digits -> Integer.parseInt(digits, 2)).toList();
+    return new Bounds(sets, campaigns, wipes, rollbacks, reboots, voterSets.startsWith(FORCED_PREFIX));
   }
 }
