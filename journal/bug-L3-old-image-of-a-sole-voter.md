@@ -9,11 +9,12 @@ kept answering reads and acknowledging writes.
 
 **Fix.** It exits as a fork once a worker shows a position of this or a later epoch that its log lacks. `tiller cluster recover
 --survivors` continues without those entries. So that one worker cannot stop a healthy cluster (P5), this applies only to a
-process that started as a sole voter without a mark. Agents keep their position across restarts since
+sole voter that has started without a mark. At first only that process knew it, so a restart before the worker's arrival ended the check; the
+metadata now records it, until `--trust-disk` or `--survivors`. Agents keep their position across restarts since
 [K3](bug-K3-former-majority.md).
 
 Until a witness connects, the image has the same files as after an ordinary reboot at that moment, when the server must serve.
-That part cannot be fixed.
+That part cannot be fixed. A worker that enrolled after the image was taken is no witness, because the server cannot tell it from a removed one.
 
 **Test.** `ForkedWorkerTest.rolledBackSoleVoterStopsOnceAWorkerShowsTheLostEntries`. `RecoveryTest.rolledBackSoleVoterDoesNotLead`
 is expected to fail.

@@ -7,8 +7,8 @@ job got 404.
 
 **Cause.** O14's check accepted any segment file, and a running server has an empty spare one.
 
-**Fix.** The command refuses an unverified directory without a log entry. Compaction always keeps a segment with entries. A
-directory that has lost only its later segments still looks like an older copy, which the operator declares that it is not.
+**Fix.** The command refuses an unverified directory without a log entry. Compaction always keeps a segment with entries.
+[N94](bug-N94-lost-last-segments.md) covers a directory that has lost only its later segments.
 
 **Test.** `RecoveryCommandsTest.trustDiskRefusesADirectoryWithOnlyASnapshotAndTheSpareSegment`.
 

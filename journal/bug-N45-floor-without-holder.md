@@ -9,7 +9,7 @@
 confirmed it to each other forever.
 
 **Fix.** A recovering server without a leader first sends the answer that it gave before it had a floor. A restart would cause the
-same answer, because no floor is stored, so the receiver's rules are unchanged. `RecoveryModel` was not extended by that message;
-the random schedules and the simulator exercise it.
+same answer, because no floor is stored, so the receiver's rules are unchanged. `RecoveryModel` was extended by that message
+only afterwards, and [found no violation](model-checking.md#falling-floors-and-forced-recovery).
 
 **Test.** `RecoveryTest.floorFallsWhenItsOnlyHolderLosesItsDisk` in `raft`.

@@ -57,8 +57,44 @@ Omitting any one of 15 rules breaks an invariant, and `RecoveryModelTest` shows 
 | Joint consensus | 4 to 3 voters, 1 wipe | |
 | Suffice for later memberships | 4 to 3 voters, 1 wipe | |
 
-The model does not cover snapshots, identities, founding, epochs, a floor that is lowered later, or two servers that collect
-answers at once. The other two checks do.
+The model does not cover snapshots, identities, founding, the choice of an epoch's number, or two servers that collect
+answers at once. The other two checks do. It has no step for `--trust-disk`, which on a disk that has lost nothing equals a restart of the process.
+
+## Falling floors and forced recovery
+
+The fixes of [N34](bug-N34-replaced-directory-in-later-epoch.md) and [N45](bug-N45-floor-without-holder.md) changed the rules without
+the model. It now also has these steps:
+
+- A server that has a floor collects answers again, with its first term bound, and lowers the floor.
+- A recovering server answers with its disk alone, also while it has a floor and votes.
+- A damaged answer names no membership, and an answer with a floor names only those of the floor.
+- A search can start from the survivors of a forced recovery, of which one holds an entry of the former epoch. A survivor asks all others until its
+  log has the epoch's first entry, and may use the ordinary rules once that has committed. A rollback returns it to the state before its first start.
+
+The comparison with the code found [N180](bug-N180-image-of-a-waiting-survivor.md). With that fixed, no search found a violation. The searches of
+the table above that are missing here were not repeated.
+
+| Voters | Campaigns | Faults | States |
+|---|---|---|---|
+| 3 | 3 | 3 wipes | 16,530,402 |
+| 3 | 3 | 1 rollback, 1 reboot | 9,217,367 |
+| 3 | 3 | 1 wipe, 1 reboot | 10,425,119 |
+| 4 | 3 | 1 wipe | 5,024,269 |
+| 5 | 2 | 2 wipes, or 2 rollbacks | 27,589,620 each |
+| 5 | 2 | 1 wipe, 1 rollback | 55,057,279 |
+| 3 to 2 | 3 | 1 wipe | 10,688,402 |
+| 3 to 2 | 2 | 2 wipes | 5,251,498 |
+| 3 to 2 | 2 | 1 wipe, 1 reboot | 11,060,980 |
+| 3 to 3, one replaced | 2 | 1 wipe | 27,887,615 |
+| 3 to 4 | 2 | 1 wipe | 6,818,990 |
+| 4 to 3 | 2 | 1 wipe | 6,188,598 |
+| 3 survivors | 2 in the new epoch | 2 wipes | 872,656 |
+| 3 survivors | 2 in the new epoch | 1 wipe, 1 reboot | 1,799,546 |
+| 3 survivors | 2 in the new epoch | 1 rollback, 1 reboot | 2,378,859 |
+| 4 survivors | 2 in the new epoch | 1 wipe | 5,724,368 |
+| 5 survivors | 1 in the new epoch | 1 wipe, 1 rollback | 69,011,964 |
+
+N180 itself needs five survivors, two campaigns and two faults. A search of that size with the old answer had neither ended nor found it after 15 minutes.
 
 ## What they found
 

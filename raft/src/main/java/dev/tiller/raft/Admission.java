@@ -158,7 +158,8 @@ final class Admission {
       if (lineage != null) {
         answer.setLineage(lineage);
       }
-      // The directory may be an image, or have been emptied and forced again, since the epoch began.
+      // The directory may be an image, or have been emptied and forced again, since the epoch
+      // began.
       return isSameEpoch ? answer.setIsUnverified(true) : null;
     }
     if (recovery == null) {

@@ -7,8 +7,9 @@ import dev.tiller.raft.model.Membership;
 import dev.tiller.raft.model.Peer;
 import dev.tiller.raft.model.Position;
 import dev.tiller.raft.model.RaftMessage;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +19,10 @@ import org.jspecify.annotations.Nullable;
 final class ForkDetector {
   private static final int MAX_PEER_COUNT = 64;
 
+  private record Fork(boolean hasOtherEpoch, long heardMillis) {}
+
   private final Node node;
-  private final List<Peer> forkedPeers = new ArrayList<>();
+  private final SequencedMap<Peer, Fork> forksByPeer = new LinkedHashMap<>();
   private @Nullable String haltReason;
 
   ForkDetector(Node node) {
@@ -27,7 +30,7 @@ final class ForkDetector {
   }
 
   List<Peer> listForkedPeers() {
-    return List.copyOf(forkedPeers);
+    return List.copyOf(forksByPeer.keySet());
   }
 
   @Nullable String getHaltReason() {
@@ -36,17 +39,15 @@ final class ForkDetector {
 
   /** Records that {@code peer} has a history that this server's cannot be reconciled with. */
   void recordFork(Peer peer, Epoch peerEpoch) {
-    if (!forkedPeers.contains(peer)) {
-      forkedPeers.add(peer);
-      if (forkedPeers.size() > MAX_PEER_COUNT) {
-        forkedPeers.removeFirst();
-      }
+    forksByPeer.put(peer, new Fork(!peerEpoch.equals(node.getEpoch()), node.getMillis()));
+    if (forksByPeer.size() > MAX_PEER_COUNT) {
+      forksByPeer.pollFirstEntry();
     }
     // The operator may still be on the way to the other survivors.
     if (!node.isAwaitingSurvivors()
         && Memberships.isMajority(
             node.getMembership().getVotersList(),
-            voter -> Memberships.containsServer(forkedPeers, voter))) {
+            voter -> Memberships.containsServer(listForkedPeers(), voter))) {
       haltReason =
           "a majority of the voters has another history: epoch=%d here, epoch=%d on serverId=%d"
               .formatted(node.getEpoch().getNumber(), peerEpoch.getNumber(), peer.getId());
@@ -62,10 +63,36 @@ final class ForkDetector {
     }
   }
 
-  /** Forgets {@code serverId}'s fork, because it has accepted or sent a part of this history. */
+  /**
+   * Forgets {@code serverId}'s fork, because it is empty, or has accepted or sent a part of this
+   * history.
+   */
   void recordAgreement(int serverId) {
-    if (!forkedPeers.isEmpty()) {
-      forkedPeers.removeIf(peer -> peer.getId() == serverId);
+    if (!forksByPeer.isEmpty()) {
+      forksByPeer.keySet().removeIf(peer -> peer.getId() == serverId);
+    }
+  }
+
+  /** A fork of another epoch can have entered this one only with an empty directory. */
+  void recordEpoch(Peer peer, Epoch peerEpoch) {
+    forksByPeer.computeIfPresent(
+        peer,
+        (_, fork) ->
+            fork.hasOtherEpoch() && peerEpoch.equals(node.getEpoch())
+                ? null
+                : new Fork(fork.hasOtherEpoch(), node.getMillis()));
+  }
+
+  /** Forgets the forks that are not members and have long been silent. */
+  void expireForks() {
+    if (!forksByPeer.isEmpty()) {
+      List<Peer> members = Memberships.listServers(node.getMembership());
+      long minHeardMillis = node.getMillis() - node.getTiming().getForkRetentionMillis();
+      forksByPeer
+          .entrySet()
+          .removeIf(entry ->
+              entry.getValue().heardMillis() < minHeardMillis
+                  && !Memberships.containsServer(members, entry.getKey()));
     }
   }
 

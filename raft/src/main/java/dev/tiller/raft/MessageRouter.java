@@ -33,6 +33,10 @@ final class MessageRouter {
     if (message.hasRecoveryAnswer()) {
       probe.handleAnswer(message);
     }
+    if (message.hasRecoveryQuery() && !message.hasEpoch() && !EpochProbe.isProbe(message)) {
+      // Only a server that holds no history sends such a query.
+      forks.recordAgreement(message.getFrom().getId());
+    }
     boolean isSameEpoch =
         message.hasEpoch()
             ? message.getEpoch().equals(node.getEpoch()) || admission.adoptEpoch(message)

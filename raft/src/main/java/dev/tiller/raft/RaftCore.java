@@ -54,8 +54,8 @@ public final class RaftCore {
 
   /**
    * Returns the hard state that starts a new epoch with {@code survivors} as its voters. Their
-   * incarnations are ignored. Each survivor stores its own result and starts as {@link
-   * DiskStatus#UNVERIFIED}.
+   * incarnations are ignored, and an empty address is learned from that survivor's queries. Each
+   * survivor stores its own result and starts as {@link DiskStatus#UNVERIFIED}.
    */
   public static HardState forceMembership(StoredState stored, List<Peer> survivors) {
     List<Peer> voters =
@@ -93,6 +93,7 @@ public final class RaftCore {
     lastNanos = nowNanos;
     node.addRunningTime(Math.min(elapsedNanos, 2 * tickNanos));
     timer.recordDelay(TimeUnit.NANOSECONDS.toMillis(elapsedNanos - tickNanos));
+    forks.expireForks();
   }
 
   public void onMessage(RaftMessage message) {
@@ -123,6 +124,11 @@ public final class RaftCore {
 
   public void onEntriesRead(Action.ReadEntries read, List<Entry> entries) {
     node.completeRead(read.readId(), entries);
+  }
+
+  /** Reports the epoch in other traffic of {@code peer}, because followers exchange no messages. */
+  public void onPeerEpoch(Peer peer, Epoch epoch) {
+    forks.recordEpoch(peer, epoch);
   }
 
   /** Reports that the connection to {@code serverId} closed. If it leads, an election starts. */

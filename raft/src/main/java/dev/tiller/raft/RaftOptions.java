@@ -46,6 +46,11 @@ public record RaftOptions(
       return 20 * heartbeatMillis;
     }
 
+    /** How long a silent fork that is not a member is still reported. */
+    public long getForkRetentionMillis() {
+      return 6_000 * heartbeatMillis;
+    }
+
     /** How long a server that is being added may be silent. */
     public long getCatchUpTimeoutMillis() {
       return 5 * getMaxElectionTimeoutMillis();

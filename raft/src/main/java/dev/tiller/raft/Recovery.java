@@ -335,7 +335,7 @@ final class Recovery {
     return Stream.concat(
             memberships.flatMap(membership -> Memberships.listVoters(membership).stream()),
             contacts.stream())
-        .filter(peer -> peer.getId() != node.getSelf().getId())
+        .filter(peer -> peer.getId() != node.getSelf().getId() && !peer.getAddress().isEmpty())
         .map(peer -> peer.toBuilder().clearIncarnation().build())
         .distinct()
         .toList();

@@ -59,7 +59,10 @@ final class ModelState {
     WIPES,
     ROLLBACKS,
     REBOOTS,
-    /** 1 while the round finds the term bound, 2 while it finds the floor, 3 if it asks all survivors for both. */
+    /**
+     * 1 while the round finds the term bound, 2 while it finds the floor, 3 if it asks all
+     * survivors for both.
+     */
     STEP,
     TERM_BOUND,
     NEWEST_LOG,

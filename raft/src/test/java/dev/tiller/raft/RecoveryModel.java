@@ -49,8 +49,7 @@ final class RecoveryModel {
     CONFIRM_VOTES,
     CONFIRM_WITHIN_ONE_BOOT,
     JOINT_CONSENSUS,
-    SUFFICE_FOR_LATER_MEMBERSHIPS,
-    MARK_WAITING_SURVIVOR_UNVERIFIED
+    SUFFICE_FOR_LATER_MEMBERSHIPS
   }
 
   /**
@@ -71,7 +70,12 @@ final class RecoveryModel {
       boolean isForced) {}
 
   /** The outcome of a search. {@code violation} is empty, or the steps that break an invariant. */
-  record Result(int stateCount, boolean hasRecovered, boolean hasLoweredFloor, int lastCommittedStage, String violation) {}
+  record Result(
+      int stateCount,
+      boolean hasRecovered,
+      boolean hasLoweredFloor,
+      int lastCommittedStage,
+      String violation) {}
 
   // Values of STATUS.
   private static final int INTACT = 0;
@@ -336,7 +340,12 @@ final class RecoveryModel {
     if (state.get(Round.STEP) == 0) {
       boolean isSurvivor = isWaitingSurvivor(state, server);
       if (isSurvivor) {
-        addStep(state, "ask all survivors", server, server, next -> startRecovery(next, server, SURVIVOR_STEP));
+        addStep(
+            state,
+            "ask all survivors",
+            server,
+            server,
+            next -> startRecovery(next, server, SURVIVOR_STEP));
       }
       if (!isSurvivor || hasEpochBegun(state)) {
         int step = floor == NONE ? 1 : 2;
@@ -366,11 +375,21 @@ final class RecoveryModel {
   /** A recovering server that has a floor answers both with and without it. */
   private void addQueries(ModelState state, int server, int peer) {
     if (state.get(peer, Server.FLOOR) != NONE) {
-      addStep(state, "query", server, peer, next -> queryPeer(next, server, peer, VERIFIED_ANSWER, true));
+      addStep(
+          state,
+          "query",
+          server,
+          peer,
+          next -> queryPeer(next, server, peer, VERIFIED_ANSWER, true));
     }
     if (state.get(peer, Server.STATUS) != INTACT) {
       int kind = classifyDiskAnswer(state, peer);
-      addStep(state, "query the disk of", server, peer, next -> queryPeer(next, server, peer, kind, false));
+      addStep(
+          state,
+          "query the disk of",
+          server,
+          peer,
+          next -> queryPeer(next, server, peer, kind, false));
     }
   }
 
@@ -387,9 +406,6 @@ final class RecoveryModel {
   }
 
   private int classifyDiskAnswer(ModelState state, int server) {
-    if (!rules.contains(Rule.MARK_WAITING_SURVIVOR_UNVERIFIED) && isWaitingSurvivor(state, server)) {
-      return VERIFIED_ANSWER;
-    }
     if (state.get(server, Server.STATUS) == DAMAGED
         && rules.contains(Rule.IGNORE_DAMAGED_ANSWERS)) {
       return DAMAGED_ANSWER;

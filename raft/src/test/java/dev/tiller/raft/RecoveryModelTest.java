@@ -10,11 +10,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A set of voters is written with one binary digit for each server. */
+@Execution(ExecutionMode.CONCURRENT)
 class RecoveryModelTest {
   private static final String FORCED_PREFIX = "forced ";
   private static final String CASE = "{0}: {1} campaigns, {2} wipes, {3} rollbacks, {4} reboots";
@@ -30,7 +33,10 @@ class RecoveryModelTest {
     "11111, 2, 1, 0, 0",
     "01 11, 2, 2, 0, 0",
     "111 011, 2, 1, 0, 0",
-    "1111 0111, 2, 1, 0, 0"
+    "1111 0111, 2, 1, 0, 0",
+    "forced 111, 3, 1, 0, 0",
+    "forced 111, 3, 0, 1, 0",
+    "forced 111, 3, 0, 0, 1"
   })
   void noScheduleLosesACommittedEntry(
       String voterSets, int campaigns, int wipes, int rollbacks, int reboots) {
@@ -39,6 +45,7 @@ class RecoveryModelTest {
 
     assertThat(result.violation()).isEmpty();
     assertThat(result.hasRecovered()).isTrue();
+    assertThat(result.hasLoweredFloor()).isTrue();
     assertThat(result.lastCommittedStage()).isEqualTo(2 * bounds.voterSets().size() - 2);
   }
 
@@ -88,7 +95,10 @@ class RecoveryModelTest {
   private static Bounds parseBounds(
       String voterSets, int campaigns, int wipes, int rollbacks, int reboots) {
     List<Integer> sets =
-        Stream.of(voterSets.replace(FORCED_PREFIX, "").split(" ", -1)).map(digits -> Integer.parseInt(digits, 2)).toList();
-    return new Bounds(sets, campaigns, wipes, rollbacks, reboots, voterSets.startsWith(FORCED_PREFIX));
+        Stream.of(voterSets.replace(FORCED_PREFIX, "").split(" ", -1))
+            .map(digits -> Integer.parseInt(digits, 2))
+            .toList();
+    return new Bounds(
+        sets, campaigns, wipes, rollbacks, reboots, voterSets.startsWith(FORCED_PREFIX));
   }
 }

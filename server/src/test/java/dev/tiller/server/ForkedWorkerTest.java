@@ -12,6 +12,7 @@ import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.protocol.tls.CertificateAuthority;
 import dev.tiller.protocol.tls.Identity;
 import dev.tiller.protocol.wire.TaskLaunch;
+import dev.tiller.server.admin.ClusterRecovery;
 import dev.tiller.worker.agent.GatewayConnector.GatewayAddress;
 import dev.tiller.worker.simulated.SimulatedFleet;
 import dev.tiller.worker.simulated.TaskObserver;
@@ -24,6 +25,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A real agent between two histories of one cluster. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -55,7 +58,8 @@ class ForkedWorkerTest implements TaskObserver {
       script.killServers(1);
       copyDirectory(directory.resolve("image"), dataDirectory);
       script.faults.loseMark(1);
-      // Only the first process after a reboot stops on a worker's report.
+      // A server whose disk the operator has trusted does not stop on a worker's report.
+      ClusterRecovery.trustDisk(script.getConfig(1), script.faults.getMarkDirectory(1));
       script.faults.blocksWorkers = true;
       script.startServers(1);
       script.submitJob(1, "forked");
@@ -82,8 +86,9 @@ class ForkedWorkerTest implements TaskObserver {
     }
   }
 
-  @Test
-  void rolledBackSoleVoterStopsOnceAWorkerShowsTheLostEntries() throws Exception {
+  @ParameterizedTest(name = "it restarts before the worker reaches it: {0}")
+  @ValueSource(booleans = {false, true})
+  void rolledBackSoleVoterStopsOnceAWorkerShowsTheLostEntries(boolean restarts) throws Exception {
     try (var script = ClusterScript.start(directory, 1);
         SimulatedFleet _ = startWorker(script)) {
       Path dataDirectory = script.getConfig(1).dataDirectory();
@@ -97,6 +102,13 @@ class ForkedWorkerTest implements TaskObserver {
 
       copyDirectory(directory.resolve("image"), dataDirectory);
       script.faults.loseMark(1);
+      if (restarts) {
+        script.faults.blocksWorkers = true;
+        script.startServers(1);
+        script.assertJobs(List.of(1), "kept");
+        script.killServers(1);
+        script.faults.blocksWorkers = false;
+      }
       script.startServers(1);
 
       waitUntil(

@@ -172,6 +172,25 @@ class ServerLifecycleTest {
   }
 
   @Test
+  void recoveryFindsASurvivorThatWasAddedWhileThisServerWasDown() throws Exception {
+    try (var cluster = TestCluster.start(directory, 3)) {
+      submitJob(cluster, "before");
+      cluster.stopServer(3);
+      addServer(cluster, false);
+      List.of(4, 2, 1).forEach(cluster::stopServer);
+
+      for (int serverId : List.of(3, 4)) {
+        cluster.recoverServer(serverId, Set.of(3, 4));
+      }
+      cluster.startServer(3);
+      cluster.startServer(4);
+      submitJob(cluster, "later");
+
+      assertThat(listJobNames(cluster, cluster.getMember(3))).containsExactly("before", "later");
+    }
+  }
+
+  @Test
   void restoredClusterKeepsJobsAndWorkerKeysButNoTaskOrToken() throws Exception {
     Path backupFile = directory.resolve("backup");
     Path workerDirectory = directory.resolve("worker");

@@ -227,11 +227,17 @@ public final class ClusterCommands {
           "Server %d now trusts its disk. Start it before its machine reboots again."
               .formatted(config.serverId()));
     } else {
-      ClusterRecovery.recoverServer(config, survivorIds, LocalDisk.DEFAULT_MARK_DIRECTORY);
+      List<Integer> unknownIds =
+          ClusterRecovery.recoverServer(config, survivorIds, LocalDisk.DEFAULT_MARK_DIRECTORY);
+      String unknownIdsNote =
+          unknownIds.isEmpty()
+              ? ""
+              : " It knows no address of servers %s, and waits for them to contact it; if an id is wrong, run this again."
+                  .formatted(unknownIds);
       output.printMessage(
           new Recovery(config.serverId(), survivorIds),
-          "Server %d now has the members %s. Start it once every survivor is recovered."
-              .formatted(config.serverId(), survivorIds));
+          "Server %d now has the members %s. Start it once every survivor is recovered.%s"
+              .formatted(config.serverId(), survivorIds, unknownIdsNote));
     }
   }
 

@@ -8,6 +8,7 @@ import dev.tiller.server.consensus.storage.DataDirectory;
 import dev.tiller.server.consensus.storage.DirectoryLock;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -20,9 +21,12 @@ public final class ClusterRecovery {
 
   private ClusterRecovery() {}
 
-  /** See {@link RaftAdmin#forceMembers}. */
-  public static void recoverServer(
+  /**
+   * See {@link RaftAdmin#forceMembers}. Returns the ids whose address this server does not know.
+   */
+  public static List<Integer> recoverServer(
       ServerConfig config, Set<Integer> survivorIds, Path markDirectory) throws IOException {
+    List<Member> survivors = new ArrayList<>();
     runOnStoppedServer(
         config,
         markDirectory,
@@ -31,13 +35,28 @@ public final class ClusterRecovery {
           List<Member> knownMembers =
               Stream.concat(RaftAdmin.readMembers(options).stream(), config.members().stream())
                   .toList();
-          RaftAdmin.forceMembers(
-              options,
-              survivorIds.stream()
-                  .sorted()
-                  .map(id -> ServerConfig.findMember(knownMembers, id))
-                  .toList());
+          survivorIds.stream()
+              .sorted()
+              .forEach(id -> survivors.add(findSurvivor(knownMembers, id)));
+          RaftAdmin.forceMembers(options, survivors);
         });
+    return survivors.stream()
+        .filter(member -> member.getHost().isEmpty())
+        .map(Member::getId)
+        .toList();
+  }
+
+  /**
+   * A server that was added while this one was down is in neither its log nor its configuration.
+   */
+  private static Member findSurvivor(List<Member> knownMembers, int serverId) {
+    if (serverId < 1) {
+      throw new IllegalArgumentException("survivor id=%d must be positive".formatted(serverId));
+    }
+    return knownMembers.stream()
+        .filter(member -> member.getId() == serverId)
+        .findFirst()
+        .orElse(Member.newBuilder().setId(serverId).build());
   }
 
   /** See {@link RaftAdmin#trustDisk}. */

@@ -16,13 +16,16 @@ import java.util.function.Consumer;
  */
 final class LogWriter {
   private final SessionContext context;
+  private final boolean isUnverifiedSoleVoter;
   private final Consumer<Action.Write> onCompleted;
   private final ArrayDeque<Action.Write> waiting = new ArrayDeque<>();
   private boolean isWriting;
   private long startNanos;
   private long lastAppendNanos;
 
-  LogWriter(SessionContext context, Consumer<Action.Write> onCompleted) {
+  LogWriter(
+      SessionContext context, boolean isUnverifiedSoleVoter, Consumer<Action.Write> onCompleted) {
+    this.isUnverifiedSoleVoter = isUnverifiedSoleVoter;
     this.context = context;
     this.onCompleted = onCompleted;
   }
@@ -92,7 +95,7 @@ final class LogWriter {
       case Action.SaveHardState save -> context.storage.saveHardState(save.hardState());
       case Action.ResetLog reset ->
           context.storage.getLog().resetToPosition(reset.snapshotPosition());
-      case Action.CompleteRecovery _ -> context.storage.markIntact();
+      case Action.CompleteRecovery _ -> context.storage.markIntact(isUnverifiedSoleVoter);
     }
   }
 }

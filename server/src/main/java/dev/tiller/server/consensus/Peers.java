@@ -75,13 +75,17 @@ public final class Peers {
     return List.copyOf(membersById.values());
   }
 
-  /** An id can occur twice during a change, and then the new peer comes last. */
+  /**
+   * Omits a survivor whose address is not yet known. An id can occur twice during a change, and
+   * then the new peer comes last.
+   */
   static List<Peer> listPeers(Membership membership) {
     return Stream.of(
             membership.getOldVotersList(),
             membership.getNonVotersList(),
             membership.getVotersList())
         .flatMap(Collection::stream)
+        .filter(peer -> !peer.getAddress().isEmpty())
         .toList();
   }
 }

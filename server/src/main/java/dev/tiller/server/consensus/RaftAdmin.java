@@ -5,6 +5,7 @@ import dev.tiller.raft.DiskStatus;
 import dev.tiller.raft.Positions;
 import dev.tiller.raft.StoredState;
 import dev.tiller.raft.model.Membership;
+import dev.tiller.raft.model.Peer;
 import dev.tiller.raft.model.Position;
 import dev.tiller.raft.model.SnapshotInfo;
 import dev.tiller.server.consensus.storage.DataDirectory;
@@ -26,7 +27,8 @@ public final class RaftAdmin {
   /**
    * Shrinks the cluster to {@code survivors}, as voters, when too few servers remain to recover. It
    * must run on every survivor with the same list. They then wait for each other, and continue from
-   * the newest of their logs in a new epoch. Writes that only the other servers held are lost.
+   * the newest of their logs in a new epoch. Writes that only the other servers held are lost. A
+   * survivor without a host must contact this server first.
    */
   public static void forceMembers(DataDirectory.Options options, List<Member> survivors)
       throws IOException {
@@ -38,8 +40,14 @@ public final class RaftAdmin {
       if (survivors.size() == 1 && storage.getLog().getLastPosition().getIndex() == 0) {
         throw new IOException(RecoveryText.NO_STATE);
       }
-      storage.forceMembership(survivors.stream().map(member -> Peers.toPeer(member, 0)).toList());
+      storage.forceMembership(survivors.stream().map(RaftAdmin::toSurvivor).toList());
     }
+  }
+
+  private static Peer toSurvivor(Member member) {
+    return member.getHost().isEmpty()
+        ? Peer.newBuilder().setId(member.getId()).build()
+        : Peers.toPeer(member, 0);
   }
 
   /**

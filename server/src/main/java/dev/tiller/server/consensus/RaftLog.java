@@ -143,6 +143,9 @@ public final class RaftLog implements ReplicatedLog {
    */
   public @Nullable PeerMessage receiveFrame(Peer sender, PeerFrame frame) {
     if (frame.hasMessage()) {
+      if (session != null) {
+        session.recordPeerEpoch(sender, frame.getEpoch());
+      }
       return directory.isKnown(sender) && directory.sharesHistory(sender, frame.getEpoch())
           ? frame.getMessage()
           : null;

@@ -13,6 +13,7 @@ import dev.tiller.raft.RaftOptions;
 import dev.tiller.raft.RaftStatus;
 import dev.tiller.raft.StoredState;
 import dev.tiller.raft.model.Entry;
+import dev.tiller.raft.model.Epoch;
 import dev.tiller.raft.model.Membership;
 import dev.tiller.raft.model.Peer;
 import dev.tiller.server.config.Timeouts;
@@ -43,7 +44,6 @@ final class RaftSession {
   private final SnapshotScheduler scheduler;
   private final SnapshotInstaller installer;
   private final Map<Long, CompletableFuture<OperationFinished>> operations = new LinkedHashMap<>();
-  private boolean isUnverifiedSoleVoter;
   private long lastOperationId;
   private RaftStatus status;
   private Membership deliveredMembership = Membership.getDefaultInstance();
@@ -70,15 +70,15 @@ final class RaftSession {
             stored,
             options.random(),
             startNanos);
-    writer = new LogWriter(context, core::onWriteCompleted);
     sender = new SnapshotSender(context, options.limits());
     scheduler = new SnapshotScheduler(context, core, sender, options);
     installer = new SnapshotInstaller(context, core, options.random(), scheduler::onSnapshotStored);
     status = core.getStatus();
-    isUnverifiedSoleVoter =
+    boolean isUnverifiedSoleVoter =
         stored.status() == DiskStatus.UNVERIFIED
             && !stored.isForcedRecoveryPending()
             && isSoleVoter();
+    writer = new LogWriter(context, isUnverifiedSoleVoter, core::onWriteCompleted);
     watch =
         new FormerLeaderWatch(
             context.environment,
@@ -101,13 +101,12 @@ final class RaftSession {
   /** Keeps the floor across a failed write, because the servers that gave it may be gone. */
   void resumeRecovery(RaftSession earlier) {
     if (context.storage.isContinuationOf(earlier.context.storage)) {
-      isUnverifiedSoleVoter |= earlier.isUnverifiedSoleVoter;
       core.resumeRecovery(earlier.core);
     }
   }
 
   void reportMissingEntries(String witness) {
-    if (isUnverifiedSoleVoter && isSoleVoter()) {
+    if (context.storage.isUnverifiedSoleVoter() && isSoleVoter()) {
       haltServer(
           ("this server's log was rolled back: %s has seen committed entries that it lacks. To"
                   + " continue without them, run `tiller cluster recover --survivors %d`. If other servers"
@@ -136,6 +135,13 @@ final class RaftSession {
     return source == null || (status.recovery() != null && status.leaderId() == 0)
         ? CompletableFuture.completedFuture(false)
         : installer.beginOptionalFetch(source, minIndex);
+  }
+
+  void recordPeerEpoch(Peer peer, Epoch epoch) {
+    if (status.forkedPeers().contains(peer)) {
+      core.onPeerEpoch(peer, epoch);
+      refreshStatus();
+    }
   }
 
   void handleFrame(Peer peer, PeerFrame frame) {

@@ -10,6 +10,7 @@ import dev.tiller.server.consensus.LogEnvironment.LogThread;
 import dev.tiller.server.consensus.storage.SnapshotContent;
 import dev.tiller.server.consensus.storage.StoredSnapshot;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -56,11 +57,22 @@ final class SnapshotScheduler {
     startNanos = context.readNanos();
     earliestStartNanos = startNanos;
     // Restarts must not postpone the next snapshot.
-    long ageMillis = context.environment.readWallMillis() - context.storage.getSnapshotWallMillis();
     lastSnapshotNanos =
-        startNanos
-            - MILLISECONDS.toNanos(Math.clamp(ageMillis, 0, policy.minInterval().toMillis()));
+        convertToNanos(context.storage.getSnapshotWallMillis(), policy.minInterval());
     storedIndex = context.storage.getSnapshots().getLatest().getIndex();
+    // Nor the deletion of the log. The segments stand in for the snapshots of earlier processes.
+    context
+        .storage
+        .getPrefixWallMillisByIndex()
+        .forEach((index, wallMillis) ->
+            earlierSnapshots.add(
+                new EarlierSnapshot(index, convertToNanos(wallMillis, policy.getRetention()))));
+  }
+
+  /** Returns a time of the monotonic clock, at most {@code maxAge} before the start. */
+  private long convertToNanos(long wallMillis, Duration maxAge) {
+    long ageMillis = context.environment.readWallMillis() - wallMillis;
+    return startNanos - MILLISECONDS.toNanos(Math.clamp(ageMillis, 0, maxAge.toMillis()));
   }
 
   void requestSnapshot() {

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
@@ -73,6 +74,32 @@ class CompactionTest {
       server.start();
 
       cluster.waitUntil("a snapshot", () -> server.log.getStatus().snapshotIndex() > snapshotIndex);
+    }
+  }
+
+  @Test
+  void restartDeletesTheCoveredSegmentsThatAreOlderThanTheRetention() throws Exception {
+    var policy =
+        new CompactionPolicy(
+            Long.MAX_VALUE, Duration.ofSeconds(9), Long.MAX_VALUE, Duration.ofMillis(100));
+    try (var cluster = new VirtualTimeCluster(directory, 1, policy)) {
+      VirtualTimeCluster.Server server = cluster.getServer(1);
+      for (int count = 0; count < 4; count++) {
+        cluster.commitValue(VirtualTimeCluster.SEGMENT_BYTES * 2 / 3);
+      }
+      server.takeSnapshot();
+      server.stop();
+      cluster.runFor(policy.getRetention());
+      List<Path> segments = server.listFiles(".log");
+      for (Path segment : segments.subList(0, 2)) {
+        long expiredMillis = server.readWallMillis() - policy.getRetention().toMillis();
+        Files.setLastModifiedTime(segment, FileTime.fromMillis(expiredMillis));
+      }
+
+      server.start();
+      cluster.runFor(Duration.ofSeconds(1));
+
+      assertThat(server.listFiles(".log")).startsWith(segments.get(2), segments.get(3));
     }
   }
 

@@ -3,19 +3,21 @@ package dev.tiller.server.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.raft.Operation;
 import dev.tiller.server.consensus.VirtualTimeCluster.Server;
+import dev.tiller.server.consensus.model.PeerFrame;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import java.util.List;
 
 /** {@code tiller cluster recover} on disks and clusters for which it is a mistake. */
 class RecoveryCommandsTest {
@@ -158,6 +160,62 @@ class RecoveryCommandsTest {
   void recoveryOfALostServerStartsNoClusterBesideTheRecoveredOne() throws IOException {
     recoverServers(first);
     assertRecoveryIsAMistake(third);
+  }
+
+  @Test
+  void followerForgetsAForkThatSendsAFrameOfItsOwnEpoch() throws IOException {
+    PeerFrame frame = recoverBesideReturningServer();
+    Server follower = first.isLeader() ? second : first;
+    third.stop();
+    third.deleteFiles("");
+    PeerFrame formerFrame = frame.toBuilder().clearEpoch().build();
+    var _ = follower.log.receiveFrame(third.getPeer(), formerFrame);
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(follower.log.getStatus().forkedServerIds()).containsExactly(3);
+
+    var _ = follower.log.receiveFrame(third.getPeer(), frame);
+
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(follower.log.getStatus().forkedServerIds()).isEmpty();
+  }
+
+  @Test
+  void emptiedForkThatIsAddedAgainIsNoForkForAnyServer() throws IOException {
+    recoverBesideReturningServer();
+    third.stop();
+    third.deleteFiles("");
+    third.start();
+    cluster.executeOperation(new Operation.AddServer(3, third.getPeer().getAddress(), true));
+    cluster.runFor(OBSERVATION_TIME);
+
+    assertThat(cluster.servers)
+        .allMatch(server -> server.log.getStatus().forkedServerIds().isEmpty());
+  }
+
+  @Test
+  void forkThatIsNoMemberIsReportedForFiveMinutesAfterItsLastMessage() throws IOException {
+    PeerFrame formerFrame = recoverBesideReturningServer().toBuilder().clearEpoch().build();
+    third.stop();
+    var _ = first.log.receiveFrame(third.getPeer(), formerFrame);
+
+    cluster.runFor(Duration.ofSeconds(150));
+    cluster.runFor(Duration.ofSeconds(149));
+    assertThat(first.log.getStatus().forkedServerIds()).containsExactly(3);
+    cluster.runFor(Duration.ofSeconds(2));
+    assertThat(first.log.getStatus().forkedServerIds()).isEmpty();
+  }
+
+  /** Returns a frame for the replica, of the epoch that servers 1 and 2 have begun. */
+  private PeerFrame recoverBesideReturningServer() throws IOException {
+    recoverServers(first, second);
+    third.start();
+    cluster.runFor(OBSERVATION_TIME);
+    assertThat(List.of(first, second))
+        .allMatch(server -> server.log.getStatus().forkedServerIds().equals(List.of(3)));
+    return PeerFrame.newBuilder()
+        .setEpoch(first.sentEpoch)
+        .setMessage(PeerMessage.getDefaultInstance())
+        .build();
   }
 
   private void assertRecoveryIsAMistake(Server server) throws IOException {

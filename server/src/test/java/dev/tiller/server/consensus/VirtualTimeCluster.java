@@ -6,6 +6,7 @@ import com.google.common.io.MoreFiles;
 import dev.tiller.core.model.Member;
 import dev.tiller.raft.Operation;
 import dev.tiller.raft.RaftOptions;
+import dev.tiller.raft.model.Epoch;
 import dev.tiller.raft.model.Peer;
 import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.consensus.model.PeerFrame;
@@ -45,6 +46,7 @@ final class VirtualTimeCluster implements AutoCloseable {
     long inboundBitsPerSecond = Long.MAX_VALUE;
     long receivedChunkBytes;
     String failure = "";
+    Epoch sentEpoch = Epoch.getDefaultInstance();
     RecordingListener listener;
     RaftLog log;
 
@@ -141,6 +143,7 @@ final class VirtualTimeCluster implements AutoCloseable {
 
     @Override
     public void sendFrame(Peer peer, PeerFrame frame) {
+      sentEpoch = frame.getRaft().hasEpoch() ? frame.getRaft().getEpoch() : sentEpoch;
       Server receiver = getServer(peer.getId());
       long sentNanos =
           Math.max(nowNanos, linkIdleNanos.getOrDefault(receiver, 0L))
@@ -168,7 +171,7 @@ final class VirtualTimeCluster implements AutoCloseable {
           .formatted(member.getId(), log == null ? "stopped" : log.getStatus(), failure);
     }
 
-    private Peer getPeer() {
+    Peer getPeer() {
       return Peers.toPeer(member, member.getId());
     }
   }

@@ -13,7 +13,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +56,7 @@ public final class DataDirectory implements Closeable {
   private final SnapshotStore snapshots;
   private final SegmentedLog log;
   private final long snapshotWallMillis;
+  private NavigableMap<Long, Long> prefixWallMillisByIndex = new TreeMap<>();
   private long tokenHash;
 
   private DataDirectory(Options options) throws IOException {
@@ -86,7 +89,8 @@ public final class DataDirectory implements Closeable {
             metadata,
             options,
             snapshot,
-            SegmentScanner.openSegments(directory, metadata, snapshot, detachedSegments, this::recordDamage));
+            SegmentScanner.openSegments(
+                directory, metadata, snapshot, detachedSegments, this::recordDamage));
   }
 
   public static DataDirectory open(Options options) throws IOException {
@@ -96,6 +100,8 @@ public final class DataDirectory implements Closeable {
       directory.compareLogWithMark();
       directory.upgradeMetadata();
       directory.checkLogExists();
+      directory.prefixWallMillisByIndex =
+          directory.log.readPrefixWallMillis(directory.getSnapshotPosition().getIndex());
       return directory;
     } catch (IOException e) {
       directory.close();
@@ -127,6 +133,14 @@ public final class DataDirectory implements Closeable {
     return snapshotWallMillis;
   }
 
+  /**
+   * Returns the indexes before which the snapshot covered whole segments at opening, each with the
+   * time at which the last of those segments had been written.
+   */
+  public NavigableMap<Long, Long> getPrefixWallMillisByIndex() {
+    return prefixWallMillisByIndex;
+  }
+
   /** Returns what is wrong with the files. It is empty unless the status is DAMAGED. */
   public String getDamage() {
     return metadata.get().getDamage();
@@ -135,6 +149,11 @@ public final class DataDirectory implements Closeable {
   /** Returns why the files are a fork of the cluster's history, or an empty string. */
   public String getFork() {
     return metadata.get().getFork();
+  }
+
+  /** Returns whether the files may be an old image, of which only a worker can know. */
+  public boolean isUnverifiedSoleVoter() {
+    return metadata.get().getIsUnverifiedSoleVoter();
   }
 
   public void recordFork(String reason) throws IOException {
@@ -185,7 +204,13 @@ public final class DataDirectory implements Closeable {
 
   /** Declares that the files hold everything that this server has acknowledged. */
   public void markIntact() throws IOException {
-    metadata.updateMetadata(Metadata.Builder::clearDamage);
+    markIntact(false);
+  }
+
+  /** {@code isUnverifiedSoleVoter} records that no peer and no operator has confirmed the files. */
+  public void markIntact(boolean isUnverifiedSoleVoter) throws IOException {
+    metadata.updateMetadata(
+        builder -> builder.clearDamage().setIsUnverifiedSoleVoter(isUnverifiedSoleVoter));
     mark.create(
         tokenHash == 0 ? mark.getTokenHash() : tokenHash,
         metadata.get().getSequence(),

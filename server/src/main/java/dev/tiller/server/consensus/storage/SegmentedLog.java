@@ -11,6 +11,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
@@ -176,6 +178,22 @@ public final class SegmentedLog implements Closeable {
     return holder == null || index > holder.getValue().getLastIndex()
         ? 0
         : holder.getValue().getTerm(index);
+  }
+
+  /**
+   * Returns, for the first index of each segment up to {@code maxIndex}, when the segment before it
+   * was last written.
+   */
+  NavigableMap<Long, Long> readPrefixWallMillis(long maxIndex) throws IOException {
+    NavigableMap<Long, Long> wallMillisByIndex = new TreeMap<>();
+    for (Segment segment : segmentsByFirstIndex.values()) {
+      long nextIndex = segment.getLastIndex() + 1;
+      if (nextIndex <= maxIndex) {
+        wallMillisByIndex.put(
+            nextIndex, directory.getDisk().getModifiedWallMillis(segment.getName()));
+      }
+    }
+    return wallMillisByIndex;
   }
 
   List<Position> listTermStarts() {

@@ -154,7 +154,8 @@ class DataDirectoryTest {
     // The overwrite has changed the metadata too, which the mark now omits.
     restoreFiles(dataDirectory, beforeOverwrite);
     restoreFiles(markDirectory, markBeforeOverwrite);
-    new HighWaterMark(new LocalDisk(dataDirectory, markDirectory, 1)).setLogPosition(Positions.of(3, 2));
+    new HighWaterMark(new LocalDisk(dataDirectory, markDirectory, 1))
+        .setLogPosition(Positions.of(3, 2));
     reopenDirectory();
     assertThat(storage.getDamage()).contains("high-water mark, index 2");
   }
