@@ -12,7 +12,18 @@ change succeeds, its server records that under the key before it answers.
 
 **Tests.** `RepeatedWriteApiTest.repeatWhoseKeyMayHaveExpiredIsNotAppliedAgain` and `repeatedTransferOfLeadershipDoesNotUndoALaterOne`.
 
+**A membership change without a recorded success.** Its server can die, or be removed, before it records the success. A repeated transfer then moved the leadership again.
+The check of a repeated addition or removal looked only at the latest request for that server, and ran before the command was forwarded, so a slow attempt could pass it too early.
+
+The record that precedes each change now holds the term, the leader and the position in the audit log, and every attempt carries those to the leader (`MembershipRequests`).
+
+| Attempt | The leader's answer |
+|---|---|
+| An addition or removal, after any request for the opposite | 409, outcome `unknown` |
+| A transfer to any server, once another server leads | Success, without a transfer |
+| A transfer whose target does not lead, two or more terms later | 409, outcome `unknown` |
+
+`LateCommandTest` has a case for each row. The cost: a transfer that meets two unrelated elections must be requested again. The check needs feature level 3.
+
 **What remains.** A retry without the header, such as one from a new process, cannot be recognized after its record is gone: that would take unbounded
-memory. A membership change whose server dies or is removed before it records the success is decided again when it is repeated.
-`LateWriteApiTest.retryWithAnExpiredKeyDoesNotOverwriteANewerWrite` shows the first case, and is expected to fail: the retry creates another version.
-The second case has no test.
+memory. `LateWriteApiTest.retryWithAnExpiredKeyDoesNotOverwriteANewerWrite` shows that, and is expected to fail: the retry creates another version.

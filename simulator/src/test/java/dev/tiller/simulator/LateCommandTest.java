@@ -5,12 +5,15 @@ import static dev.tiller.simulator.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.core.model.AddServer;
+import dev.tiller.core.model.AuditRecord;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.Member;
 import dev.tiller.core.model.Namespace;
+import dev.tiller.core.model.RecordAudit;
 import dev.tiller.core.model.RemoveServer;
+import dev.tiller.core.model.TransferLeader;
 import dev.tiller.protocol.wire.Decision;
 import dev.tiller.protocol.wire.Decisions;
 import dev.tiller.protocol.wire.ForwardedCommand;
@@ -136,6 +139,70 @@ class LateCommandTest extends DirectedTest {
 
     assertThat(cluster.getState().getNamespaces().findNamespace("late") != null)
         .isEqualTo(expectedApplied);
+  }
+
+  /** Records the request as the HTTP API does, and returns the command of each of its attempts. */
+  private Command recordRequest(Command command, String action) {
+    var answer =
+        origin
+            .getNode()
+            .submitCommand(
+                Command.newBuilder()
+                    .setRecordAudit(RecordAudit.newBuilder().setReturnsPosition(true))
+                    .setAudit(AuditRecord.newBuilder().setAction(action).setSubject("" + ADDED_ID))
+                    .build());
+    assertThat(awaitCode(answer)).isEqualTo(Code.APPLIED);
+    return command.toBuilder().setPosition(answer.join().getPosition()).build();
+  }
+
+  private Command recordTransfer(int targetId) {
+    return recordRequest(
+        Command.newBuilder()
+            .setTransferLeader(TransferLeader.newBuilder().setServerId(targetId))
+            .build(),
+        "transfer_leader");
+  }
+
+  private Code executeOnOrigin(Command command) {
+    Code code = awaitCode(origin.getNode().submitCommand(command));
+    cluster.runFor(SECOND);
+    return code;
+  }
+
+  @Test
+  void repeatedTransferToAnyServerMovesTheLeadershipOnce() {
+    Command transfer = recordTransfer(0);
+    assertThat(executeOnOrigin(transfer)).isEqualTo(Code.APPLIED);
+    Server successor = cluster.findLeader();
+
+    assertThat(executeOnOrigin(transfer)).isEqualTo(Code.APPLIED);
+
+    assertThat(cluster.findLeader()).isEqualTo(successor).isNotEqualTo(leader);
+  }
+
+  @Test
+  void repeatedTransferDoesNotUndoALaterOne() {
+    Command transfer = recordTransfer(third.id);
+    assertThat(executeOnOrigin(transfer)).isEqualTo(Code.APPLIED);
+    assertThat(executeOnOrigin(transfer)).isEqualTo(Code.UNCHANGED);
+    assertThat(executeOnOrigin(recordTransfer(leader.id))).isEqualTo(Code.APPLIED);
+
+    assertThat(executeOnOrigin(transfer)).isEqualTo(Code.PRECONDITION_FAILED);
+
+    assertThat(cluster.findLeader()).isEqualTo(leader);
+  }
+
+  @Test
+  void repeatedRemovalDoesNotUndoALaterAdditionAlthoughAnotherRemovalWasRequested() {
+    Command removal = recordRequest(createRemoval(), "remove_server");
+    assertThat(executeOnOrigin(removal)).isEqualTo(Code.UNCHANGED);
+    assertThat(executeOnOrigin(recordRequest(createAddition(ADDED_ID, false), "add_server")))
+        .isEqualTo(Code.APPLIED);
+    Command laterRemoval = recordRequest(createRemoval(), "remove_server");
+
+    assertThat(executeOnOrigin(removal)).isEqualTo(Code.PRECONDITION_FAILED);
+
+    assertThat(executeOnOrigin(laterRemoval)).isEqualTo(Code.APPLIED);
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.tiller.core.commands.CommandConditions;
 import dev.tiller.core.commands.Commands;
 import dev.tiller.core.commands.JobCommands;
 import dev.tiller.core.commands.KeyRetention;
+import dev.tiller.core.commands.MembershipRequests;
 import dev.tiller.core.commands.NamespaceCommands;
 import dev.tiller.core.commands.SecretCommands;
 import dev.tiller.core.commands.TaskReports;
@@ -225,7 +226,7 @@ public final class Controller {
       case REPAIR_JOB -> repairJob(command.getRepairJob().getName());
       case BEGIN_BATCH -> CommandResult.newBuilder().setCode(Code.BATCH_BEGUN).build();
       case READ_BARRIER -> Results.UNCHANGED;
-      case RECORD_AUDIT -> Results.APPLIED;
+      case RECORD_AUDIT -> MembershipRequests.createAuditResult(tip, command.getRecordAudit());
       case PUT_NAMESPACE ->
           NamespaceCommands.putNamespace(tip, volumeCommands, command.getPutNamespace());
       case DELETE_NAMESPACE ->

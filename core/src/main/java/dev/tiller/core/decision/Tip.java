@@ -70,6 +70,10 @@ public final class Tip {
     return sequence;
   }
 
+  public int getServerId() {
+    return serverId;
+  }
+
   public long getTerm() {
     return term;
   }

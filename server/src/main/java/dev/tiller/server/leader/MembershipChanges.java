@@ -1,5 +1,6 @@
 package dev.tiller.server.leader;
 
+import dev.tiller.core.commands.MembershipRequests;
 import dev.tiller.core.decision.Results;
 import dev.tiller.core.decision.Tip;
 import dev.tiller.core.model.Command;
@@ -158,6 +159,10 @@ public final class MembershipChanges {
       return Results.LATE;
     }
     Command command = message.getCommand();
+    CommandResult repeatResult = MembershipRequests.findResult(tip, command);
+    if (repeatResult != null) {
+      return repeatResult;
+    }
     if (command.hasTransferLeader()) {
       int targetId = command.getTransferLeader().getServerId();
       return targetId == context.serverId() || findSuccessorId(targetId) != 0

@@ -192,12 +192,11 @@ public final class ClusterEndpoints {
             + command.getRemoveServer().getServerId()
             + command.getTransferLeader().getServerId();
     return exchange
-        .recordAudit(
+        .submitMembershipCommand(
             AuditRecord.newBuilder()
                 .setAction(ApiJson.formatEnum(command.getKindCase()))
                 .setSubject(serverId == 0 ? "" : Integer.toString(serverId))
-                .setDetail("requested"))
-        .thenCompose(_ -> exchange.submitMembershipCommand(command))
+                .setDetail("requested"), command)
         .thenApply(Results::renderAcknowledgement);
   }
 

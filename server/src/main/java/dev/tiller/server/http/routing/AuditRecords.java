@@ -7,19 +7,13 @@ import dev.tiller.core.model.Command;
 import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Token;
-import dev.tiller.core.state.AuditLog;
 import dev.tiller.server.jobspec.Units;
-import java.util.List;
 import java.util.StringJoiner;
 import org.apache.commons.lang3.StringUtils;
 
 /** Describes commands for the audit log. No record holds a value of a variable, file or secret. */
 final class AuditRecords {
   private static final int MAX_TEXT_LENGTH = 512;
-  private static final List<String> MEMBERSHIP_ACTIONS =
-      List.of(
-          ApiJson.formatEnum(Command.KindCase.ADD_SERVER),
-          ApiJson.formatEnum(Command.KindCase.REMOVE_SERVER));
 
   private AuditRecords() {}
 
@@ -39,34 +33,6 @@ final class AuditRecords {
     return record
         .setSubject(StringUtils.abbreviate(record.getSubject(), MAX_TEXT_LENGTH))
         .setDetail(StringUtils.abbreviate(record.getDetail(), MAX_TEXT_LENGTH));
-  }
-
-  /**
-   * Returns whether {@code command}, whose request is in {@code log}, adds or removes a server for
-   * which the latest request is the opposite one.
-   */
-  static boolean isSuperseded(AuditLog log, Command command) {
-    if (!command.hasAddServer() && !command.hasRemoveServer()) {
-      return false;
-    }
-    String subject =
-        Integer.toString(
-            command.hasAddServer()
-                ? command.getAddServer().getMember().getId()
-                : command.getRemoveServer().getServerId());
-    for (long index = log.chunks().size(); index >= 0; index--) {
-      List<AuditRecord> records =
-          index == log.chunks().size()
-              ? log.openRecords().stream().toList()
-              : AuditLog.decompressChunk(log.chunks().nth(index)).getRecordsList();
-      for (AuditRecord record : records.reversed()) {
-        if (record.getSubject().equals(subject)
-            && MEMBERSHIP_ACTIONS.contains(record.getAction())) {
-          return !record.getAction().equals(ApiJson.formatEnum(command.getKindCase()));
-        }
-      }
-    }
-    return false;
   }
 
   private static String describeArguments(Command command) {

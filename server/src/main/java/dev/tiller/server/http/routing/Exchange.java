@@ -8,6 +8,7 @@ import dev.tiller.client.Api;
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.core.commands.KeyRetention;
+import dev.tiller.core.commands.MembershipRequests;
 import dev.tiller.core.fairness.Flow;
 import dev.tiller.core.model.AuditRecord;
 import dev.tiller.core.model.BeginBatch;
@@ -480,11 +481,16 @@ public final class Exchange {
    * records {@code audit}, before the change is made.
    */
   public CompletableFuture<?> recordAudit(AuditRecord.Builder audit) {
+    return recordAudit(audit, RecordAudit.newBuilder());
+  }
+
+  private CompletableFuture<CommandResult> recordAudit(
+      AuditRecord.Builder audit, RecordAudit.Builder command) {
     if (Objects.requireNonNull(write).hasPredecessor()) {
       throw new InvalidFieldException("Tiller-After", "does not apply to this request");
     }
     return beginBatch()
-        .thenCompose(_ -> submitItem(createEmptyCommand().setAudit(audit), AUDIT_ITEM_NUMBER));
+        .thenCompose(_ -> submitItem(Command.newBuilder().setRecordAudit(command).setAudit(audit), AUDIT_ITEM_NUMBER));
   }
 
   /** Returns whether an earlier request with the same key has passed {@link #recordAudit}. */
@@ -493,29 +499,43 @@ public final class Exchange {
   }
 
   /**
-   * Submits a command that the controller does not decide, after {@link #recordAudit}. Its success
-   * is recorded as a further item, so that a repeat does not undo the commands that followed it.
+   * Records {@code audit}, and submits a command that the controller does not decide. Its success is
+   * recorded as a further item, so that a repeat gets the same result.
    */
-  public CompletableFuture<CommandResult> submitMembershipCommand(Command.Builder command) {
+  public CompletableFuture<CommandResult> submitMembershipCommand(
+      AuditRecord.Builder audit, Command.Builder command) {
+    return recordAudit(audit, RecordAudit.newBuilder().setReturnsPosition(hasFeatureLevel3()))
+        .thenCompose(recorded -> {
+          if (recorded.hasPosition()) {
+            command.setPosition(recorded.getPosition());
+          }
+          return forwardMembershipCommand(command.build());
+        });
+  }
+
+  private CompletableFuture<CommandResult> forwardMembershipCommand(Command command) {
     for (Map.Entry<CommandResult.Code, Integer> item : ITEM_NUMBERS_BY_CODE.entrySet()) {
       if (findEarlierResult(item.getValue()) != null) {
         return CompletableFuture.completedFuture(
             CommandResult.newBuilder().setCode(item.getKey()).build());
       }
     }
-    return prepareWrite(state -> AuditRecords.isSuperseded(state.getAuditLog(), command.build()))
+    return prepareWrite(state ->
+            Optional.ofNullable(MembershipRequests.checkAuditLog(state.getAuditLog(), command)))
         .thenComposeAsync(
-            isSuperseded -> {
-              if (isSuperseded) {
-                throw new ProblemException(
-                    409,
-                    "the opposite change of this server was requested after the first attempt with this Idempotency-Key; read the cluster's status, and use a new key",
-                    /* outcomeUnknown= */ true);
-              }
-              return forwardItem(command, 0);
-            },
+            checked ->
+                checked.isPresent()
+                    ? forwardCommand(checked.get().toBuilder(), 0)
+                    : CompletableFuture.completedFuture(MembershipRequests.SUPERSEDED),
             eventLoop)
-        .thenCompose(result -> recordSuccess(result).thenApply(_ -> result));
+        .thenComposeAsync(
+            result -> {
+              if (result.getCode() == CommandResult.Code.PRECONDITION_FAILED) {
+                throw new ProblemException(409, result.getMessage(), /* outcomeUnknown= */ true);
+              }
+              return recordSuccess(requireSuccess(result, 0)).thenApply(_ -> result);
+            },
+            eventLoop);
   }
 
   /** A server that has removed itself can record nothing, and must answer nevertheless. */
