@@ -159,17 +159,15 @@ function defineJobActions(path, title) {
   const isStopped = (job) => job.status === "stopped" || job.status === "stopping";
   const prepareRevert = ({ job, revisions }) => {
     const earlier = revisions.slice(1);
-    const versions = earlier.map(({ version }) => String(version));
-    const preferred =
-      earlier.find(({ stable }) => stable) ??
-      earlier.find(
-        ({ version }, index) =>
-          version !== job.rollout?.failed_version && !revisions[index].reverted_to_version,
-      );
-    const selected = String((preferred ?? earlier.at(-1)).version);
+    const versions = ["", ...earlier.map(({ version }) => String(version))];
+    // The history tells only of the latest rollout that succeeded.
+    const stable = revisions.find((revision) => revision.stable);
+    const preferred = stable === revisions[0] ? stable.reverted_to_version : stable?.version;
+    const select = createSelect("version", versions, String(preferred), () => {}, "Select a version");
+    select.required = true;
     return {
       question: `Replace version ${job.version} of ${title} with an earlier definition?`,
-      fields: { Version: createSelect("version", versions, selected, () => {}) },
+      fields: { Version: select },
       send: ({ version }) => sendChange(job, "POST", "/revert", { version: Number(version) }),
     };
   };

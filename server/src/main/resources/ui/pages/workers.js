@@ -1,7 +1,6 @@
 import { createActions } from "../actions.js";
 import {
   ALL_NAMESPACES,
-  ApiError,
   encodePath,
   fetchAllPages,
   fetchJson,
@@ -92,13 +91,13 @@ export function createWorkersPage(context) {
 
 function defineWorkerActions(name) {
   const path = encodePath`/v1/workers/${name}/drain`;
-  async function changeDrain(shownWorker, method, body) {
-    const current = await fetchJson(encodePath`/v1/workers/${name}`);
-    if (current.drain_deadline !== shownWorker.drainDeadline) {
-      throw new ApiError(409, `the drain of ${name} has changed since this dialog opened`);
-    }
-    await sendRequest(method, path, { body });
-  }
+  const changeDrain = ({ drainDeadline }, method, body) =>
+    sendRequest(method, path, {
+      body,
+      headers: drainDeadline
+        ? { "if-match": `"${Date.parse(drainDeadline)}"` }
+        : { "if-none-match": "*" },
+    });
   return [
     {
       label: "Drain",

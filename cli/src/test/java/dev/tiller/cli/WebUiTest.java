@@ -239,6 +239,19 @@ class WebUiTest {
   }
 
   @Test
+  void revertPreselectsNoVersionWhoseOutcomeIsUnknown() throws Exception {
+    for (String version : List.of("1", "2", "3")) {
+      submitJobs("{name: unsure, count: 0, command: [echo, '%s']}".formatted(version));
+    }
+    browser.driver.get(address + "/ui/#/jobs/unsure");
+    browser.waitForText(".properties", "succeeded");
+
+    browser.clickButton("Revert");
+
+    assertThat(browser.findElement("dialog select:invalid").getDomProperty("value")).isEmpty();
+  }
+
+  @Test
   void historyShowsTheChangedLinesAndTheToken() throws Exception {
     String job = "{name: edited, count: 0, command: ['true'], env: {FILE: \"%s\"}}";
     String lines =

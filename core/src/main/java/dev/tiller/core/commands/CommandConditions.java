@@ -8,6 +8,9 @@ import dev.tiller.core.model.IdempotencyRecord;
 import dev.tiller.core.model.Precondition;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.WorkerState;
+import java.time.Instant;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,9 +43,34 @@ public final class CommandConditions {
       }
     }
     CommandResult refusal = FeatureGate.findRefusal(state, command);
-    return refusal == null && command.hasPrecondition()
-        ? checkPrecondition(state, command.getPrecondition())
-        : refusal;
+    if (refusal != null || !command.hasPrecondition()) {
+      return refusal;
+    }
+    return command.hasDrainWorker()
+        ? checkDrain(state, command.getDrainWorker().getName(), command.getPrecondition())
+        : checkPrecondition(state, command.getPrecondition());
+  }
+
+  /** A drain's entity tag is its deadline in Unix milliseconds. */
+  private static @Nullable CommandResult checkDrain(
+      ClusterState state, String workerName, Precondition precondition) {
+    WorkerState worker = state.findWorker(workerName);
+    long deadlineAtMillis = worker == null ? 0 : worker.worker().getDrainDeadlineAtMs();
+    Predicate<Precondition.Versions> matchesDrain =
+        tags ->
+            deadlineAtMillis != 0
+                && (tags.getAny() || tags.getVersionsList().contains(deadlineAtMillis));
+    if ((!precondition.hasIfMatch() || matchesDrain.test(precondition.getIfMatch()))
+        && !matchesDrain.test(precondition.getIfNoneMatch())) {
+      return null;
+    }
+    return Results.createError(
+        Code.PRECONDITION_FAILED,
+        "the drain of worker=%s has changed: %s",
+        workerName,
+        deadlineAtMillis == 0
+            ? "it has none"
+            : "its deadline is " + Instant.ofEpochMilli(deadlineAtMillis));
   }
 
   private static @Nullable CommandResult checkPrecondition(

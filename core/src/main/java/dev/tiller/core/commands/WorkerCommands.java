@@ -66,7 +66,7 @@ public final class WorkerCommands {
             && predatesRecord(session.getObservedSequence(), worker)) {
           continue;
         }
-        renewals.addPutWorkers(changeStatus(tip, worker, Worker.Status.READY));
+        renewals.addPutWorkers(changeStatus(tip, worker, Worker.Status.READY).clearLostTasks());
       }
       renewals.addRenewedWorkerIds(worker.id());
       requestIdsByWorker.mergeLong(worker.id(), session.getRequestId(), Math::max);
@@ -123,7 +123,7 @@ public final class WorkerCommands {
       retireIncarnation(old, worker, incarnation);
     }
     worker.setInfo(registration.getInfo()).setIncarnation(incarnation);
-    worker.setStatus(Worker.Status.READY);
+    worker.setStatus(Worker.Status.READY).clearLostTasks();
     Transaction.Builder transaction =
         Transaction.newBuilder()
             .addRenewedWorkerIds(worker.getId())

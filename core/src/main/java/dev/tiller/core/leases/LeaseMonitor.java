@@ -15,6 +15,7 @@ import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Leases;
+import dev.tiller.core.model.LostTask;
 import dev.tiller.core.model.RemoveWorker;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
@@ -24,6 +25,7 @@ import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.state.AssignedSlot;
+import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.IntTrie;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.SlewedClocks;
@@ -52,6 +54,9 @@ public final class LeaseMonitor {
   private static final int WRITE_WORK_PER_STEP = Work.MILLISECOND / 2;
 
   private static final int WORK_PER_SLOT = 4;
+
+  /** In one worker's record. */
+  private static final int MAX_LOST_TASK_COUNT = 100;
 
   /**
    * A change of a job's {@code surge_after} leaves its workers unchanged, so all deadlines are
@@ -279,7 +284,37 @@ public final class LeaseMonitor {
         && attestations.isSilent(renewalSequence, Leases.MIN_LEASE_MILLIS)) {
       transaction.addPutWorkers(worker.worker().toBuilder().setStatus(Worker.Status.DISCONNECTED));
     }
+    recordLostTasks(worker, transaction);
     tip.commitTransaction(transaction.addAllAttestations(proof).build());
+  }
+
+  /** A slot forgets its lost task once it has a successor, so the silent worker's record has it. */
+  private void recordLostTasks(WorkerState worker, Transaction.Builder transaction) {
+    boolean hasPut = transaction.getPutWorkersCount() > 0;
+    if (!FeatureLevels.hasLevel3(tip.getState())
+        || worker.isDeclaredOff()
+        || (!hasPut && worker.status() == Worker.Status.READY)) {
+      return;
+    }
+    List<LostTask> lostTasks =
+        transaction.getJobWritesList().stream()
+            .flatMap(write ->
+                write.getEndedTasksList().stream()
+                    .map(ended ->
+                        LostTask.newBuilder()
+                            .setJobName(write.getName())
+                            .setSlotIndex(ended.getSlotIndex())
+                            .setEnd(ended.getEnd())
+                            .build()))
+            .limit(MAX_LOST_TASK_COUNT - worker.worker().getLostTasksCount())
+            .toList();
+    if (lostTasks.isEmpty()) {
+      return;
+    }
+    if (!hasPut) {
+      transaction.setWorkerChange(Transaction.WorkerChange.LOST_TASKS).addPutWorkers(worker.worker());
+    }
+    transaction.setPutWorkers(0, transaction.getPutWorkers(0).toBuilder().addAllLostTasks(lostTasks));
   }
 
   /** Marks the slot's task once its job's {@code surge_after} has passed without a renewal. */

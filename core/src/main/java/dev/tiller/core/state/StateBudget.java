@@ -49,6 +49,7 @@ public final class StateBudget {
   private static final int WORKER_BYTES = 2048;
 
   private static final long UNCLAIMED_VOLUME_BYTES = 384;
+  private static final long LOST_TASK_BYTES = 192;
   public static final int IDEMPOTENCY_RECORD_BYTES = 160;
 
   /** Each of the two generations of idempotency records may take this much beside the budget. */
@@ -273,6 +274,7 @@ public final class StateBudget {
         : WORKER_BYTES
             + 2L * worker.getInfo().getSerializedSize()
             + 6L * ELEMENT_BYTES * worker.getInfo().getAttributesCount()
-            + UNCLAIMED_VOLUME_BYTES * worker.getUnclaimedVolumesCount();
+            + UNCLAIMED_VOLUME_BYTES * worker.getUnclaimedVolumesCount()
+            + LOST_TASK_BYTES * worker.getLostTasksCount();
   }
 }

@@ -61,6 +61,21 @@ class LeaseExpiryTest {
     assertThat(fixture.getState().findWorker("a").status()).isEqualTo(Worker.Status.DOWN);
   }
 
+  @Test
+  void downWorkerKeepsItsFirstLostTasksUntilItReturns() {
+    fixture.putJob(createSpec("many", 150, 1));
+    fixture.reportAssignedChanges();
+
+    attestElapsedTime(2, fixture.getState().getSequence(), EXPIRY_MILLIS);
+
+    assertThat(fixture.getState().findWorker("a").worker().getLostTasksList())
+        .hasSize(100)
+        .doesNotHaveDuplicates()
+        .allMatch(lost -> lost.getEnd().getReason() == StopReason.LOST);
+    fixture.registerWorker("a", 1000, 2);
+    assertThat(fixture.getState().findWorker("a").worker().getLostTasksList()).isEmpty();
+  }
+
   /** Returns the leader's work for {@code scanCount} scans. */
   private long runScans(int scanCount) {
     long startWork = fixture.tip.getWork();

@@ -80,7 +80,7 @@ class ConditionalWriteApiTest {
           POST   | /v1/jobs/guarded/promote   |
           POST   | /v1/jobs/guarded/dispatch  |
           POST   | /v1/batch/delete           | {"names": ["guarded"]}
-          POST   | /v1/workers/worker-1/drain |
+          POST   | /v1/workers/worker-1/revoke |
           """)
   void noWriteIgnoresAConditionalHeader(String method, String target, String body) {
     api.sendRequest("PUT", "/v1/jobs/guarded", JOB.formatted(1));
@@ -89,6 +89,21 @@ class ConditionalWriteApiTest {
         .isEqualTo(412);
     assertThat(api.sendRequest(method, target, body, "If-None-Match", "*").statusCode())
         .isEqualTo(412);
+  }
+
+  @Test
+  void drainChangesOnlyIfItIsTheExpectedOne() {
+    String target = "/v1/workers/worker-2/drain";
+    assertThat(api.sendRequest("POST", target, "{}", "If-None-Match", "*").statusCode())
+        .isEqualTo(200);
+    long tag = api.cluster.execute(Api.getWorker("worker-2")).drainDeadline().toEpochMilli();
+
+    assertThat(api.sendRequest("POST", target, "{}", "If-None-Match", "*").statusCode())
+        .isEqualTo(412);
+    assertThat(api.sendRequest("DELETE", target, null, "If-Match", "\"" + (tag - 1) + '"').statusCode())
+        .isEqualTo(412);
+    assertThat(api.sendRequest("DELETE", target, null, "If-Match", "\"" + tag + '"').statusCode())
+        .isEqualTo(200);
   }
 
   @Test

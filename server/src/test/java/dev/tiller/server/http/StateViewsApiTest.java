@@ -15,6 +15,8 @@ import dev.tiller.core.fairness.Flow;
 import dev.tiller.core.fairness.ShareMeters;
 import dev.tiller.core.model.EndedTask;
 import dev.tiller.core.model.JobWrite;
+import dev.tiller.core.model.LostTask;
+import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.VolumeManifest;
@@ -88,6 +90,20 @@ class StateViewsApiTest {
     for (String name : List.of(child, "report", "large")) {
       api.cluster.execute(Api.stopJob(name, true).withNamespace("ranked"));
     }
+  }
+
+  @Test
+  void lostTaskIsListedAlthoughNoRetainedEntryHasIt() {
+    var end = TaskEnd.newBuilder().setTaskId(987_654).setWorkerId(11).setReason(StopReason.LOST);
+    commitTransaction(
+        Transaction.newBuilder()
+            .addPutWorkers(
+                createWorker(11, "silent").toBuilder()
+                    .addLostTasks(LostTask.newBuilder().setJobName("moved").setEnd(end))));
+
+    assertThat(readJson("/v1/tasks?worker=silent&state=stopped").findValuesAsString("stop_reason"))
+        .containsExactly("lost");
+    assertThat(api.cluster.execute(Api.getTask(987_654)).worker()).isEqualTo("silent");
   }
 
   @Test

@@ -14,6 +14,7 @@ import dev.tiller.client.model.TaskState;
 import dev.tiller.core.fairness.Flow;
 import dev.tiller.core.fairness.ShareMeters.Resource;
 import dev.tiller.core.model.Command;
+import dev.tiller.core.model.LostTask;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.StopTask;
 import dev.tiller.core.state.ClusterState;
@@ -33,6 +34,7 @@ import dev.tiller.server.http.views.TaskEntry;
 import dev.tiller.server.http.views.Visibility;
 import dev.tiller.server.network.TaskLogSource;
 import dev.tiller.server.replica.ServerNode;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -150,6 +152,7 @@ public final class TaskEndpoints {
               streamTasks(
                   state,
                   job,
+                  selectWorkers(state, job, worker),
                   task ->
                       inScope.test(task.jobName())
                           && exchange
@@ -178,10 +181,12 @@ public final class TaskEndpoints {
     return exchange.readState(
         state -> countRecords(state, jobName),
         state -> {
+          JobState job = jobName == null ? null : state.findJob(jobName);
           TaskInfo found =
               streamTasks(
                       state,
-                      jobName == null ? null : state.findJob(jobName),
+                      job,
+                      selectWorkers(state, job, known == null ? null : state.findWorker(known.worker())),
                       task ->
                           task.getId() == taskId
                               && exchange.getScope().isTaskPermitted(state, task.jobName(), taskId))
@@ -302,13 +307,34 @@ public final class TaskEndpoints {
             Boolean.toString(chunk.getComplete())));
   }
 
-  /** A slot remembers at most one ended task; the change log supplies other recent ones. */
+  /** Returns the workers whose lost tasks a read includes. A read of one job visits few records. */
+  private static List<WorkerState> selectWorkers(
+      ClusterState state, @Nullable JobState onlyJob, @Nullable WorkerState onlyWorker) {
+    if (onlyWorker != null) {
+      return List.of(onlyWorker);
+    }
+    return onlyJob == null ? state.getWorkers().toList() : List.of();
+  }
+
+  /**
+   * A slot remembers at most one ended task, and a silent worker its lost ones; the change log
+   * supplies other recent ones.
+   */
   private Stream<TaskEntry> streamTasks(
-      ClusterState state, @Nullable JobState onlyJob, Predicate<TaskEntry> filter) {
+      ClusterState state, @Nullable JobState onlyJob, List<WorkerState> workers, Predicate<TaskEntry> filter) {
     Iterable<JobState> jobs = onlyJob == null ? state.getJobs() : List.of(onlyJob);
     List<EncodedEntry> entries = node.getChangeLog().listEntries();
-    return Stream.concat(
-        Streams.stream(jobs).mapMulti(TaskEntry::forEachOfJob).filter(filter),
+    Map<Long, TaskEntry.Ended> lostTasksById = new HashMap<>();
+    for (WorkerState worker : workers) {
+      for (LostTask lost : worker.worker().getLostTasksList()) {
+        if (onlyJob == null || onlyJob.name().equals(lost.getJobName())) {
+          lostTasksById.put(
+              lost.getEnd().getTaskId(),
+              new TaskEntry.Ended(lost.getJobName(), lost.getSlotIndex(), lost.getEnd(), 0));
+        }
+      }
+    }
+    Stream<TaskEntry.Ended> loggedTasks =
         entries.stream()
             .filter(entry -> entry.getSequence() <= state.getSequence())
             .<TaskEntry.Ended>mapMulti((entry, action) ->
@@ -317,6 +343,10 @@ public final class TaskEndpoints {
                     (jobName, ended) ->
                         action.accept(
                             new TaskEntry.Ended(jobName, ended.getSlotIndex(), ended.getEnd(), 0))))
+            .filter(task -> !lostTasksById.containsKey(task.getId()));
+    return Stream.concat(
+        Streams.stream(jobs).mapMulti(TaskEntry::forEachOfJob).filter(filter),
+        Stream.concat(lostTasksById.values().stream(), loggedTasks)
             .filter(task -> filter.test(task) && !task.isRecordedIn(state)));
   }
 }

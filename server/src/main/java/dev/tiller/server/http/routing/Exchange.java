@@ -104,7 +104,7 @@ public final class Exchange {
         new NamespaceScope(
             caller.token(), route.role == null ? null : findParameter(NamespaceScope.PARAMETER));
     write =
-        route.isWrite() ? new WriteRequest(caller, request.headers(), route.hasJobInPath()) : null;
+        route.isWrite() ? new WriteRequest(caller, request.headers(), route.takesPrecondition()) : null;
     Map<String, String> sortedQuery = new TreeMap<>();
     query.forEach(parameter -> sortedQuery.put(parameter.getKey(), parameter.getValue()));
     addToRequestHash(List.of(route.operationId, pathVariable, sortedQuery));

@@ -49,8 +49,9 @@ public final class Route {
     this.handler = handler;
   }
 
-  boolean hasJobInPath() {
-    return path.startsWith("/v1/jobs/{name}");
+  /** Returns whether the route changes one job or one drain, which have entity tags. */
+  boolean takesPrecondition() {
+    return path.startsWith("/v1/jobs/{name}") || path.equals("/v1/workers/{name}/drain");
   }
 
   /** Returns whether the request may change the cluster. */

@@ -48,7 +48,7 @@ final class WriteRequest {
   private @Nullable Long requestHash;
   private boolean isPredecessorUnknown;
 
-  WriteRequest(Caller caller, MultiMap headers, boolean changesOneJob) {
+  WriteRequest(Caller caller, MultiMap headers, boolean takesPrecondition) {
     this.caller = caller;
     this.idempotencyKey = parseKey(headers, ApiHeaders.IDEMPOTENCY_KEY, "Idempotency-Key");
     this.predecessorKey = parseKey(headers, ApiHeaders.PREDECESSOR, "Tiller-After");
@@ -62,7 +62,7 @@ final class WriteRequest {
             Ints.saturatedCast(Parameter.parseLong("Tiller-Key-Age-Ms", keyAge)),
             0,
             Integer.MAX_VALUE);
-    this.precondition = parsePrecondition(headers, changesOneJob);
+    this.precondition = parsePrecondition(headers, takesPrecondition);
     hashedParts.add(precondition == null ? "" : precondition.toByteArray());
   }
 
@@ -178,14 +178,14 @@ final class WriteRequest {
     return key;
   }
 
-  private static @Nullable Precondition parsePrecondition(MultiMap headers, boolean changesOneJob) {
+  private static @Nullable Precondition parsePrecondition(MultiMap headers, boolean takesPrecondition) {
     List<String> ifMatch = headers.getAll(HttpHeaders.IF_MATCH);
     List<String> ifNoneMatch = headers.getAll(HttpHeaders.IF_NONE_MATCH);
     if (ifMatch.isEmpty() && ifNoneMatch.isEmpty()) {
       return null;
-    } else if (!changesOneJob) {
+    } else if (!takesPrecondition) {
       throw new ProblemException(
-          412, "If-Match and If-None-Match apply only to a change of one job");
+          412, "If-Match and If-None-Match apply only to a change of one job or drain");
     }
     Precondition.Builder precondition = Precondition.newBuilder();
     if (!ifMatch.isEmpty()) {

@@ -74,7 +74,7 @@ public final class EventViews {
       switch (transaction.getWorkerChange()) {
         case STATUS -> addWorker(worker);
         case FAULT -> addFault(worker);
-        case HOLD, VOLUMES, UNRECOGNIZED -> {}
+        case HOLD, VOLUMES, LOST_TASKS, UNRECOGNIZED -> {}
       }
     }
     transaction.getJobWritesList().forEach(this::addJobWrite);
