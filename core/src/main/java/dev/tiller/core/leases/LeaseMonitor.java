@@ -312,9 +312,12 @@ public final class LeaseMonitor {
       return;
     }
     if (!hasPut) {
-      transaction.setWorkerChange(Transaction.WorkerChange.LOST_TASKS).addPutWorkers(worker.worker());
+      transaction
+          .setWorkerChange(Transaction.WorkerChange.LOST_TASKS)
+          .addPutWorkers(worker.worker());
     }
-    transaction.setPutWorkers(0, transaction.getPutWorkers(0).toBuilder().addAllLostTasks(lostTasks));
+    transaction.setPutWorkers(
+        0, transaction.getPutWorkers(0).toBuilder().addAllLostTasks(lostTasks));
   }
 
   /** Marks the slot's task once its job's {@code surge_after} has passed without a renewal. */

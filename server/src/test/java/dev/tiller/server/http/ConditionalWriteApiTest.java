@@ -100,7 +100,9 @@ class ConditionalWriteApiTest {
 
     assertThat(api.sendRequest("POST", target, "{}", "If-None-Match", "*").statusCode())
         .isEqualTo(412);
-    assertThat(api.sendRequest("DELETE", target, null, "If-Match", "\"" + (tag - 1) + '"').statusCode())
+    assertThat(
+            api.sendRequest("DELETE", target, null, "If-Match", "\"" + (tag - 1) + '"')
+                .statusCode())
         .isEqualTo(412);
     assertThat(api.sendRequest("DELETE", target, null, "If-Match", "\"" + tag + '"').statusCode())
         .isEqualTo(200);

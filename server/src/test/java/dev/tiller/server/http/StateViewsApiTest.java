@@ -107,6 +107,37 @@ class StateViewsApiTest {
   }
 
   @Test
+  void taskKeepsItsTagsUntilACanarysVersionReplacesIt() {
+    String fields =
+        "\"count\": 2, \"lease\": \"%s\", \"tags\": [\"%s\"], \"update\": {\"canary\": 1, \"min_healthy\": \"0s\"}";
+    putJob("retagged", fields.formatted("5m", "first"));
+    api.awaitJob("retagged", job -> job.rollout().status() == RolloutStatus.SUCCEEDED);
+    putJob("retagged", fields.formatted("5m", "old"));
+    api.awaitJob("retagged", job -> job.rollout().status() == RolloutStatus.SUCCEEDED);
+
+    putJob("retagged", fields.formatted("4m", "new"));
+    api.awaitJob("retagged", job -> job.rollout().status() == RolloutStatus.AWAITING_PROMOTION);
+
+    for (String tag : List.of("old", "new")) {
+      assertThat(readJson("/v1/jobs/retagged/addresses?tag=" + tag).findValues("tags"))
+          .extracting(JsonNode::toString)
+          .containsExactly("[\"" + tag + "\"]");
+    }
+  }
+
+  @Test
+  void jobListsNoTaskOfAPurgedJobOfItsName() {
+    putJob("reused", "\"count\": 1");
+    long taskId = awaitValue(() -> listTasks("reused"), tasks -> !tasks.isEmpty()).getFirst().id();
+    api.cluster.execute(Api.stopJob("reused", true));
+    awaitValue(() -> api.cluster.execute(Api.getTask(taskId)).state(), TaskState.STOPPED::equals);
+
+    putJob("reused", "\"count\": 0");
+
+    assertThat(listTasks("reused")).isEmpty();
+  }
+
+  @Test
   void eventsOfARemovedWorkerKeepItsName() {
     Worker worker = createWorker(7, "removed");
     commitTransaction(Transaction.newBuilder().addPutWorkers(worker));

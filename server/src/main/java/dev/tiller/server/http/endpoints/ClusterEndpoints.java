@@ -196,7 +196,8 @@ public final class ClusterEndpoints {
             AuditRecord.newBuilder()
                 .setAction(ApiJson.formatEnum(command.getKindCase()))
                 .setSubject(serverId == 0 ? "" : Integer.toString(serverId))
-                .setDetail("requested"), command)
+                .setDetail("requested"),
+            command)
         .thenApply(Results::renderAcknowledgement);
   }
 

@@ -65,8 +65,8 @@ public final class DiscoveryEndpoints {
           return paging.selectByNumber(
               Stream.of(JobReadEndpoints.requireJob(state, exchange.getJobName()))
                   .map(JobVerifier::verifyAllRecords)
-                  .filter(job -> hasTag(job, exchange.findParameter(TAG)))
-                  .flatMap(job -> discovery.listTasks(job).stream()),
+                  .flatMap(job -> discovery.listTasks(job).stream())
+                  .filter(task -> hasTag(discovery, task, exchange.findParameter(TAG))),
               task -> task.slot().getIndex(),
               discovery::renderAddress);
         });
@@ -91,10 +91,11 @@ public final class DiscoveryEndpoints {
                       inScope.test(job.name())
                           && job.isVisible()
                           && hasPorts(job)
-                          && hasTag(job, tag))
+                          && mayHaveTag(job, tag))
                   .map(JobVerifier::verifyAllRecords)
                   .<TaskEntry.Live>mapMulti(
                       (job, action) -> discovery.listTasks(job).forEach(action))
+                  .filter(task -> hasTag(discovery, task, tag))
                   .mapMulti((task, action) ->
                       forEachTargetGroup(
                           task.jobName(), discovery.renderAddress(task), portName, action));
@@ -109,8 +110,14 @@ public final class DiscoveryEndpoints {
         : job.slots().size() * (1L + job.getSpec().getTask().getResources().getPortNamesCount());
   }
 
-  private static boolean hasTag(JobState job, @Nullable String tag) {
-    return tag == null || job.getSpec().getTagsList().contains(tag);
+  private static boolean mayHaveTag(JobState job, @Nullable String tag) {
+    return tag == null
+        || job.versions().stream()
+            .anyMatch(version -> version.getSpec().getTagsList().contains(tag));
+  }
+
+  private static boolean hasTag(Discovery discovery, TaskEntry.Live task, @Nullable String tag) {
+    return tag == null || discovery.getTags(task).contains(tag);
   }
 
   /** The commas around each tag let a Prometheus rule match it wherever it stands. */

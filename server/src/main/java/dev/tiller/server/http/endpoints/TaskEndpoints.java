@@ -158,6 +158,7 @@ public final class TaskEndpoints {
                           && exchange
                               .getScope()
                               .isTaskPermitted(state, task.jobName(), task.getId())
+                          && (includePurged || !isOfPurgedJob(state, task))
                           && (worker == null || task.isOnWorker(worker))
                           && (taskState == null || task.getState() == taskState));
           Set<String> verifiedJobNames = new HashSet<>();
@@ -174,6 +175,11 @@ public final class TaskEndpoints {
         });
   }
 
+  private static boolean isOfPurgedJob(ClusterState state, TaskEntry task) {
+    return task instanceof TaskEntry.Ended ended
+        && ended.precedesJob(JobReadEndpoints.requireJob(state, task.jobName()));
+  }
+
   private CompletableFuture<TaskInfo> getTask(Exchange exchange) {
     long taskId = exchange.getPathId();
     TaskInfo known = foundTasksById.getIfPresent(taskId);
@@ -186,7 +192,8 @@ public final class TaskEndpoints {
               streamTasks(
                       state,
                       job,
-                      selectWorkers(state, job, known == null ? null : state.findWorker(known.worker())),
+                      selectWorkers(
+                          state, job, known == null ? null : state.findWorker(known.worker())),
                       task ->
                           task.getId() == taskId
                               && exchange.getScope().isTaskPermitted(state, task.jobName(), taskId))
@@ -321,7 +328,10 @@ public final class TaskEndpoints {
    * supplies other recent ones.
    */
   private Stream<TaskEntry> streamTasks(
-      ClusterState state, @Nullable JobState onlyJob, List<WorkerState> workers, Predicate<TaskEntry> filter) {
+      ClusterState state,
+      @Nullable JobState onlyJob,
+      List<WorkerState> workers,
+      Predicate<TaskEntry> filter) {
     Iterable<JobState> jobs = onlyJob == null ? state.getJobs() : List.of(onlyJob);
     List<EncodedEntry> entries = node.getChangeLog().listEntries();
     Map<Long, TaskEntry.Ended> lostTasksById = new HashMap<>();

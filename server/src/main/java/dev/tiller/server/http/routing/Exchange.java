@@ -104,7 +104,9 @@ public final class Exchange {
         new NamespaceScope(
             caller.token(), route.role == null ? null : findParameter(NamespaceScope.PARAMETER));
     write =
-        route.isWrite() ? new WriteRequest(caller, request.headers(), route.takesPrecondition()) : null;
+        route.isWrite()
+            ? new WriteRequest(caller, request.headers(), route.takesPrecondition())
+            : null;
     Map<String, String> sortedQuery = new TreeMap<>();
     query.forEach(parameter -> sortedQuery.put(parameter.getKey(), parameter.getValue()));
     addToRequestHash(List.of(route.operationId, pathVariable, sortedQuery));
@@ -490,7 +492,9 @@ public final class Exchange {
       throw new InvalidFieldException("Tiller-After", "does not apply to this request");
     }
     return beginBatch()
-        .thenCompose(_ -> submitItem(Command.newBuilder().setRecordAudit(command).setAudit(audit), AUDIT_ITEM_NUMBER));
+        .thenCompose(_ ->
+            submitItem(
+                Command.newBuilder().setRecordAudit(command).setAudit(audit), AUDIT_ITEM_NUMBER));
   }
 
   /** Returns whether an earlier request with the same key has passed {@link #recordAudit}. */
@@ -499,8 +503,8 @@ public final class Exchange {
   }
 
   /**
-   * Records {@code audit}, and submits a command that the controller does not decide. Its success is
-   * recorded as a further item, so that a repeat gets the same result.
+   * Records {@code audit}, and submits a command that the controller does not decide. Its success
+   * is recorded as a further item, so that a repeat gets the same result.
    */
   public CompletableFuture<CommandResult> submitMembershipCommand(
       AuditRecord.Builder audit, Command.Builder command) {

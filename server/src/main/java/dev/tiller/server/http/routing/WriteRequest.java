@@ -178,7 +178,8 @@ final class WriteRequest {
     return key;
   }
 
-  private static @Nullable Precondition parsePrecondition(MultiMap headers, boolean takesPrecondition) {
+  private static @Nullable Precondition parsePrecondition(
+      MultiMap headers, boolean takesPrecondition) {
     List<String> ifMatch = headers.getAll(HttpHeaders.IF_MATCH);
     List<String> ifNoneMatch = headers.getAll(HttpHeaders.IF_NONE_MATCH);
     if (ifMatch.isEmpty() && ifNoneMatch.isEmpty()) {

@@ -1,6 +1,7 @@
 package dev.tiller.server.http.views;
 
 import dev.tiller.client.model.TaskAddress;
+import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.Worker;
@@ -59,7 +60,6 @@ public final class Discovery {
 
   public TaskAddress renderAddress(TaskEntry.Live task) {
     WorkerInfo worker = Objects.requireNonNull(state.findWorker(task.getWorkerId())).info();
-    JobState job = state.findVisibleJob(task.jobName());
     return new TaskAddress(
         task.getId(),
         task.slot().getIndex(),
@@ -67,7 +67,17 @@ public final class Discovery {
         worker.getDatacenter(),
         worker.getAddress(),
         task.getPorts(state),
-        job == null ? List.of() : job.getSpec().getTagsList());
+        getTags(task));
+  }
+
+  /** Returns the tags of the newest version that would not replace {@code task}. */
+  public List<String> getTags(TaskEntry.Live task) {
+    JobState job = state.findVisibleJob(task.jobName());
+    if (job == null) {
+      return List.of();
+    }
+    JobVersion version = job.findRevision(task.task().getRevision());
+    return (version == null ? job.getSpec() : version.getSpec()).getTagsList();
   }
 
   private boolean isMajoritySilent() {

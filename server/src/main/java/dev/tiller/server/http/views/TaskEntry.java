@@ -135,6 +135,14 @@ public sealed interface TaskEntry {
           && (isLastOfSlot(job) || job.job().getRollout().getFailedTask().getTaskId() == getId());
     }
 
+    /** Returns whether the task was of a purged job that had the name of {@code job}. */
+    public boolean precedesJob(JobState job) {
+      // Versions start at 1 again, but a revision includes the job's run id.
+      return job.findRevision(end.getRevision()) == null
+          && (end.getJobVersion() > job.job().getVersion()
+              || job.findVersion(end.getJobVersion()) != null);
+    }
+
     private boolean isLastOfSlot(JobState job) {
       Slot slot = job.slots().get(slotIndex);
       return slot != null && slot.getLastEnd().getTaskId() == getId();
