@@ -1,6 +1,7 @@
 package dev.tiller.core.commands;
 
 import dev.tiller.core.decision.AutomaticReverts;
+import dev.tiller.core.decision.BatchRuns;
 import dev.tiller.core.decision.ExpeditedStops;
 import dev.tiller.core.decision.JobQueue;
 import dev.tiller.core.decision.JobVersions;
@@ -170,9 +171,11 @@ public final class JobCommands {
                 command.getVersion());
           }
           JobSpec spec =
-              restoresCount(job, version)
-                  ? version.getSpec()
-                  : JobVersions.withCurrentCount(job, version);
+              JobVersions.withCurrentRestart(
+                  job,
+                  restoresCount(job, version)
+                      ? version.getSpec()
+                      : JobVersions.withCurrentCount(job, version));
           if (isRunningSpec(job, spec)) {
             return Results.createJobResult(Code.UNCHANGED, job.job().getVersion());
           }
@@ -367,6 +370,10 @@ public final class JobCommands {
       JobRepair.dropUnreachableTasks(tip, old);
     }
     tip.commitTransaction(write);
+    JobState changed = tip.getState().findVisibleJob(write.getName());
+    if (old != null && old.job().getFinishedAtMs() != 0 && changed != null) {
+      BatchRuns.resumeOrFinish(tip, changed);
+    }
     queue.markDirty(write.getName());
     queue.notifyWatchers(write.getName());
     return Results.createJobResult(Code.APPLIED, write.getJob().getVersion());

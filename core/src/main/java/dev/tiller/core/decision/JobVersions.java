@@ -42,7 +42,13 @@ public final class JobVersions {
       }
       old = JobState.createEmpty(spec.getName());
     }
-    boolean newRun = old.job().getVersion() == 0 || old.job().getStopped();
+    // A template keeps the slots of the job that it was, which must not count as completed.
+    boolean newRun =
+        old.job().getVersion() == 0
+            || old.job().getStopped()
+            || (old.isVisible()
+                && JobSpecs.isTemplate(old.getSpec())
+                && !JobSpecs.isTemplate(spec));
     // Task ids tell apart two runs that start within one entry.
     Job.Builder job =
         newRun
@@ -67,6 +73,9 @@ public final class JobVersions {
     }
     if (previous != null && JobSpecs.isTemplate(previous.getSpec()) != JobSpecs.isTemplate(spec)) {
       job.clearBlockedReason().clearWaitingSinceUs();
+    }
+    if (spec.getType() != JobType.SERVICE) {
+      job.clearRebalanceSequence();
     }
     if (!spec.hasSchedule()) {
       job.clearWaitingLaunchesAtMs();
@@ -176,6 +185,23 @@ public final class JobVersions {
   }
 
   /**
+   * Returns {@code spec}, which is from the history of {@code job}, with a {@code restart_id} that
+   * repeats no restart. A return to the stable version's tasks cancels an unfinished restart,
+   * unless {@code spec} is part of that.
+   */
+  public static JobSpec withCurrentRestart(JobState job, JobSpec spec) {
+    JobSpec current = job.getSpec();
+    JobVersion stable = job.findVersion(job.job().getStableVersion());
+    boolean cancelsRestart =
+        stable != null
+            && hasSameTasks(spec, stable.getSpec())
+            && (spec.getRestartId() != current.getRestartId()
+                || spec.getType() != current.getType());
+    JobSpec source = stable != null && cancelsRestart ? stable.getSpec() : current;
+    return spec.toBuilder().setRestartId(source.getRestartId()).build();
+  }
+
+  /**
    * Returns the write that restores a version as {@code spec}. It has a canary phase only if {@code
    * restored} has not passed its own.
    */
@@ -186,8 +212,12 @@ public final class JobVersions {
         .getPutVersionsBuilder(0)
         .setRevertedToVersion(restored.getVersion())
         .setCountOrigin(inheritCountOrigin(restored));
+    // With another restart_id, spec may have the current revision in place of the restored one.
+    long revision = write.getPutVersions(0).getRevision();
+    List<Long> unpromoted = listUnpromotedRevisions(old);
     if (write.getJob().hasRollout()
-        && !listUnpromotedRevisions(old).contains(restored.getRevision())) {
+        && !unpromoted.contains(restored.getRevision())
+        && !(revision == old.getCurrentVersion().getRevision() && unpromoted.contains(revision))) {
       write.getJobBuilder().getRolloutBuilder().setPromoted(true);
     }
     return write;
@@ -239,9 +269,12 @@ public final class JobVersions {
   }
 
   static boolean isRestartOf(JobSpec newer, JobSpec older) {
-    return newer.getRestartId() != older.getRestartId()
-        && newer.getTask().equals(older.getTask())
-        && newer.getPlacement().equals(older.getPlacement());
+    return newer.getRestartId() != older.getRestartId() && hasSameTasks(newer, older);
+  }
+
+  private static boolean hasSameTasks(JobSpec first, JobSpec second) {
+    return first.getTask().equals(second.getTask())
+        && first.getPlacement().equals(second.getPlacement());
   }
 
   private static boolean isNeededByTask(JobState job, JobVersion version) {

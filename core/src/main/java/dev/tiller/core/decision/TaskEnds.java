@@ -174,7 +174,7 @@ public final class TaskEnds {
     return builder.setLastEnd(end).build();
   }
 
-  private static boolean isCompletionOf(TaskEnd end, long revision) {
+  static boolean isCompletionOf(TaskEnd end, long revision) {
     return end.getReason() == StopReason.COMPLETED && end.getRevision() == revision;
   }
 }

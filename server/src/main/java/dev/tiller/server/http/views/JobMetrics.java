@@ -3,6 +3,7 @@ package dev.tiller.server.http.views;
 import com.google.common.collect.Comparators;
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.model.JobStatus;
+import dev.tiller.core.decision.BatchRuns;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.Namespaces;
@@ -49,11 +50,13 @@ public final class JobMetrics {
       startingCount += summary.pendingCount();
       runningCount += summary.runningCount();
       healthyCount += summary.healthyCount();
-      failedCount += summary.failedCount();
+      int failedSlotCount =
+          summary.failedCount() == 0 ? 0 : BatchRuns.countEnds(source).failedCount();
+      failedCount += failedSlotCount;
       hasProblem |=
           switch (JobViews.getStatus(source)) {
             case BLOCKED, CRASH_LOOPING, FAILED, QUARANTINED -> true;
-            default -> summary.failedCount() > 0;
+            default -> failedSlotCount > 0;
           };
     }
 

@@ -14,6 +14,7 @@ import dev.tiller.client.model.RebalanceProgress;
 import dev.tiller.client.model.RolloutProgress;
 import dev.tiller.client.model.RolloutStatus;
 import dev.tiller.core.controller.JobPreview;
+import dev.tiller.core.decision.BatchRuns;
 import dev.tiller.core.model.Constraint;
 import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
@@ -64,7 +65,8 @@ public final class JobViews {
       return JobStatus.CRASH_LOOPING;
     }
     int startedCount =
-        counts.runningCount() + (spec.getType() == JobType.BATCH ? counts.completedCount() : 0);
+        counts.runningCount()
+            + (spec.getType() == JobType.BATCH ? BatchRuns.countEnds(job).completedCount() : 0);
     return startedCount < getSlotCount(job) ? JobStatus.PENDING : JobStatus.RUNNING;
   }
 
@@ -72,6 +74,7 @@ public final class JobViews {
     JobSpec spec = job.getSpec();
     JobStatus status = getStatus(job);
     var counts = job.getSummary();
+    BatchRuns.EndCounts ends = BatchRuns.countEnds(job);
     return new JobSummary(
         Namespaces.getLocalName(job.name()),
         JobSpecFormatter.formatType(spec),
@@ -84,8 +87,8 @@ public final class JobViews {
             counts.runningCount(),
             counts.healthyCount(),
             counts.stoppingCount(),
-            counts.completedCount(),
-            counts.failedCount()),
+            ends.completedCount(),
+            ends.failedCount()),
         job.job().hasRollout() && !job.job().getStopped() ? renderRollout(state, job) : null,
         emptyToNull(job.job().getBlockedReason()),
         emptyToNull(job.job().getQuarantineReason()),

@@ -1,0 +1,107 @@
+package dev.tiller.core.decision;
+
+import dev.tiller.core.model.Job;
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobSpecs;
+import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.JobWrite;
+import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.Slots;
+import dev.tiller.core.model.StopReason;
+import dev.tiller.core.model.Volumes;
+import dev.tiller.core.state.JobState;
+
+/** Tells the ended slots of a batch job's current run from those of earlier runs. */
+public final class BatchRuns {
+  /** Bounds the write of {@link #resumeOrFinish}. The reconciler deletes any larger number. */
+  private static final int MAX_DELETED_SLOT_COUNT = 1024;
+
+  /**
+   * The slots without a live task, by the end of their last one.
+   *
+   * @param abandonedCount the part of {@code failedCount} that has no attempt left
+   */
+  public record EndCounts(int completedCount, int failedCount, int abandonedCount) {}
+
+  private BatchRuns() {}
+
+  /**
+   * Counts the slots of the visible {@code job}. For a batch job, it visits them and counts only
+   * the ends of the current revision below {@code count}. Other types have no abandonedCount.
+   */
+  public static EndCounts countEnds(JobState job) {
+    JobSpec spec = job.getSpec();
+    var summary = job.getSummary();
+    if (spec.getType() != JobType.BATCH || summary.completedCount() + summary.failedCount() == 0) {
+      return new EndCounts(summary.completedCount(), summary.failedCount(), 0);
+    }
+    int indexLimit = JobSpecs.isTemplate(spec) ? 0 : spec.getCount();
+    long revision = job.getCurrentVersion().getRevision();
+    int completedCount = 0;
+    int failedCount = 0;
+    int abandonedCount = 0;
+    for (Slot slot : job.slots().toList()) {
+      if (slot.hasTask() || slot.getIndex() >= indexLimit) {
+        continue;
+      }
+      if (TaskEnds.isCompletionOf(slot.getLastEnd(), revision)) {
+        completedCount++;
+      } else if (slot.getLastEnd().getRevision() == revision) {
+        StopReason reason = slot.getLastEnd().getReason();
+        failedCount += Slots.isFailure(reason) ? 1 : 0;
+        abandonedCount += TaskEnds.hasExhaustedAttempts(job, slot) ? 1 : 0;
+      }
+    }
+    return new EndCounts(completedCount, failedCount, abandonedCount);
+  }
+
+  /**
+   * Follows a change of {@code job}, which was finished before it. If the change leaves no slot to
+   * run, the job finishes again at once, so that no quota counts it. Otherwise it waits for its
+   * dependencies again.
+   */
+  public static void resumeOrFinish(Tip tip, JobState job) {
+    JobSpec spec = job.getSpec();
+    if (spec.getType() != JobType.BATCH
+        || spec.getCount() == 0
+        || job.job().getStopped()
+        || (spec.getDependsOnCount() > 0 && !job.job().getDependenciesMet())) {
+      return;
+    }
+    EndCounts ends = countEnds(job);
+    Job.Builder record = job.job().toBuilder();
+    JobWrite.Builder write = JobWrite.newBuilder().setName(job.name());
+    if (ends.completedCount() + ends.abandonedCount() < spec.getCount()) {
+      if (record.getDependenciesMet()) {
+        tip.commitTransaction(write.setJob(record.clearDependenciesMet()));
+      }
+    } else if (job.getSummary().getLiveSlotCount() == 0 && deleteSurplusSlots(job, write)) {
+      record
+          .setFinishedAtMs(tip.getWallMillis())
+          .setFailed(ends.abandonedCount() > 0)
+          .clearBlockedReason();
+      tip.commitTransaction(write.setJob(record));
+    }
+  }
+
+  /** Returns false if the slots from {@code count} up are too many for {@code write}. */
+  private static boolean deleteSurplusSlots(JobState job, JobWrite.Builder write) {
+    int count = job.getSpec().getCount();
+    long revision = job.getCurrentVersion().getRevision();
+    for (Slot slot : job.slots().toList()) {
+      if (slot.getIndex() < count
+          || Volumes.hasOnlyVolume(slot)
+          || TaskEnds.isCompletionOf(slot.getLastEnd(), revision)) {
+        continue;
+      }
+      if (write.getPutSlotsCount() + write.getDeletedSlotIndexesCount() == MAX_DELETED_SLOT_COUNT) {
+        return false;
+      } else if (slot.hasVolume()) {
+        write.addPutSlots(Slot.newBuilder().setIndex(slot.getIndex()).setVolume(slot.getVolume()));
+      } else {
+        write.addDeletedSlotIndexes(slot.getIndex());
+      }
+    }
+    return true;
+  }
+}
