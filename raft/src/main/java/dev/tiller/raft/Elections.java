@@ -173,6 +173,13 @@ final class Elections {
     return follower;
   }
 
+  void recordLeaderActivity() {
+    if (follower != null && timer.isFollowingLeader()) {
+      leaderContactMillis = node.getMillis();
+      timer.recordLeaderContact();
+    }
+  }
+
   void runTimers() {
     if (leader != null) {
       if (leader.mustStepDown()) {

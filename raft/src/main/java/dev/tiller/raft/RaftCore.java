@@ -213,6 +213,13 @@ public final class RaftCore {
     }
   }
 
+  /** Restarts the election timeout, because a long message of {@code term}'s leader is arriving. */
+  public void recordLeaderActivity(long term) {
+    if (term == node.getTerm()) {
+      elections.recordLeaderActivity();
+    }
+  }
+
   /** Voters campaign in this order. One that it omits is deprioritized. If empty, it is by id. */
   public void setCampaignOrder(List<Integer> serverIds) {
     elections.setCampaignOrder(serverIds);

@@ -86,7 +86,11 @@ final class Network {
     long nowNanos = events.getNowNanos();
     boolean isStalled =
         nowNanos < link.stallEndNanos && nowNanos - link.stallStartNanos > 60 * MILLISECOND;
-    return new LinkStatistics(link.segmentCount, link.retransmissionCount, isStalled);
+    return new LinkStatistics(
+        link.segmentCount,
+        link.retransmissionCount,
+        isStalled,
+        LinkStatistics.NONE.receiveIdleMillis());
   }
 
   /** Sends {@code frame} as a datagram, once the uplink of {@code sourceId} has transmitted it. */

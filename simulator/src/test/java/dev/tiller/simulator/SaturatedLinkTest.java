@@ -5,16 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SaturatedLinkTest {
   private static final long SLOW_BITS_PER_SECOND = 20_000_000;
   private static final int LARGE_COMMAND_BYTES = 250_000;
 
   @Test
-  @ExpectedToFail("N23: large entries that saturate the leader's uplink end its term")
   void largeJobsOnSlowLinksCauseNoElection() {
-    // About two of three histories have an election, and a seed's history changes with the code.
+    // Without LargeTransfer, about two of three histories have an election, and a seed's history
+    // changes with the code.
     assertThat(
             LongStream.rangeClosed(1, 12)
                 .anyMatch(

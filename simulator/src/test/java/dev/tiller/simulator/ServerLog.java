@@ -130,6 +130,11 @@ final class ServerLog implements ReplicatedLog, ReplicatedLog.Listener {
   }
 
   @Override
+  public void recordLeaderActivity(long term) {
+    raftLog.recordLeaderActivity(term);
+  }
+
+  @Override
   public void setCampaignOrder(List<Integer> serverIds) {
     raftLog.setCampaignOrder(serverIds);
   }

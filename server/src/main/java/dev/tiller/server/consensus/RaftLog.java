@@ -216,6 +216,13 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public void recordLeaderActivity(long term) {
+    if (session != null) {
+      session.getCore().recordLeaderActivity(term);
+    }
+  }
+
+  @Override
   public void setCampaignOrder(List<Integer> serverIds) {
     campaignOrder = serverIds;
     if (session != null) {

@@ -46,6 +46,12 @@ public interface ReplicatedLog {
    */
   void rejectLeader(long term);
 
+  /**
+   * Restarts the election timeout, because the leader of {@code term} is still sending entries.
+   * Call it on the consensus thread.
+   */
+  void recordLeaderActivity(long term);
+
   /** Sets the order in which voters campaign. Call it on the consensus thread. */
   void setCampaignOrder(List<Integer> serverIds);
 

@@ -32,6 +32,9 @@ final class HealthTable {
   /** Applies while {@link NetworkLoss#isAmbiguous} holds. */
   private static final double MIN_AMBIGUOUS_LOSS = 0.12;
 
+  /** The shortest timeout for silence while the leader replicates large commands. */
+  private static final long SATURATED_SUSPICION_NANOS = 3 * Timeouts.SUSPICION_NANOS;
+
   private final int serverId;
   private final Map<Integer, PeerHealth> peers = new TreeMap<>();
   private final NetworkLoss networkLoss;
@@ -40,6 +43,7 @@ final class HealthTable {
   private List<Integer> voterIds = List.of();
   private List<Link> lossyLinks = List.of();
   private boolean isLossAmbiguous;
+  private boolean isSaturated;
   private int quorumRank;
   private long updatedNanos;
   private long isolatedNanos;
@@ -103,6 +107,11 @@ final class HealthTable {
   /** Returns whether more than a minority loses packets, so that any link may stall. */
   boolean isNetworkLossy() {
     return networkLoss.isLossy(updatedNanos);
+  }
+
+  /** While the leader replicates large commands, no delay or loss on a link shows a fault. */
+  void setSaturated(boolean isSaturated) {
+    this.isSaturated = isSaturated;
   }
 
   /** See {@link NetworkLoss#isAmbiguous}. */
@@ -169,8 +178,7 @@ final class HealthTable {
     lossyLinks = listLossyLinks();
     networkLoss.recordLinks(lossyLinks, getMinorityCount(), nowNanos);
     isLossAmbiguous = NetworkLoss.isAmbiguous(lossyLinks, leaderId);
-    long minSilenceNanos =
-        isNetworkLossy() ? Timeouts.LOSSY_SUSPICION_NANOS : Timeouts.SUSPICION_NANOS;
+    long minSilenceNanos = getMinSilenceNanos();
     boolean hearsNoVoter =
         voters.size() > 1
             && voters.stream()
@@ -186,6 +194,7 @@ final class HealthTable {
     isolatedNanos = isIsolated() ? nowNanos : isolatedNanos;
     var limits =
         new Limits(
+            isSaturated,
             isCatchingUp() || isNetworkLossy(),
             Math.max(
                 (double) Timeouts.SLOW_DELAY_NANOS,
@@ -205,6 +214,13 @@ final class HealthTable {
     }
   }
 
+  private long getMinSilenceNanos() {
+    if (isSaturated) {
+      return SATURATED_SUSPICION_NANOS;
+    }
+    return isNetworkLossy() ? Timeouts.LOSSY_SUSPICION_NANOS : Timeouts.SUSPICION_NANOS;
+  }
+
   private double getMinLossRatio() {
     if (isNetworkLossy()) {
       return MIN_LOSS_ON_LOSSY_NETWORK;
@@ -213,6 +229,7 @@ final class HealthTable {
   }
 
   private record Limits(
+      boolean isSaturated,
       boolean areOwnLinksDelayed,
       double delayNanos,
       double slowdown,
@@ -221,7 +238,8 @@ final class HealthTable {
     @Nullable Cause findExceeded(PeerHealth peer, boolean isLeader, boolean isCorroborated) {
       // The estimate of an idle link is noisy, so a lossy peer must fall well below the limit.
       boolean wasLossy = peer.findSlownessCause() == Cause.PACKET_LOSS;
-      if (peer.getLossRatio() > (wasLossy || isCorroborated ? lossRatio / 2 : lossRatio)) {
+      if (!isSaturated
+          && peer.getLossRatio() > (wasLossy || isCorroborated ? lossRatio / 2 : lossRatio)) {
         return Cause.PACKET_LOSS;
       }
       if (peer.report.getIsIsolated() && isMajorityConnected) {
@@ -240,13 +258,16 @@ final class HealthTable {
           areOwnLinksDelayed && (double) minDelayNanos <= delayNanos
               ? Math.max(delayNanos, (double) Timeouts.RESPONSIVE_NANOS)
               : delayNanos;
-      if ((double) peer.getRoundTripNanos() > limitNanos) {
+      long roundTripNanos = isSaturated ? 0 : peer.getRoundTripNanos();
+      if ((double) roundTripNanos > limitNanos) {
         return Cause.NETWORK_DELAY;
       }
       if (peer.getSlowdown() > slowdown) {
         return Cause.PROCESSOR;
       }
-      return (double) peer.getDelayNanos() > limitNanos ? Cause.DISK : null;
+      return (double) (roundTripNanos + peer.report.getWriteNanos()) > limitNanos
+          ? Cause.DISK
+          : null;
     }
   }
 }

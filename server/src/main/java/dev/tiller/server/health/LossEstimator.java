@@ -62,6 +62,11 @@ final class LossEstimator {
     lossRatio += ((double) lossCount - (double) totalCount * lossRatio) / WINDOW_SEGMENT_COUNT;
   }
 
+  /** Disregards the losses since the last sample, which congestion has caused. */
+  void skipSample(LinkStatistics current) {
+    previous = current;
+  }
+
   void clearRatio() {
     lossRatio = 0;
   }

@@ -1,6 +1,7 @@
 package dev.tiller.server.health;
 
 import dev.tiller.protocol.wire.HealthReport;
+import dev.tiller.protocol.wire.LargeTransfer;
 import dev.tiller.protocol.wire.StatusEcho;
 import dev.tiller.server.config.Timeouts;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ final class PeerHealth {
   /** Whether it sends {@link HealthReport}s. For a 0.2.0 peer, {@link #report} is of its status. */
   boolean sendsReports;
 
+  private @Nullable LargeTransfer transfer;
   private long reportNanos;
   private long heardNanos;
   private boolean isSilent = true;
@@ -107,7 +109,24 @@ final class PeerHealth {
     isSilent = false;
   }
 
+  /** Records that data arrived at {@code receivedNanos}, although its message may be incomplete. */
+  void recordData(long receivedNanos) {
+    if (receivedNanos - heardNanos > 0) {
+      recordMessage(receivedNanos);
+    }
+  }
+
+  void recordTransfer(LargeTransfer newTransfer) {
+    transfer = newTransfer;
+  }
+
+  /** The peer's own clock ends a transfer, because its reports wait behind the same entries. */
+  boolean isTransferring() {
+    return transfer != null && report.getSentNanos() - transfer.getEndNanos() < 0;
+  }
+
   void recordDisconnection() {
+    transfer = null;
     isSilent = true;
   }
 
@@ -156,6 +175,7 @@ final class PeerHealth {
     if (nowNanos - heardNanos >= Timeouts.RESPONSIVE_NANOS) {
       // A peer that returns after an outage is judged anew.
       slowScore = 0;
+      transfer = null;
       loss.clearRatio();
       report = HealthReport.getDefaultInstance();
     }

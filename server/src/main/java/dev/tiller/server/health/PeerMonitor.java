@@ -2,6 +2,7 @@ package dev.tiller.server.health;
 
 import dev.tiller.core.model.Member;
 import dev.tiller.core.state.FeatureLevels;
+import dev.tiller.protocol.transport.LinkStatistics;
 import dev.tiller.protocol.wire.HealthReport;
 import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.protocol.wire.PeerStatus;
@@ -44,6 +45,7 @@ public final class PeerMonitor {
   private volatile List<Member> members = List.of();
   private volatile ReplicaSample replica;
   private volatile @Nullable Detection detection;
+  private volatile long ownTransferEndNanos;
 
   private record ReplicaSample(long nanos, double slowdown, boolean isFitToLead) {}
 
@@ -51,6 +53,7 @@ public final class PeerMonitor {
     this.context = context;
     startNanos = context.readNanos();
     sampledNanos = startNanos;
+    ownTransferEndNanos = startNanos;
     table = new HealthTable(context.serverId(), startNanos);
     policy = new HealthPolicy(context.serverId(), table, startNanos);
     replica = new ReplicaSample(startNanos, 1, false);
@@ -76,6 +79,11 @@ public final class PeerMonitor {
     replica = new ReplicaSample(context.readNanos(), slowdown, isFitToLead);
   }
 
+  /** Records until when this server, as the leader, replicates large commands. Thread-safe. */
+  public void recordOwnTransfer(long endNanos) {
+    ownTransferEndNanos = endNanos;
+  }
+
   public void handleMessage(int peerId, PeerMessage message) {
     PeerHealth peer = table.findPeer(peerId);
     if (peer == null) {
@@ -91,6 +99,8 @@ public final class PeerMonitor {
       peer.recordReport(message.getHealth(), context.serverId(), nowNanos);
       // The sender's request for a pre-vote may be the next message.
       rejectLeaderIfFaulty(nowNanos);
+    } else if (message.hasLargeTransfer()) {
+      peer.recordTransfer(message.getLargeTransfer());
     } else if (message.hasStatus()) {
       PeerStatus status = message.getStatus();
       peer.sendsReports = status.getSupportedFeatureLevel() >= FeatureLevels.HEALTH_REPORTS;
@@ -141,15 +151,22 @@ public final class PeerMonitor {
     boolean isDue =
         !sentReport.hasSentNanos()
             || hasElapsed(sentReport.getSentNanos(), intervalNanos, nowNanos);
+    PeerHealth leader = table.findPeer(log.leaderId());
+    boolean isSaturated =
+        leader == null ? nowNanos - ownTransferEndNanos < 0 : leader.isTransferring();
+    table.setSaturated(isSaturated);
     if (hasElapsed(sampledNanos, Timeouts.LEADER_REPORT_INTERVAL_NANOS, nowNanos)) {
       sampledNanos = nowNanos;
-      sampleLinks(log, nowNanos);
+      sampleLinks(log, isSaturated, nowNanos);
     }
     boolean wasNetworkLossy = table.isNetworkLossy();
     table.updateFindings(log.leaderId(), nowNanos);
     if (table.isNetworkLossy() != wasNetworkLossy) {
       LOG.info(
           "packet loss among a majority of the voters has {}", wasNetworkLossy ? "ended" : "begun");
+    }
+    if (isSaturated && leader != null && !leader.isSilent()) {
+      context.getLog().recordLeaderActivity(log.term());
     }
     policy.updateDecisions(log.leaderId(), nowNanos);
     HealthReport.Builder report = HealthReport.newBuilder();
@@ -180,9 +197,15 @@ public final class PeerMonitor {
     return nowNanos - sinceNanos > intervalNanos - Timeouts.TICK_NANOS / 2;
   }
 
-  private void sampleLinks(LogStatus log, long nowNanos) {
+  private void sampleLinks(LogStatus log, boolean isSaturated, long nowNanos) {
     for (PeerHealth peer : table.getPeers()) {
-      peer.loss.recordSample(context.environment().readLinkStatistics(peer.id), nowNanos);
+      LinkStatistics statistics = context.environment().readLinkStatistics(peer.id);
+      if (isSaturated) {
+        peer.loss.skipSample(statistics);
+        peer.recordData(nowNanos - TimeUnit.MILLISECONDS.toNanos(statistics.receiveIdleMillis()));
+      } else {
+        peer.loss.recordSample(statistics, nowNanos);
+      }
     }
     double roundTripNanos = table.selectQuorumValue(peer -> (double) peer.getRoundTripNanos());
     if (Double.isFinite(roundTripNanos)) {

@@ -140,6 +140,11 @@ final class CommandRounds {
     }
   }
 
+  /** Returns the bytes of the large commands that are decided and not yet applied. */
+  int getLargeByteCount() {
+    return largeByteCount;
+  }
+
   private void queueTurn(Flow flow) {
     if (queuedFlows.add(flow)) {
       work.addTask(flow, new Turn(flow));

@@ -63,6 +63,7 @@ public final class Leadership {
   private final EntryEncoder encoder;
   private final LatenessCheck lateness = new LatenessCheck();
   private final CommandRounds commandRounds;
+  private final LargeTransferAnnouncer transferAnnouncer;
   private final Map<Integer, Decisions.Builder> decisionsByOrigin = new TreeMap<>();
   private final ArrayDeque<Proposal> inFlight = new ArrayDeque<>();
   private boolean mustPropose = true;
@@ -96,6 +97,7 @@ public final class Leadership {
     recordHistory();
     this.commandRounds =
         new CommandRounds(tip, controller, lateness, context.counters().shares, this::addDecision);
+    this.transferAnnouncer = new LargeTransferAnnouncer(context, peers);
     this.membershipChanges = new MembershipChanges(context, peers, lateness, tip, term);
     this.entryPacer = new TokenBucket(ENTRY_INTERVAL_NANOS, ENTRY_BURST_COUNT, context.readNanos());
     roundTask.scheduleRun();
@@ -228,6 +230,7 @@ public final class Leadership {
           commandRounds.runRound(
               inFlight.isEmpty() ? tip.getSequence() : inFlight.element().getDraft().getSequence());
     }
+    transferAnnouncer.announceIfDue(commandRounds.getLargeByteCount());
     int limit = tip.isEntryFull() ? MAX_ENTRIES_IN_FLIGHT : MAX_PARTIAL_ENTRIES_IN_FLIGHT;
     if (inFlight.size() < limit
         && (mustPropose || tip.hasTransactions() || !decisionsByOrigin.isEmpty())

@@ -138,7 +138,13 @@ public final class PeerMesh implements AutoCloseable {
   public LinkStatistics readStatistics(Peer peer) {
     Link link = links.get(new Endpoint(peer));
     Channel channel = link == null ? null : link.active;
-    return channel == null ? LinkStatistics.NONE : channel.connection.readStatistics();
+    if (link == null || channel == null) {
+      return LinkStatistics.NONE;
+    }
+    LinkStatistics statistics = channel.connection.readStatistics();
+    return link.standby == null
+        ? statistics
+        : statistics.mergeReceipts(link.standby.connection.readStatistics());
   }
 
   @Override

@@ -373,6 +373,10 @@ public final class ServerNode implements ReplicatedLog.Listener {
   private void dispatchMessage(int peerId, PeerMessage message) {
     if (message.hasEvaluations()) {
       plannerService.planEvaluations(peerId, message.getEvaluations());
+    } else if (message.hasLargeTransfer()) {
+      if (peerId == context.serverId()) {
+        health.recordOwnTransfer(message.getLargeTransfer().getEndNanos());
+      }
     } else if (message.hasUnrevokedTokens()) {
       if (getStatus().isMember(peerId)) {
         context.runOnReplica(() -> revocationRelay.recordPeerTokens(message.getUnrevokedTokens()));

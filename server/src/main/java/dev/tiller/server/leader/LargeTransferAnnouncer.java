@@ -1,0 +1,51 @@
+package dev.tiller.server.leader;
+
+import dev.tiller.core.model.Member;
+import dev.tiller.protocol.wire.LargeTransfer;
+import dev.tiller.protocol.wire.PeerMessage;
+import dev.tiller.server.config.Timeouts;
+import dev.tiller.server.health.PeerTable;
+import dev.tiller.server.replica.NodeContext;
+
+/**
+ * Tells all servers while the leader replicates large commands. On slow links its heartbeats wait
+ * behind them, as those of any successor would. See journal/bug-N23-saturated-links.md.
+ */
+final class LargeTransferAnnouncer {
+  /** At 10 Mbit/s, four copies of this take about as long as a leader may be silent. */
+  private static final int MIN_BYTES_IN_FLIGHT = 48 << 10;
+
+  private final NodeContext context;
+  private final PeerTable peers;
+  private boolean wasActive;
+  private long startNanos;
+  private long announcedNanos;
+
+  LargeTransferAnnouncer(NodeContext context, PeerTable peers) {
+    this.context = context;
+    this.peers = peers;
+  }
+
+  /** Call it before the commands' entry is proposed, so that the announcement precedes it. */
+  void announceIfDue(int bytesInFlight) {
+    long nowNanos = context.readNanos();
+    boolean isActive = bytesInFlight >= MIN_BYTES_IN_FLIGHT;
+    if (isActive == wasActive
+        && (!isActive || nowNanos - announcedNanos < Timeouts.STATUS_INTERVAL_NANOS)) {
+      return;
+    }
+    startNanos = wasActive ? startNanos : nowNanos;
+    announcedNanos = nowNanos;
+    wasActive = isActive;
+    // A commit needs only a quorum, so the other followers may need as long again.
+    long remainingNanos =
+        isActive
+            ? Timeouts.RESPONSIVE_NANOS
+            : Math.min(nowNanos - startNanos, Timeouts.RESPONSIVE_NANOS);
+    LargeTransfer transfer =
+        LargeTransfer.newBuilder().setEndNanos(nowNanos + remainingNanos).build();
+    for (Member member : peers.getMembers()) {
+      context.sendMessage(member.getId(), PeerMessage.newBuilder().setLargeTransfer(transfer));
+    }
+  }
+}
