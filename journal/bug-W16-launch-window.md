@@ -7,7 +7,7 @@
 **Fix.** A task on which the worker has reported has been received, so it comes last in the window. If it does not fit, only its id is listed,
 because an agent kills a task that an assignment omits. An agent that cannot take a withheld id gets it as an unhealthy task's, and reports the start once the task is healthy or has ended.
 
-**Limit.** A task that waits for its predecessor's exit sends no report, so it still counts.
+**Relative.** A task that waited for its predecessor's exit sent no report: [N166](bug-N166-successors-fill-launch-window.md).
 
 **Test.** `AssignmentSenderTest.preparingTasksHoldBackNoLaterTask`, which failed without the fix.
 

@@ -157,6 +157,27 @@ final class WorkerBoundsTest {
     }
   }
 
+  @Test
+  void supervisorStartsAndFreesADiskWithoutAFreeInode(@TempDir Path directory) throws Exception {
+    assumeTrue(
+        runCommand("mount", "-t", "tmpfs", "-o", "nr_inodes=500", "tmpfs", "" + directory) == 0,
+        "the tests may not mount a file system");
+    try (var worker = new TestWorker(User.ROOT, directory, false)) {
+      String script = "echo filling; while touch $((n += 1)); do :; done; exec sleep 1000";
+      worker.gateway.launchTask(createLaunch(1, "sh", "-c", script));
+      waitUntil("the last inode", () -> worker.listSleepProcesses().size() == 1);
+      long incarnation = worker.gateway.getRegistration().getIncarnation();
+
+      worker.killSupervisor();
+
+      waitUntil(
+          "a supervisor", () -> worker.gateway.getRegistration().getIncarnation() != incarnation);
+      waitUntil("the deletion", () -> !Files.exists(worker.dataDirectory.resolve("tasks/1/work")));
+    } finally {
+      runCommand("umount", "--lazy", "" + directory);
+    }
+  }
+
   private static boolean hasDiskPressure(TestGateway gateway) {
     return gateway.getRegistration().getInfo().getAttributesList().stream()
         .anyMatch(attribute -> attribute.getName().equals("disk_pressure"));

@@ -114,9 +114,11 @@ public final class VolumeSync {
                 || ForgottenVolumes.isRecoverable(state, manifest);
       } else {
         JobState job = Objects.requireNonNull(state.findJob(manifest.getJobName()));
+        // A cluster has no id below feature level 3.
+        long clusterId = state.getClusterInfo().getClusterId();
         VolumeManifest expected =
             SlotVolumes.createManifest(state, job, slot).toBuilder()
-                .setClusterId(state.getClusterInfo().getClusterId())
+                .setClusterId(clusterId == 0 ? manifest.getClusterId() : clusterId)
                 .build();
         boolean isOutdated =
             !manifest.hasSlotIndex()

@@ -25,6 +25,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the inputs that all tasks of one revision of a job share, at a bounded cost. */
@@ -155,11 +157,27 @@ final class InputRenderer {
         inputs.putVariances(file.getPath(), variance.build());
         digest.putBytes(variance.build().toByteArray());
       }
+      if (restarts
+          && !template.getServiceNames().isEmpty()
+          && !template.getSecretNames().isEmpty()) {
+        byte[] secretDigest = hashSecrets(template);
+        inputs.putSecretDigests(file.getPath(), ByteString.copyFrom(secretDigest));
+        digest.putBytes(secretDigest);
+      }
       HashCode hash = hashContent(content);
       digest.putUnencodedChars(file.getPath()).putBytes(hash.asBytes());
       inputs.addFiles(
           file.toBuilder()
               .setContentBytes(contentsByHash.asMap().computeIfAbsent(hash, _ -> content)));
+    }
+
+    private byte[] hashSecrets(FileTemplate template) {
+      Hasher hasher = Hashing.sha256().newHasher();
+      for (String name : new TreeSet<>(template.getSecretNames())) {
+        ByteString value = Objects.requireNonNull(templateSecrets.get(name));
+        hasher.putInt(value.size()).putBytes(value.asReadOnlyByteBuffer());
+      }
+      return hasher.hash().asBytes();
     }
 
     void addVariable(SecretVariable variable) {

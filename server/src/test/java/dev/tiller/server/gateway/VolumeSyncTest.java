@@ -58,6 +58,19 @@ class VolumeSyncTest {
         .containsExactly(MANIFEST.toBuilder().setClusterId(55).build());
   }
 
+  @Test
+  void clusterWithoutAnIdKeepsTheIdInAManifest() {
+    transaction.getClusterInfoBuilder().setFeatureLevel(2).clearClusterId();
+    var volume = SlotVolume.newBuilder().setId(7).setWorkerName("w");
+    transaction.addJobWrites(
+        JobWrite.newBuilder()
+            .setName("db")
+            .setJob(Job.newBuilder().setPurged(true))
+            .addPutSlots(Slot.newBuilder().setVolume(volume)));
+
+    assertThat(listCorrections(MANIFEST.toBuilder().setClusterId(55).build())).isEmpty();
+  }
+
   /** N25. */
   @Test
   void inventoryWithoutTheDirectoryEndsItsDeferredDeletion() {

@@ -141,6 +141,25 @@ class AddressRetentionTest {
   }
 
   @Test
+  void digestOfAFilesSecretsChangesOnlyWithThem() {
+    fixture.putSecret("password", "older");
+    fixture.putJob(
+        "client",
+        "'files':[{'path':'a','template':'{{secrets.password}} {{#services.db}}up{{/services.db}}'}]");
+    Connection client = fixture.subscribeToJob("client");
+    fixture.sendAllInputs();
+
+    runDatabase(STATIC_PORT);
+    fixture.putSecret("password", "old");
+    fixture.advanceBy(1_000);
+
+    assertThat(client.getContents()).containsExactly("older ", "older up", "old up");
+    var digests =
+        client.messages.stream().map(inputs -> inputs.getSecretDigestsOrThrow("a")).toList();
+    assertThat(digests.get(1)).isEqualTo(digests.get(0)).isNotEqualTo(digests.get(2));
+  }
+
+  @Test
   void serverMarksTheTaskIdsOfAJobInACycle() {
     String template =
         "'files':[{'path':'a','template':'{{#services.%s}}t{{task_id}};{{/services.%1$s}}'}]";

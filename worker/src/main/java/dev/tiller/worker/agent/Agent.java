@@ -378,7 +378,10 @@ public final class Agent {
    * Leaves time for further attempts before a lease ends. Never limits below {@code floorNanos}.
    */
   private long limitWaitNanos(long waitNanos, long floorNanos) {
-    long headroomNanos = tasks.findLeaseHeadroomNanos(getLeaseAgeNanos());
+    // Until the first grant, the tasks run on the lease of an earlier agent.
+    long startNanos =
+        hasJoined() ? leaseStartNanos : driver.findLeaseStartNanos().orElse(leaseStartNanos);
+    long headroomNanos = tasks.findLeaseHeadroomNanos(loop.readRawNanos() - startNanos);
     return Math.min(waitNanos, Math.max(floorNanos, headroomNanos / MIN_WAITS_PER_HEADROOM));
   }
 

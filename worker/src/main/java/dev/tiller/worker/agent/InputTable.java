@@ -1,5 +1,6 @@
 package dev.tiller.worker.agent;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.Namespaces;
@@ -28,7 +29,7 @@ import org.slf4j.LoggerFactory;
 /** The secrets and rendered files of a worker's tasks, and what follows when the files change. */
 final class InputTable {
   private static final Logger logger = LoggerFactory.getLogger(InputTable.class);
-  private static final String RESTART = "restart";
+  private static final String RESTART = Driver.RESTART_ACTION;
   private static final String NO_ACTION = "none";
   private static final String BUDGET_ERROR =
       "the commands, variables and files of this namespace's tasks exceed its share of the worker's %d MiB for them"
@@ -40,7 +41,13 @@ final class InputTable {
     /** The files that the task has, by path; null until it has started. */
     @Nullable Map<String, InlineFile> writtenFiles;
 
+    /** Those with which the task started; empty if a server of release 0.2.0 rendered its files. */
+    Map<String, ByteString> secretDigests = Map.of();
+
     boolean stale;
+
+    /** The task's main command has started. */
+    boolean running;
 
     /** The current primary has sent no inputs for the task yet. */
     boolean awaitsPrimary = true;
@@ -86,6 +93,7 @@ final class InputTable {
     if (JobSpecs.hasInputs(launch.getTemplate())) {
       var entry = new Entry(launch);
       entry.writtenFiles = started ? indexFiles(launch.getTemplate().getFilesList()) : null;
+      entry.secretDigests = launch.getSecretDigestsMap();
       entriesByTask.put(launch.getTaskId(), entry);
       unrequestedIds.add(launch.getTaskId());
       if (!started) {
@@ -94,12 +102,39 @@ final class InputTable {
     }
   }
 
-  void removeTask(long taskId) {
+  /** Charges a launch until its task starts or is removed. Returns false if it does not fit. */
+  boolean tryReserveLaunch(TaskLaunch launch) {
+    return tryReserveContent(launch, launch.getTemplate());
+  }
+
+  private boolean tryReserveContent(TaskLaunch launch, TaskTemplate... templates) {
+    Reservation reservation =
+        budget.tryReserve(Namespaces.getNamespace(launch.getJobName()), templates);
+    if (reservation != null) {
+      releaseContent(launch.getTaskId());
+      reservationsByTask.put(launch.getTaskId(), reservation);
+    }
+    return reservation != null;
+  }
+
+  private void releaseContent(long taskId) {
     Reservation reservation =
         reservationsByTask.isEmpty() ? null : reservationsByTask.remove(taskId);
     if (reservation != null) {
       budget.releaseReservation(reservation);
     }
+  }
+
+  /** Call it once the task's main command has started. */
+  void recordRunning(long taskId) {
+    Entry entry = entriesByTask.isEmpty() ? null : entriesByTask.get(taskId);
+    if (entry != null) {
+      entry.running = true;
+    }
+  }
+
+  void removeTask(long taskId) {
+    releaseContent(taskId);
     Entry entry = entriesByTask.isEmpty() ? null : entriesByTask.remove(taskId);
     if (entry != null) {
       budget.releaseReservation(entry.inputsReservation);
@@ -172,20 +207,19 @@ final class InputTable {
         template.setFiles(index, renderedFiles.getOrDefault(file.getPath(), file));
       }
       entry.writtenFiles = renderedFiles;
-      rendered = SharedContent.internLaunch(launch.toBuilder().setTemplate(template).build());
+      entry.secretDigests = inputs.getSecretDigestsMap();
+      rendered =
+          SharedContent.internLaunch(
+              launch.toBuilder()
+                  .setTemplate(template)
+                  .putAllSecretDigests(entry.secretDigests)
+                  .build());
     }
-    if (entry != null
-        || launch.getTemplate().getSerializedSize() >= SharedContent.MIN_SHARED_BYTES) {
-      // The agent keeps the launch with its unrendered files.
-      Reservation reservation =
-          budget.tryReserve(
-              Namespaces.getNamespace(launch.getJobName()),
-              launch.getTemplate(),
-              rendered.getTemplate());
-      if (reservation == null) {
-        return BUDGET_ERROR;
-      }
-      reservationsByTask.put(launch.getTaskId(), reservation);
+    // The agent keeps the launch with its unrendered files.
+    if ((entry != null
+            || launch.getTemplate().getSerializedSize() >= SharedContent.MIN_SHARED_BYTES)
+        && !tryReserveContent(launch, launch.getTemplate(), rendered.getTemplate())) {
+      return BUDGET_ERROR;
     }
     driver.addSecretValues(launch.getTaskId(), inputs.getSecretValuesList());
     driver.startTask(rendered);
@@ -289,17 +323,20 @@ final class InputTable {
         continue;
       }
       if (file.getOnChange().equals(RESTART)) {
-        // The file stays as it is, so that the next agent notices the difference too.
         if (!isWithinVariance(entry, inputs, file, writtenFiles.get(file.getPath()))) {
           markStale(taskId, entry);
         }
-        continue;
+        // An init command may wait for the change, and the restart waits for the main command.
+        if (entry.running || !entry.stale) {
+          continue;
+        }
       }
       writtenFiles.put(file.getPath(), file);
       changedFiles.add(file);
       signals.add(file.getOnChange());
     }
     signals.remove(NO_ACTION);
+    signals.remove(RESTART);
     if (!changedFiles.isEmpty()) {
       driver.updateFiles(taskId, changedFiles, List.copyOf(signals), inputs.getSecretValuesList());
     }
@@ -316,12 +353,21 @@ final class InputTable {
     }
     boolean isUnchanged =
         entry.inputs != null && file.equals(FileDeltas.findFile(entry.inputs, file.getPath()));
-    boolean hasNewSecret =
-        inputs.getSecretValuesList().stream()
-            .anyMatch(value ->
-                file.getContent().contains(value) && !written.getContent().contains(value));
-    return (variance.getLacksAddress() && !hasNewSecret && (entry.awaitsPrimary || isUnchanged))
+    return (variance.getLacksAddress()
+            && !hasNewSecret(entry, inputs, file, written)
+            && (entry.awaitsPrimary || isUnchanged))
         || FileVariances.equalsExceptTaskIds(file.getContent(), variance, written.getContent());
+  }
+
+  private static boolean hasNewSecret(
+      Entry entry, TaskInputs inputs, InlineFile file, InlineFile written) {
+    ByteString startDigest = entry.secretDigests.get(file.getPath());
+    if (startDigest != null) {
+      return !startDigest.equals(inputs.getSecretDigestsMap().get(file.getPath()));
+    }
+    return inputs.getSecretValuesList().stream()
+        .anyMatch(
+            value -> file.getContent().contains(value) && !written.getContent().contains(value));
   }
 
   private static Map<String, InlineFile> indexFiles(List<InlineFile> files) {

@@ -28,6 +28,9 @@ final class TaskTable {
   /** A task starts only with this much of its lease left, or half if that is less. */
   private static final long SUFFICIENT_LEASE_NANOS = SECONDS.toNanos(5);
 
+  /** An eighth of a gateway's window of launches. Below it, a waiting task costs no report. */
+  private static final int MAX_UNREPORTED_LAUNCH_BYTES = 1 << 20;
+
   static final int MAX_REPORTS_PER_MESSAGE = 1000;
 
   /** What the latest assignment says of a task. */
@@ -245,7 +248,31 @@ final class TaskTable {
     while (waitingTasks.size() > retainedCount) {
       waitingTasks.removeLast();
     }
+    reportWaitingTasks();
     return needsGrant;
+  }
+
+  /** A gateway holds back later launches until the worker has reported on the earlier ones. */
+  private void reportWaitingTasks() {
+    long unreportedBytes = 0;
+    for (int index = 0; index < waitingTasks.size(); index++) {
+      TrackedTask task = waitingTasks.get(index);
+      if (task.phase != Phase.WAITING || task.report != null) {
+        continue;
+      }
+      unreportedBytes += task.launch.getSerializedSize();
+      if (unreportedBytes > MAX_UNREPORTED_LAUNCH_BYTES
+          && hasLivePredecessor(task)
+          && inputs.tryReserveLaunch(task.launch)) {
+        recordReport(
+            TaskReport.newBuilder()
+                .setTaskId(task.id)
+                .setPreparing(true)
+                .setDetail("waiting for the exit of the slot's previous task")
+                .setReportNumber(Driver.WAITING_REPORT_NUMBER)
+                .build());
+      }
+    }
   }
 
   /** Makes no structural change to the table, since the driver calls it during iterations. */
@@ -262,6 +289,8 @@ final class TaskTable {
       if (task.listing == Listing.ABSENT) {
         driver.releaseTask(task.id);
       }
+    } else if (!report.getPreparing()) {
+      inputs.recordRunning(task.id);
     }
     queueReport(task);
   }

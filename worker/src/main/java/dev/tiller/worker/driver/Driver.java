@@ -5,6 +5,7 @@ import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskReport;
 import dev.tiller.protocol.wire.TaskLaunch;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
@@ -12,6 +13,12 @@ import java.util.function.Consumer;
  * help. It outlives an agent, and shares the agent's clock.
  */
 public interface Driver {
+  /** The {@code on_change} of a file whose change restarts its job. */
+  String RESTART_ACTION = "restart";
+
+  /** Of the agent's own report on a task that waits. A driver's preparing reports exceed it. */
+  int WAITING_REPORT_NUMBER = 1;
+
   /** A task that has not been released, and its latest report or else the default instance. */
   record RetainedTask(TaskLaunch launch, TaskReport report) {}
 
@@ -27,6 +34,9 @@ public interface Driver {
    * time is that of {@link EventLoop#readRawNanos}.
    */
   void extendLeases(long renewalSentNanos);
+
+  /** Returns the latest time that an earlier agent passed to {@link #extendLeases}, if known. */
+  OptionalLong findLeaseStartNanos();
 
   /** Starts the task unless it is retained already. At least one report follows. */
   void startTask(TaskLaunch launch);
@@ -45,7 +55,8 @@ public interface Driver {
   /**
    * Replaces each of the task's inline files that has the path of one of {@code files}, atomically,
    * and then sends {@code signals} to its main process. A failed write is retried. {@code
-   * secretValues} are those that the files may contain.
+   * secretValues} are those that the files may contain. The retained launch gets the new files,
+   * except that one with {@link #RESTART_ACTION} equals no rendering afterwards.
    */
   void updateFiles(
       long taskId, List<InlineFile> files, List<String> signals, List<String> secretValues);

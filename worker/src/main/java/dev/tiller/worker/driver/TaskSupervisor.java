@@ -16,6 +16,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,9 @@ public final class TaskSupervisor implements Driver {
 
   /** A slew may delay the watchdog by about this much of the servers' margin of 1 s. */
   private static final long MAX_WATCHDOG_DELAY_NANOS = MILLISECONDS.toNanos(100);
+
+  /** No rendering has this character, so the next agent finds the task stale too. */
+  private static final String OUTDATED_CONTENT = "\0";
 
   private final EventLoop loop;
   private final TaskRuntime runtime;
@@ -102,6 +106,11 @@ public final class TaskSupervisor implements Driver {
   }
 
   @Override
+  public OptionalLong findLeaseStartNanos() {
+    return hasLease ? OptionalLong.of(leaseStartNanos) : OptionalLong.empty();
+  }
+
+  @Override
   public void startTask(TaskLaunch launch) {
     if (!tasks.containsKey(launch.getTaskId())) {
       var task = new SupervisedTask(launch);
@@ -147,6 +156,9 @@ public final class TaskSupervisor implements Driver {
         InlineFile replacement = filesByPath.get(file.getPath());
         if (replacement != null) {
           file.clear().mergeFrom(replacement);
+          if (replacement.getOnChange().equals(RESTART_ACTION)) {
+            file.setContent(OUTDATED_CONTENT);
+          }
         }
       }
       task.launch = launch.build();
@@ -408,11 +420,9 @@ public final class TaskSupervisor implements Driver {
     }
 
     private void publishReport(TaskReport.Builder builder) {
-      report =
-          builder
-              .setTaskId(launch.getTaskId())
-              .setReportNumber(report.getReportNumber() + 1)
-              .build();
+      int previousNumber =
+          Math.max(report.getReportNumber(), builder.getPreparing() ? WAITING_REPORT_NUMBER : 0);
+      report = builder.setTaskId(launch.getTaskId()).setReportNumber(previousNumber + 1).build();
       listener.accept(report);
     }
 

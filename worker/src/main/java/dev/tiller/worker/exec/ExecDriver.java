@@ -34,6 +34,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -280,6 +281,13 @@ public final class ExecDriver implements Driver, AutoCloseable {
   }
 
   @Override
+  public OptionalLong findLeaseStartNanos() {
+    return attached.hasLeaseStartNanos()
+        ? OptionalLong.of(attached.getLeaseStartNanos())
+        : OptionalLong.empty();
+  }
+
+  @Override
   public void startTask(TaskLaunch launch) {
     if (mask != null) {
       mask.addTask(launch);
@@ -311,13 +319,17 @@ public final class ExecDriver implements Driver, AutoCloseable {
   @Override
   public void updateFiles(
       long taskId, List<InlineFile> files, List<String> signals, List<String> secretValues) {
+    List<InlineFile> sentFiles = files;
     if (mask != null) {
       mask.addValues(taskId, secretValues);
+      // A supervisor of release 0.2.0 would retain such a file as if the task had started with it.
+      sentFiles =
+          files.stream().filter(file -> !file.getOnChange().equals(RESTART_ACTION)).toList();
     }
     channel.sendUpdate(
         UpdateFiles.newBuilder()
             .setTaskId(taskId)
-            .addAllFiles(files)
+            .addAllFiles(sentFiles)
             .addAllSignals(signals)
             .addAllSecretValues(secretValues)
             .build());

@@ -12,7 +12,6 @@ import java.net.UnixDomainSocketAddress;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,12 +19,15 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Connects to the supervisor of a data directory, and starts one if none runs. */
 final class SupervisorLauncher {
   /** The JVM, PID 1 of its namespace, and unshare. */
   static final int PROCESS_COUNT = 3;
 
+  private static final Logger logger = LoggerFactory.getLogger(SupervisorLauncher.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   private static final List<String> JVM_FLAGS =
@@ -98,9 +100,12 @@ final class SupervisorLauncher {
     command.addAll(JVM_FLAGS);
     Collections.addAll(command, SupervisorProcess.class.getName(), directory.root().toString());
     Path log = directory.getSupervisorLog();
-    if (Files.exists(log)) {
+    try {
       // It may say why the previous supervisor ended.
-      Files.move(log, Path.of(log + ".previous"), StandardCopyOption.REPLACE_EXISTING);
+      directory.archiveSupervisorLog();
+    } catch (IOException e) {
+      // Only a supervisor frees a full disk, so it appends to the existing file.
+      logger.debug("cannot archive {}", log, e);
     }
     var builder =
         new ProcessBuilder(command)

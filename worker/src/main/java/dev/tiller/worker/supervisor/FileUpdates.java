@@ -5,9 +5,10 @@ import dev.tiller.core.model.InlineFile;
 import dev.tiller.worker.wire.UpdateFiles;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,9 @@ final class FileUpdates {
 
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
   private static final UpdateFiles NO_UPDATE = UpdateFiles.getDefaultInstance();
+
+  /** {@code signals} are those that are due for the written files. */
+  private record WriteResult(List<String> signals, @Nullable IOException failure) {}
 
   private final Executor writeExecutor;
   private final Consumer<String> errorListener;
@@ -80,7 +84,10 @@ final class FileUpdates {
       synchronized (this) {
         needsSignals = true;
       }
-      var _ = writeUpdate(files);
+      IOException failure = writeUpdate(files).failure();
+      if (failure != null) {
+        throw failure;
+      }
     }
   }
 
@@ -120,59 +127,63 @@ final class FileUpdates {
           return;
         }
       }
-      try {
-        List<String> signals =
-            CompletableFuture.supplyAsync(() -> writeFiles(files, process != null), writeExecutor)
-                .join();
-        failing = false;
-        if (process != null) {
-          Uninterruptibles.sleepUninterruptibly(signalDelay);
-          signals.forEach(process::sendSignal);
-        }
-      } catch (CompletionException e) {
-        if (!failing) {
-          String message = "cannot update a file, and will retry: " + e.getCause();
-          logger.warn("task {}: {}", files.task().getId(), message);
-          errorListener.accept(message);
-        }
-        failing = true;
+      WriteResult result =
+          CompletableFuture.supplyAsync(() -> writeFiles(files, process != null), writeExecutor)
+              .exceptionally(error -> new WriteResult(List.of(), new IOException(error)))
+              .join();
+      if (process != null) {
+        Uninterruptibles.sleepUninterruptibly(signalDelay);
+        result.signals().forEach(process::sendSignal);
+      }
+      if (result.failure() != null && !failing) {
+        String message = "cannot update a file, and will retry: " + result.failure();
+        logger.warn("task {}: {}", files.task().getId(), message);
+        errorListener.accept(message);
+      }
+      failing = result.failure() != null;
+      if (failing) {
         Uninterruptibles.sleepUninterruptibly(RETRY_DELAY);
       }
     }
   }
 
-  private List<String> writeFiles(TaskFiles files, boolean canSignal) {
+  private WriteResult writeFiles(TaskFiles files, boolean canSignal) {
     synchronized (updateLock) {
       synchronized (this) {
         if (needsSignals && !canSignal) {
-          return List.of();
+          return new WriteResult(List.of(), null);
         }
       }
-      try {
-        return writeUpdate(files);
-      } catch (IOException e) {
-        throw new CompletionException(e);
-      }
+      return writeUpdate(files);
     }
   }
 
-  /** Returns the signals that are due. After a failure the update is pending again. */
-  private List<String> writeUpdate(TaskFiles files) throws IOException {
+  /** A file that cannot be written is pending again, with its signal, and delays no other. */
+  private WriteResult writeUpdate(TaskFiles files) {
     UpdateFiles update = takeUpdate();
-    try {
-      for (InlineFile file : update.getFilesList()) {
+    UpdateFiles.Builder retry = UpdateFiles.newBuilder();
+    Set<String> writtenActions = new HashSet<>();
+    IOException failure = null;
+    for (InlineFile file : update.getFilesList()) {
+      try {
         synchronized (writeLock) {
           if (!closed) {
             files.replaceFile(file);
           }
         }
+        writtenActions.add(file.getOnChange());
+      } catch (IOException e) {
+        failure = e;
+        retry.addFiles(file);
+        if (update.getSignalsList().contains(file.getOnChange())) {
+          retry.addSignals(file.getOnChange());
+        }
       }
-      return update.getSignalsList();
-    } catch (IOException e) {
-      synchronized (this) {
-        pending = PendingFiles.mergeUpdates(update, pending);
-      }
-      throw e;
     }
+    synchronized (this) {
+      pending = PendingFiles.mergeUpdates(retry.build(), pending);
+    }
+    return new WriteResult(
+        update.getSignalsList().stream().filter(writtenActions::contains).toList(), failure);
   }
 }

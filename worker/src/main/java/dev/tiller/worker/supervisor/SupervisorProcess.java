@@ -284,6 +284,7 @@ public final class SupervisorProcess implements TaskRuntime {
             .setIncarnation(incarnation)
             .setVersion(VERSION)
             .addAllFeatures(Capabilities.FEATURES);
+    tasks.findLeaseStartNanos().ifPresent(attached::setLeaseStartNanos);
     sendEvent(SupervisorEvent.newBuilder().setAttached(attached));
   }
 

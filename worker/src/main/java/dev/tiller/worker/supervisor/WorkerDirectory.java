@@ -54,13 +54,17 @@ public record WorkerDirectory(Path root) {
     return root.resolve("supervisor.log");
   }
 
-  /** Copies and truncates a large log, since the supervisor's output stays open for appending. */
   void rotateSupervisorLog() throws IOException {
-    Path log = getSupervisorLog();
-    if (log.toFile().length() > MAX_SUPERVISOR_LOG_BYTES) {
-      Files.copy(log, Path.of(log + ".previous"), StandardCopyOption.REPLACE_EXISTING);
-      Files.write(log, new byte[0]);
+    if (getSupervisorLog().toFile().length() > MAX_SUPERVISOR_LOG_BYTES) {
+      archiveSupervisorLog();
     }
+  }
+
+  /** Copies and truncates the log, which a supervisor may have open. So it keeps its inode. */
+  public void archiveSupervisorLog() throws IOException {
+    Path log = getSupervisorLog();
+    Files.copy(log, Path.of(log + ".previous"), StandardCopyOption.REPLACE_EXISTING);
+    Files.write(log, new byte[0]);
   }
 
   /** Reads the file system that holds the directories of tasks. */

@@ -89,9 +89,14 @@ record VolumeDirectory(Path path, String jobName, long id) {
   @Nullable Path prepareDirectory(TaskLaunch launch) throws IOException {
     SortedSet<String> presentNames = listNames();
     VolumeFile file = readFile();
+    // A cluster has no id below feature level 3.
+    boolean keepsClusterId = launch.getClusterId() == 0;
     VolumeManifest manifest =
         createManifest()
-            .setClusterId(launch.getClusterId())
+            .setClusterId(
+                keepsClusterId && file != null
+                    ? file.getManifest().getClusterId()
+                    : launch.getClusterId())
             .setSlotIndex(launch.getSlotIndex())
             .setNamespaceCreationId(launch.getNamespaceCreationId())
             .setPerWorker(launch.getJobType() == JobType.SYSTEM)

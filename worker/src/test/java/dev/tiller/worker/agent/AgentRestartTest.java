@@ -3,8 +3,11 @@ package dev.tiller.worker.agent;
 import static dev.tiller.worker.Launches.createLaunch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import dev.tiller.core.model.HistoryPosition;
 import dev.tiller.core.model.InlineFile;
+import dev.tiller.core.model.StopReason;
 import dev.tiller.protocol.wire.Assignment;
 import dev.tiller.protocol.wire.GatewayMessage;
 import dev.tiller.protocol.wire.Refusal;
@@ -16,7 +19,10 @@ import dev.tiller.worker.driver.TaskSupervisor;
 import dev.tiller.worker.simulated.SimulatedRuntime;
 import dev.tiller.worker.simulated.TaskObserver;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** What an agent may assume before a server has granted it a lease. */
 class AgentRestartTest {
@@ -87,6 +93,30 @@ class AgentRestartTest {
     loop.advanceMillis(2_500);
 
     assertThat(listRequestedPositions()).containsOnly(gateways.grantPosition);
+  }
+
+  /** N123: the tasks' lease began with the previous agent's last renewal. */
+  @ParameterizedTest
+  @MethodSource("listServerPairs")
+  void restartedAgentSavesItsTaskBesideTwoSilentServers(Set<Integer> silentServerIds) {
+    startTaskWithTemplate();
+    agent.close();
+    gateways.sessions.clear();
+    gateways.pausedServerIds.addAll(silentServerIds);
+    loop.advanceMillis(10_000);
+
+    startAgent();
+    while (agent.getPrimaryServerId() == 0) {
+      loop.advanceMillis(100);
+    }
+    listRunningTask(gateways.grantPosition);
+    loop.advanceMillis(20_000);
+
+    assertThat(driver.listTasks().getFirst().report().getStopReason()).isEqualTo(StopReason.NONE);
+  }
+
+  static Set<Set<Integer>> listServerPairs() {
+    return Sets.combinations(ImmutableSet.copyOf(InMemoryGateways.SERVER_IDS), 2);
   }
 
   private void startAgent() {

@@ -65,6 +65,29 @@ final class AgentTest {
     assertThat(observer.events).endsWith("stop 1 JOB_STOPPED", "start 2");
   }
 
+  /** A gateway lists 8 MiB of launches on which the worker has not reported. */
+  @Test
+  void largeLaunchesThatWaitForTheirPredecessorsAreReported() {
+    Assignment.Builder first = createAssignment(1);
+    Assignment.Builder second = createAssignment(2);
+    for (int index = 1; index <= 4; index++) {
+      first.addLaunches(addVariable(createLaunch(index), SimulatedRuntime.STOP_MS, 700));
+      second
+          .addStoppingTaskIds(index)
+          .addLaunches(
+              addVariable(createLaunch(10 + index).setSlotIndex(index), "A", "a".repeat(400_000)));
+    }
+    sendAssignment(first);
+    getPrimary().received.clear();
+
+    sendAssignment(second);
+
+    assertThat(listReports(getPrimary())).containsExactly(List.of("13 NONE", "14 NONE"));
+    assertThat(observer.events).hasSize(4);
+    loop.advanceMillis(700);
+    assertThat(observer.events).contains("start 11", "start 12", "start 13", "start 14");
+  }
+
   @Test
   void expeditedTaskIsKilledAfterThirtySeconds() {
     var slow = addVariable(createLaunch(1), SimulatedRuntime.STOP_MS, 3_600_000);

@@ -18,16 +18,15 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class InputTableTest {
   private static final InlineFile TEMPLATE =
       InlineFile.newBuilder().setPath("conf").setTemplate(true).setOnChange("none").build();
 
   private final ManualEventLoop loop = new ManualEventLoop();
-  private final InputTable table =
-      new InputTable(
-          new TaskSupervisor(loop, new SimulatedRuntime("w", loop, new RecordingObserver())));
+  private final TaskSupervisor driver =
+      new TaskSupervisor(loop, new SimulatedRuntime("w", loop, new RecordingObserver()));
+  private InputTable table = new InputTable(driver);
 
   @Test
   void overflowFailsOnlyTheNamespaceThatCausesIt() {
@@ -139,15 +138,51 @@ final class InputTableTest {
         .isEqualTo(expectedStale);
   }
 
-  @Test
-  @ExpectedToFail("N38: the agent has only the written file, which contains the new value")
-  void missingAddressHidesNoChangeOfASecretToAPartOfTheFile() {
-    addRunningTask("db=a password=older");
+  @ParameterizedTest
+  @CsvSource({"older, false", "old, true"})
+  void missingAddressHidesNoChangeOfASecretToAPartOfTheFile(String secret, boolean expectedStale) {
+    startTaskWithInputs(createSecretInputs("a", "older").build());
+    restartAgent();
+    FileVariance variance = FileVariance.newBuilder().setLacksAddress(true).build();
 
-    assertThat(
-            isStaleAfter(
-                "db= password=old", FileVariance.newBuilder().setLacksAddress(true), "old"))
-        .isTrue();
+    table.recordInputs(createSecretInputs("", secret).putVariances("conf", variance).build(), true);
+
+    assertThat(table.pollRequest().getStaleTaskIdsCount() > 0).isEqualTo(expectedStale);
+  }
+
+  @Test
+  void taskWhoseFileChangedBeforeItsMainCommandIsStaleForTheNextAgentToo() {
+    startTaskWithInputs(createSecretInputs("", "old").build());
+    TaskInputs changed = createSecretInputs("a", "old").build();
+    table.recordInputs(changed, true);
+    assertThat(table.pollRequest().getStaleTaskIdsList()).containsExactly(1L);
+
+    restartAgent();
+    table.recordInputs(changed, true);
+
+    assertThat(table.pollRequest().getStaleTaskIdsList()).containsExactly(1L);
+  }
+
+  private void startTaskWithInputs(TaskInputs inputs) {
+    TaskLaunch.Builder launch = createLaunch(1);
+    launch.getTemplateBuilder().addFiles(createRestartFile(""));
+    driver.extendLeases(loop.readRawNanos());
+    table.addTask(launch.build(), false);
+    table.recordInputs(inputs, true);
+    assertThat(table.startTask(launch.build(), inputs)).isNull();
+  }
+
+  private void restartAgent() {
+    table = new InputTable(driver);
+    table.addTask(driver.listTasks().getFirst().launch(), true);
+  }
+
+  private static TaskInputs.Builder createSecretInputs(String address, String secret) {
+    return TaskInputs.newBuilder()
+        .addTaskIds(1)
+        .addSecretValues(secret)
+        .putSecretDigests("conf", ByteString.copyFromUtf8("digest of " + secret))
+        .addFiles(createRestartFile("db=%s password=%s".formatted(address, secret)));
   }
 
   private void addRunningTask(String content) {

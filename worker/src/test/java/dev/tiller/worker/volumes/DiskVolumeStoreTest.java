@@ -107,6 +107,16 @@ class DiskVolumeStoreTest {
   }
 
   @Test
+  void launchWithoutAClusterIdKeepsTheIdInTheManifest() {
+    prepareVolume(false);
+    launch.clearClusterId();
+
+    prepareVolume(true);
+
+    assertThat(readInventory().getFirst().getManifest()).isEqualTo(MANIFEST);
+  }
+
+  @Test
   void interruptedDeletionIsResumedAndLeavesNoVolume() {
     prepareVolume(false);
     useStore(store -> store.deleteVolumes(List.of(5L)));
