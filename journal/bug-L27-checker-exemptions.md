@@ -5,8 +5,7 @@
 **Symptom and cause.** After failing runs, several checkers were changed to accept more, so they might hide a broken promise. Also, no test had a
 log listener that throws in apply, and CI skipped seven worker tests.
 
-**Status: partly open.** A model compared the checkers' source with the documented promises. It changed no checker, and ran none with an exemption
-removed. "Open" below means that the checker could miss a violation, not that one was seen.
+**Status: partly open.** A model compared the checkers' source with the documented promises. The rows that say "Closed" had their exemption removed afterwards; 15,000 simulator seeds then showed no violation of the stricter rules. "Open" below means that the checker could miss a violation, not that one was seen.
 
 ## The simulator's checkers
 
@@ -16,15 +15,15 @@ removed. "Open" below means that the checker could miss a violation, not that on
 | | Its tasks on a worker past the drain deadline | A drain stops every task at its deadline; a quarantined job's tasks keep running | **Open:** the promises conflict, and the checker follows the second |
 | | Outdated tasks of a failed or unpromoted rollout, and a system job's empty slot that only the held version could fill | Such a rollout updates no more slots | Consistent |
 | | Outdated tasks while empty slots exhaust `max_parallel`, or an extra slot fits nowhere; an extra task that the count needs | The availability budget, `max_surge` | Consistent. `ProgressCheckerTest` shows a report if the extra slot fits |
-| | An empty slot of a held rollout if only one of the two versions fits | Slots other than canaries start the stable version | **Open:** it does not determine which version the slot must run |
+| | An empty slot of a held rollout if only one of the two versions fits | Slots other than canaries start the stable version | Closed for a slot without a record, which must start if the stable version fits. **Open** for the others |
 | | Up to 120 s more for a job whose limited attempts run in turn; 120 s for each child of a schedule | No time is promised without capacity | Consistent. `ProgressCheckerTest` shows that attempts extend no other deadline |
 | `FairnessChecker` | No placement during a recovery's hold, before dependencies, or on a draining, exiting, faulty or reserved worker | Placement on ready workers, reservations | Consistent, but it trusts the product's records of faults and reservations |
 | | A delay of 3 entries, and more behind a large job that advances within 8 | Freed capacity is assigned at once; claims of large jobs | Consistent; the numbers are the checker's own |
-| | Any order for a job with a failed slot, a held rollout or no slot without a record; on a worker that joined or changed since the job was blocked; for a job blocked before a leader change | Freed capacity goes to the first blocked job that fits | **Open:** the promise has no such exceptions. `ProgressChecker` requires the placement, but not its order |
+| | Any order for a job with a failed slot, a held rollout or no slot without a record; on a worker that joined or changed since the job was blocked; for a job blocked before a leader change | Freed capacity goes to the first blocked job that fits | Closed for a failed slot and for such a worker. **Open** for the rest: `ProgressChecker` requires the placement, but not its order |
 | `JobModel` | Any result for a job with injected damage, until its next submission | Damage is repaired or quarantined | Consistent; an internal error is still a violation |
 | | Any of several counts after an automatic revert | It keeps every scaling | **Open:** it allows for gaps in the history, and so also accepts the failed version's count where there is no gap |
-| | The collection of a finished job at any age | 24 hours, or beyond 30,000 jobs | **Open** |
-| | `NOT_FOUND` or `UNCHANGED` for any revert of an existing job; `INVALID` for any spec with dependencies or any change of a system job | Recent versions can be restored; only cycles and excessive dependencies are refused | **Open:** a wrong refusal passes |
+| | The collection of a finished job at any age | 24 hours, or beyond 30,000 jobs | Closed |
+| | `NOT_FOUND` or `UNCHANGED` for any revert of an existing job; `INVALID` for any spec with dependencies or any change of a system job | Recent versions can be restored; only cycles and excessive dependencies are refused | Closed: the model knows the last six versions, compares the specs, and searches for the cycle |
 
 ## The benchmark's checkers
 

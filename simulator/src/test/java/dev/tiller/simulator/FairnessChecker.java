@@ -16,7 +16,6 @@ import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -38,22 +37,17 @@ final class FairnessChecker {
 
   private static final class BlockedJob {
     final Job record;
-    final long sequence;
     int fittingEntryCount;
 
     /** The entries in which it has fitted since a task of a large job was last placed. */
     int bulkIdleEntryCount;
 
-    BlockedJob(Job record, long sequence) {
+    BlockedJob(Job record) {
       this.record = record;
-      this.sequence = sequence;
     }
   }
 
   private final Map<String, BlockedJob> blockedJobs = new TreeMap<>();
-
-  /** Since when each worker has had its attributes, without which no job is known to match it. */
-  private final Map<Integer, Long> infoSequences = new HashMap<>();
 
   private final LargeJobs largeJobs = new LargeJobs();
   private boolean entryChangesSlots;
@@ -107,7 +101,7 @@ final class FairnessChecker {
           && !record.getBlockedReason().equals(job.job().getBlockedReason())
           && after.findVisibleJob(job.name()) != null
           && record.getVersion() == job.job().getVersion()) {
-        blockedJobs.put(job.name(), new BlockedJob(record, sequence));
+        blockedJobs.put(job.name(), new BlockedJob(record));
       }
     }
   }
@@ -135,14 +129,8 @@ final class FairnessChecker {
     return waiting.job().getWaitingSinceUs() < placed.job().getWaitingSinceUs();
   }
 
-  void endEntry(ClusterState before, ClusterState after) {
+  void endEntry(ClusterState after) {
     List<WorkerState> workers = after.getWorkers().toList();
-    for (WorkerState worker : workers) {
-      WorkerState old = before.findWorker(worker.id());
-      if (old == null || !old.info().equals(worker.info())) {
-        infoSequences.put(worker.id(), after.getSequence());
-      }
-    }
     blockedJobs.forEach((name, blocked) -> {
       List<WorkerState> fitting =
           workers.stream().filter(worker -> fitsWorker(after, name, worker)).toList();
@@ -204,8 +192,6 @@ final class FairnessChecker {
         || (job.getSpec().getDependsOnCount() > 0 && !job.job().getDependenciesMet())
         || (blocked.record.hasRollout()
             && (!rollout.getPromoted() || rollout.getStatus() == Rollout.Status.FAILED))
-        || job.slots().toList().stream().anyMatch(slot -> slot.getFailureCount() > 0)
-        || infoSequences.getOrDefault(worker.id(), Long.MAX_VALUE) >= blocked.sequence
         || !isUsable(worker, jobName)) {
       return false;
     }

@@ -1,5 +1,7 @@
 package dev.tiller.simulator;
 
+import com.google.common.collect.Iterables;
+import com.google.common.graph.Traverser;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
@@ -29,6 +31,9 @@ import java.util.stream.Stream;
  * result and the job that the cluster stores.
  */
 final class JobModel {
+  private static final int RETAINED_VERSION_COUNT = 6;
+  private static final long FINISHED_RETENTION_MILLIS = 24 * 3_600_000;
+
   private static final class ExpectedJob {
     final Map<Long, JobSpec> specsByVersion = new HashMap<>();
     long version;
@@ -41,11 +46,20 @@ final class JobModel {
       return specsByVersion.get(version);
     }
 
-    boolean mayHaveDependencies(long number) {
-      JobSpec spec = specsByVersion.get(number);
-      return spec == null
-          ? number > 0 && number <= lastUnknownVersion
-          : spec.getDependsOnCount() > 0;
+    boolean isUnknownVersion(long number) {
+      return number > 0 && number <= lastUnknownVersion;
+    }
+
+    boolean mustRetainVersion(long number) {
+      return specsByVersion.containsKey(number) && number > version - RETAINED_VERSION_COUNT;
+    }
+
+    boolean mayEqualCurrentSpec(long number) {
+      return isUnknownVersion(number)
+          || (specsByVersion.containsKey(number)
+              && PackedSpec.pack(specsByVersion.get(number))
+                  .spec()
+                  .equals(PackedSpec.pack(getSpec()).spec()));
     }
 
     /**
@@ -118,7 +132,7 @@ final class JobModel {
           Job record =
               recordsByName.getOrDefault(
                   write.getName(), old == null ? Job.getDefaultInstance() : old.job());
-          followWrite(transaction, write, byUser, record);
+          followWrite(transaction, write, byUser, record, entry.getProposedAtMs());
           recordsByName.put(
               write.getName(),
               write.getDeleteJob()
@@ -149,12 +163,18 @@ final class JobModel {
   }
 
   /** Follows the changes that no user asks for: damage, collection and automatic reverts. */
-  private void followWrite(Transaction transaction, JobWrite write, boolean byUser, Job oldRecord) {
+  private void followWrite(
+      Transaction transaction, JobWrite write, boolean byUser, Job oldRecord, long nowMillis) {
     ExpectedJob job = jobs.get(write.getName());
     if (Damage.removesJobRecords(transaction, write)) {
       damagedNames.add(write.getName());
       jobs.remove(write.getName());
     } else if (job != null && write.getDeleteJob() && oldRecord.getFinishedAtMs() != 0) {
+      if (nowMillis - oldRecord.getFinishedAtMs() < FINISHED_RETENTION_MILLIS) {
+        throw new Violation(
+            "job=%s with finishedAtMs=%d is collected at nowMillis=%d",
+            write.getName(), oldRecord.getFinishedAtMs(), nowMillis);
+      }
       jobs.remove(write.getName());
     } else if (job != null && !byUser && write.getPutVersionsCount() > 0) {
       JobVersion version = write.getPutVersions(0);
@@ -187,7 +207,7 @@ final class JobModel {
     } else if (name.isEmpty() || damagedNames.contains(name)) {
       return name;
     } else {
-      checkResultCode(command, result, jobs.get(name));
+      checkResultCode(name, command, result);
     }
     if (result.getCode() == Code.APPLIED) {
       applyCommand(name, command, result);
@@ -195,7 +215,9 @@ final class JobModel {
     return name;
   }
 
-  private static void checkResultCode(Command command, CommandResult result, ExpectedJob job) {
+  private void checkResultCode(String name, Command command, CommandResult result) {
+    ExpectedJob job = jobs.get(name);
+    long revertVersion = command.getRevertJob().getVersion();
     PutJob put = command.getPutJob();
     boolean conflicts =
         put.hasExpectedVersion() && put.getExpectedVersion() != (job == null ? 0 : job.version);
@@ -213,19 +235,39 @@ final class JobModel {
                             .equals(PackedSpec.pack(put.getSpec()).spec());
                 case SCALE_JOB ->
                     job != null && job.getSpec().getCount() == command.getScaleJob().getCount();
-                default -> job != null;
+                default -> job != null && !job.stopped && job.mayEqualCurrentSpec(revertVersion);
               };
-          case NOT_FOUND -> command.hasRevertJob() || (job == null && command.hasScaleJob());
+          case NOT_FOUND ->
+              job == null
+                  ? command.hasRevertJob() || command.hasScaleJob()
+                  : command.hasRevertJob() && !job.mustRetainVersion(revertVersion);
           case CONFLICT -> conflicts || (job != null && job.stopped && command.hasScaleJob());
           case INVALID ->
-              put.getSpec().getDependsOnCount() > 0
-                  || (job != null && job.mayHaveDependencies(command.getRevertJob().getVersion()))
-                  || (job != null && job.getSpec().getType() == JobType.SYSTEM);
+              switch (command.getKindCase()) {
+                case PUT_JOB -> mayDependOn(put.getSpec(), name);
+                case REVERT_JOB ->
+                    job != null
+                        && (job.isUnknownVersion(revertVersion)
+                            || (job.specsByVersion.containsKey(revertVersion)
+                                && mayDependOn(job.specsByVersion.get(revertVersion), name)));
+                case SCALE_JOB -> job != null && job.getSpec().getType() == JobType.SYSTEM;
+                default -> false;
+              };
           default -> false;
         };
     if (!valid) {
       throw new Violation("command {%s} has the impossible result {%s}", command, result);
     }
+  }
+
+  /** Returns whether the dependencies of {@code spec} lead to the job {@code name} or to damage. */
+  private boolean mayDependOn(JobSpec spec, String name) {
+    Traverser<String> traverser =
+        Traverser.forGraph(other ->
+            jobs.containsKey(other) ? jobs.get(other).getSpec().getDependsOnList() : List.of());
+    return Iterables.any(
+        traverser.breadthFirst(spec.getDependsOnList()),
+        other -> other.equals(name) || damagedNames.contains(other));
   }
 
   private void applyCommand(String name, Command command, CommandResult result) {

@@ -98,7 +98,7 @@ final class LogChecker {
       state = next;
     }
     if (!damageInjected) {
-      fairness.endEntry(before, after);
+      fairness.endEntry(after);
     }
   }
 

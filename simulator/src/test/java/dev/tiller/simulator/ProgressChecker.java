@@ -317,6 +317,14 @@ final class ProgressChecker {
       blocked = true;
       List<WorkerState> candidates = system ? List.of(state.findWorker(index)) : workers;
       JobVersion stable = job.findVersion(job.job().getStableVersion());
+      if (slot == null
+          && !system
+          && stable != null
+          && isRolloutHeld(job)
+          && stable.getSpec().getType() == spec.getType()
+          && fitsAny(job, stable.getSpec(), candidates)) {
+        return "leaves the new slot=%d empty, although the stable version fits".formatted(index);
+      }
       // A held rollout may fill the slot with either version, so it must if both fit.
       if (fitsAny(job, spec, candidates)
           && (stable == null
