@@ -1,12 +1,25 @@
-# L7: a lease below 10 s can lapse while only a minority is faulty
+# L7: a lease below 10 s could lapse while only a minority was faulty
 
-**Found by** an independent reader of the documents (a model), which admitted the limit. **Open.**
+**Found by** an independent reader of the documents (a model), which admitted the limit.
 
-**Reproduction.** With leases of 5 s in place of 10 s, 3 of 8,000 simulator seeds lost a healthy worker's lease. Two leaders in a row that ignore renewals did not show it with 6 workers.
-A leader that ignores renewals beside a follower that drops its workers' batches does, with 40 workers; the same faults spare a lease of 10 s.
+**How it showed.** With leases of 5 s in place of 10 s, 3 of 8,000 simulator seeds lost a healthy worker's lease. So did a directed test in which the leader
+ignores renewals and its successor drops them. Over 12 directed settings with leases of 5 and 7 s, 45 of 144 runs lost a lease.
 
-**Likely cause.** A task with a lease of 5 s gets its stop signal about 3.2 to 4.2 s after the faults begin. Replacing a stalled leader takes over 2 s, and the worker must also leave the faulty follower.
+**Causes.**
 
-**To try.** Renew on a standby connection as soon as a grant is late. No fix has been attempted.
+1. A task with a lease of 5 s gets its stop signal 2.4 to 4.2 s after a fault begins. Each stalled leader took 2 s to replace.
+2. Seed 41002075 of a variant with only such leases showed a second one. The leader lost power in the cluster's first seconds, and was back before its followers found it silent.
+   They then waited for their election timeout, which is longest after a start, and which coalesced ticks stretched to over 3 s.
 
-**Test.** `LeaseLimitsTest.shortestLeaseOutlastsAFaultyMinority`, which is expected to fail.
+**Fix.**
+
+1. While any task has a lease below 10 s, the first two stalled leaders in a row are replaced after 1 s. Every server reads that from its own state, so it covers workers of every version.
+2. A recovery query from the leader of the current term counts as the loss of its connection.
+
+With the first fix none of the 144 runs lost a lease, and 1 of 5,000 random seeds did. A timeout of 0.7 s was no better: 2 of the 144 runs failed.
+Renewing on a standby connection was not built, because the delay is in the leader's replacement.
+
+**Tests.** In `LeaderReplacementTest`, `shortestLeaseOutlastsAFaultyMinority` and `leaderThatRebootsBeforeItIsFoundSilentIsReplacedAtOnce` failed without their fixes.
+Neither was run on real processes.
+
+**Cost.** The time to replace a dead worker's tasks is unchanged. One task with a short lease makes the whole cluster replace a leader that is stalled for 1 to 2 s, which it would otherwise keep.

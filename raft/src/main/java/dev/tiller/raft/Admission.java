@@ -113,6 +113,10 @@ final class Admission {
       return;
     }
     RecoveryQuery query = message.getRecoveryQuery();
+    if (message.getTerm() == node.getTerm() && !EpochProbe.isProbe(message)) {
+      // If the sender led this term it has restarted, and a reboot closes no connection.
+      elections.handleDisconnection(message.getFrom().getId());
+    }
     elections.observeTermWithoutCandidate(query.getRequiredTerm());
     if (recovery != null
         && recovery.getFloor() != null

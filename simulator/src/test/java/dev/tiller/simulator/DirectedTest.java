@@ -6,6 +6,7 @@ import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.state.JobState;
+import dev.tiller.server.replica.ServerEnvironment.Component;
 import dev.tiller.simulator.TaskChecker.Run;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -93,6 +94,21 @@ abstract class DirectedTest {
             cluster.getState().getHead().getTerm() == cluster.committedLog.getLastTerm()
                 && cluster.findLeader() != null
                 && cluster.findLeader().id != leader.id);
+  }
+
+  /** Runs for {@code durationNanos}, and pauses the replica thread of each term's leader once. */
+  void pauseEachLeader(long pauseNanos, long durationNanos) {
+    long endNanos = cluster.events.getNowNanos() + durationNanos;
+    long pausedTerm = 0;
+    while (cluster.events.getNowNanos() < endNanos) {
+      Server leader = cluster.findLeader();
+      if (leader != null && leader.getLog().getStatus().term() != pausedTerm) {
+        pausedTerm = leader.getLog().getStatus().term();
+        cluster.events.scheduleAction(
+            pauseNanos, leader.getThread(Component.REPLICA).pauseThread());
+      }
+      cluster.runFor(SECOND / 100);
+    }
   }
 
   JobState getJob(String name) {

@@ -120,6 +120,62 @@ class LeaderReplacementTest extends DirectedTest {
   }
 
   @Test
+  void shortestLeaseOutlastsAFaultyMinority() {
+    startCluster(5, 40);
+    runJob(setLease(Jobs.createService("service", 40), 5_000));
+    requireAllLeases();
+
+    for (int round = 0; round < 10; round++) {
+      Runnable repair =
+          Faults.combineUndos(
+              List.of(
+                  faults.dropBatches(getFollower()), faults.ignoreRenewals(cluster.findLeader())));
+      cluster.runFor(10 * SECOND);
+      repair.run();
+      cluster.runFor(35 * SECOND);
+    }
+  }
+
+  @Test
+  void stallTimeoutIsShortOnlyWhileATaskHasAShortLease() {
+    startCluster(5, 40);
+    runJob(setLease(Jobs.createService("service", 4), 5_000));
+    runJob(Jobs.createService("service", 4));
+    Server leader = cluster.findLeader();
+
+    Runnable undo = faults.dropBatches(leader);
+    cluster.runFor(1900 * MILLISECOND);
+
+    assertThat(cluster.findLeader()).isSameAs(leader);
+    awaitOtherLeader(leader, 2 * SECOND);
+    undo.run();
+  }
+
+  /** The election timeout is longest after a start, and passes slowly with coalesced ticks. */
+  @Test
+  void leaderThatRebootsBeforeItIsFoundSilentIsReplacedAtOnce() {
+    Cluster.Options options = Cluster.Options.createDefault(1, 3, 1);
+    cluster =
+        new Cluster(
+                new Cluster.Options(
+                    options.seed(),
+                    options.serverCount(),
+                    options.workerCount(),
+                    /* tickMillis= */ 45,
+                    options.latencyNanos(),
+                    options.wallOriginMillis(),
+                    options.minFetchLagEntryCount()))
+            .start();
+    Server leader = cluster.findLeader();
+
+    leader.losePower();
+    cluster.runFor(100 * MILLISECOND);
+    leader.start();
+
+    awaitOtherLeader(leader, SECOND);
+  }
+
+  @Test
   void twoFaultyServersDoNotAlternateAsLeader() {
     startWithAService(5);
     List<Server> faulty = List.of(cluster.getServer(1), cluster.getServer(2));

@@ -1,9 +1,9 @@
 package dev.tiller.simulator;
 
+import static dev.tiller.simulator.EventQueue.MILLISECOND;
 import static dev.tiller.simulator.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -27,23 +27,17 @@ class LeaseLimitsTest extends DirectedTest {
     assertThat(getRuns("service")).hasSize(1);
   }
 
+  /** On a starved machine, loading and compiling the leader's code can take that long. */
   @Test
   @ExpectedToFail(
-      value = "L7: a failover can outlast a lease of 5 s",
+      value = "N90: each new leader is replaced before its first decision",
       withExceptions = Violation.class)
-  void shortestLeaseOutlastsAFaultyMinority() {
-    startCluster(5, 40);
-    runJob(setLease(Jobs.createService("service", 40), 5_000));
+  void leasesOutlastLeadersWhoseFirstStepTakesSeconds() {
+    startCluster(5, 20);
+    runJob(Jobs.createService("service", 20));
     requireAllLeases();
+    faults.impairPackets(faults.getServerIds(), faults.getServerIds(), 0, 100 * MILLISECOND);
 
-    for (int round = 0; round < 10; round++) {
-      Runnable repair =
-          Faults.combineUndos(
-              List.of(
-                  faults.dropBatches(getFollower()), faults.ignoreRenewals(cluster.findLeader())));
-      cluster.runFor(10 * SECOND);
-      repair.run();
-      cluster.runFor(35 * SECOND);
-    }
+    pauseEachLeader(3500 * MILLISECOND, 30 * SECOND);
   }
 }

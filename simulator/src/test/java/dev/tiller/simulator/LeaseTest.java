@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.Incident;
+import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.Leases;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Worker;
@@ -225,6 +226,23 @@ class LeaseTest extends DirectedTest {
     awaitRunning("service", 1, 10 * SECOND);
     assertThat(getRunning("service").getFirst().machine).isSameAs(machine);
     assertThat(getJob("service").slots().get(0).getFailureCount()).isZero();
+  }
+
+  /** docs/job-file.md#leases states this bound: the lease less 8 s and a tenth. */
+  @Test
+  void tasksOutlastAnOutageWithinTheDocumentedBound() {
+    startCluster(5, 2);
+    JobSpec.Builder spec = setCpu(Jobs.createService("service", 160), 10);
+    spec.getTaskBuilder().setStopTimeoutMs(10_000).getResourcesBuilder().setMemoryMib(1);
+    runJob(spec);
+    requireAllLeases();
+
+    cluster.servers.forEach(Server::losePower);
+    cluster.runFor(10 * SECOND);
+    cluster.servers.forEach(Server::start);
+    cluster.runFor(20 * SECOND);
+
+    assertThat(getRuns("service")).hasSize(160).allMatch(Run::isRunning);
   }
 
   private int countEntries(long durationNanos) {

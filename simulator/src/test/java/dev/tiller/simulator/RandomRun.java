@@ -49,7 +49,9 @@ final class RandomRun {
     long durationNanos = random.nextLong(8 * SECOND, 22 * SECOND);
     cluster.events.traceLine(() -> cluster.options + " keepsQuorum=" + keepsQuorum);
     cluster.clients.responseLossPercent = 15;
-    new RandomWorkload(cluster, keepsQuorum ? List.of(10_000) : List.of(5_000, 5_000, 7_500))
+    new RandomWorkload(
+            cluster,
+            keepsQuorum ? List.of(seed % 4 < 2 ? 10_000 : 5_000) : List.of(5_000, 5_000, 7_500))
         .scheduleRequests(durationNanos);
     RandomFaults faults =
         keepsQuorum

@@ -15,6 +15,7 @@ import dev.tiller.protocol.wire.GatewayMessage;
 import dev.tiller.protocol.wire.ReportsApplied;
 import dev.tiller.server.admission.Acceptance;
 import dev.tiller.server.concurrent.CoalescedTask;
+import dev.tiller.server.config.Timeouts;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -35,6 +36,18 @@ final class BatchSender {
 
   /** Applies instead behind a full batch, when waiting would not make the next one larger. */
   private static final int MAX_FULL_BATCHES_IN_FLIGHT = 16;
+
+  /**
+   * The renewals of stalled batches are late once the leader resumes. So after this long without a
+   * new batch, one with recent renewals may exceed MAX_BATCHES_IN_FLIGHT.
+   */
+  private static final long STALLED_FLUSH_INTERVAL_NANOS = Timeouts.MAX_COMMAND_DELAY_NANOS / 4;
+
+  /**
+   * A batch is as late as its oldest renewal, so an older one is dropped. A worker that stays with
+   * this gateway replaces its queued renewal sooner.
+   */
+  private static final long MAX_RENEWAL_WAIT_NANOS = 2_500_000_000L;
 
   /** The rest of a batch is left to reports, so that renewals cannot starve them. */
   private static final int MAX_RENEWAL_WEIGHT = 800;
@@ -128,6 +141,12 @@ final class BatchSender {
       urgent = true;
       flush();
     }
+    if (!renewalQueue.isEmpty()
+        && nowNanos - flushedNanos >= STALLED_FLUSH_INTERVAL_NANOS
+        && inFlightCount < MAX_FULL_BATCHES_IN_FLIGHT) {
+      flushedNanos = nowNanos;
+      sendBatch(stateSupplier.get());
+    }
   }
 
   private void flush() {
@@ -198,7 +217,9 @@ final class BatchSender {
     int weight = 0;
     Renewal renewal = session.queuedRenewal;
     session.queuedRenewal = null;
-    if (renewal != null && worker != null && session.isRegistered(worker)) {
+    if (renewal != null && flushedNanos - renewal.acceptance().nanos() > MAX_RENEWAL_WAIT_NANOS) {
+      executor.execute(() -> listener.onBatchApplied(List.of(renewal), 0, true));
+    } else if (renewal != null && worker != null && session.isRegistered(worker)) {
       renewals.add(renewal);
       batch.addRenewals(
           session

@@ -65,7 +65,10 @@ final class HealthPolicy {
                 || !table.hasLegacyPeer()
                 || !tolerance.tolerateSlowness(nowNanos)),
         nowNanos);
-    isLeaderSlow = leaderId == serverId ? exclusion.isExcluded() : slowIds.contains(leaderId);
+    // A deposed leader may recover before a slow election ends.
+    isLeaderSlow =
+        (currentLeaderId == 0 && isLeaderSlow)
+            || (leaderId == serverId ? exclusion.isExcluded() : slowIds.contains(leaderId));
   }
 
   /**

@@ -14,6 +14,9 @@ public final class LeaderStallDetector {
   private static final int MAX_STALL_BACKOFF_COUNT = 3;
   private static final int BACKLOG_ENTRY_COUNT = 32;
 
+  /** The shortest lease outlasts two leaders in a row that stall for this long. */
+  private static final long SHORT_LEASE_STALL_NANOS = Timeouts.STALL_NANOS / 2;
+
   private final NodeContext context;
   private final PeerTable peers;
   private final Replica replica;
@@ -21,6 +24,7 @@ public final class LeaderStallDetector {
   private final ReadBarriers barriers;
   private final Gateway gateway;
   private final ServiceMonitor monitor;
+  private final ShortLeaseTracker shortLeases = new ShortLeaseTracker();
   private long observedTerm;
   private long observedNanos;
 
@@ -31,6 +35,9 @@ public final class LeaderStallDetector {
   private int stallBackoffCount;
   private long replacedNanos;
   private boolean renewalsStalled;
+
+  /** Determined once for each wait that reaches SHORT_LEASE_STALL_NANOS. */
+  private boolean hasShortLease;
 
   public LeaderStallDetector(
       NodeContext context,
@@ -84,6 +91,7 @@ public final class LeaderStallDetector {
     // can be the leader's, and any majority has a server that holds all committed ones.
     long elapsedNanos =
         log.backlogEntryCount() > BACKLOG_ENTRY_COUNT ? 0 : nowNanos - observedNanos;
+    long previousChargedNanos = chargedNanos;
     chargedNanos = Math.min(waitingNanos, chargedNanos + elapsedNanos);
     observedNanos = nowNanos;
     // A server without workers cannot see that renewals are dropped, so it believes two others.
@@ -97,10 +105,16 @@ public final class LeaderStallDetector {
     if (nowNanos - replacedNanos > Timeouts.BACKOFF_RESET_NANOS) {
       stallBackoffCount = 0;
     }
+    shortLeases.updateState(replica.getApplied().state());
+    if (previousChargedNanos < SHORT_LEASE_STALL_NANOS && chargedNanos >= SHORT_LEASE_STALL_NANOS) {
+      hasShortLease = shortLeases.hasShortLeaseTask();
+    }
+    long baseNanos =
+        hasShortLease && stallBackoffCount <= 1 ? SHORT_LEASE_STALL_NANOS : Timeouts.STALL_NANOS;
     // Replacing each new leader of a cluster that is short of CPU would let every lease run out.
-    long timeoutNanos = Timeouts.STALL_NANOS << Math.max(0, stallBackoffCount - 1);
+    long timeoutNanos = baseNanos << Math.max(0, stallBackoffCount - 1);
     boolean stalled = chargedNanos >= timeoutNanos && replica.getReloadReason() == null;
     stalledTerm = stalled || reportedByPeers ? term : 0;
-    renewalsStalled = stalled && barrierNanos < Timeouts.STALL_NANOS / 2;
+    renewalsStalled = stalled && barrierNanos < baseNanos / 2;
   }
 }

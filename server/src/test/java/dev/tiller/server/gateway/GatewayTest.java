@@ -105,6 +105,27 @@ class GatewayTest implements GatewayHost {
   }
 
   @Test
+  void recentRenewalPassesStalledBatchesWithoutAnOldOne() {
+    WorkerMessage.Builder renewal =
+        WorkerMessage.newBuilder().setRenew(Renew.newBuilder().setRequestId(1));
+    for (int workerId = 0; workerId < 5; workerId++) {
+      sendMessage(connectWorker(workerId), renewal);
+    }
+    assertThat(batches).hasSize(4);
+    sentMessages.clear();
+
+    Connection connection = connectWorker(5);
+    nowNanos += 3_000_000_000L;
+    sendMessage(connection, renewal);
+
+    assertThat(batches).hasSize(5);
+    assertThat(batches.getLast().getRenewalsList())
+        .singleElement()
+        .satisfies(session -> assertThat(session.getWorkerId()).isEqualTo(5));
+    assertThat(sentMessages).anyMatch(message -> message.getStatus().getRenewalExpired());
+  }
+
+  @Test
   void reportsFromAnotherHistoryAreNotForwarded() {
     Connection connection = connectWorker(0);
     TaskReports.Builder reports =
