@@ -16,4 +16,10 @@ file as changed.
 **Tests.** `InputTableTest.anotherIdOfTheSameSlotMakesNoTaskStale` and `serverThatLacksAnAddressMakesATaskStaleOnlyByALaterChange`; two cases in
 `AddressRetentionTest`.
 
-**What remains.** A worker of 0.2.0 still restarts the job. A task that starts through such a server gets the shorter list.
+**Workers of 0.2.0** ignore both hints. So a server that lacks an address omits the file for their running tasks, until the file or one of the
+task's secrets changes. `AddressRetentionTest.runningTaskOfAnOldWorkerGetsAFileThatLacksAnAddressOnlyForANewSecret` failed without that, as did a script
+with a real worker of 0.2.0, which now passes.
+
+**What remains.** A worker of 0.2.0 still restarts jobs in a cycle whose files have `{{task_id}}`; `oldWorkerGetsTheSameTaskIdsFromAnotherServer` is
+expected to fail. It reports only that its file differs, so a server cannot tell an earlier id from a changed address, and omitting the file would lose
+that change for ever. It also gets the file if another task of the revision starts on it meanwhile. A task that starts through a server that lacks an address gets the shorter list.

@@ -8,9 +8,13 @@ fail, and the supervisor exit.
 **Fix.** A task gets at most half of the least of the worker's `ulimit -u`, its cgroups' `pids.max`, `pid_max` and `threads-max`. A non-root
 worker's tasks create their user namespaces under three quarters of `ulimit -u`, which the kernel applies to their sum.
 
-**Open.** Several tasks together can still reach `pid_max` or an enclosing `pids.max`.
+Several tasks together could still reach `pid_max` or an enclosing `pids.max`: under `pids.max=1500`, three leaking tasks ended the supervisor.
+So the tasks' `pids` cgroups now share a parent with three quarters of those limits, and without cgroups `RLIMIT_NPROC` has that value. A check
+that fails while other tasks fill the parent counts as not started.
 
-**Test.** `SupervisorLimitsTest.taskOfAnOrdinaryUserGetsOnlyHalfOfTheWorkersProcessLimit` failed without the fix. The tester's reproduction
-on real processes passes.
+**Test.** `SupervisorLimitsTest.taskOfAnOrdinaryUserGetsOnlyHalfOfTheWorkersProcessLimit` and `tasksTogetherLeaveProcessesForTheWorker` failed
+without their fixes. The tester's reproduction and a script with the three tasks pass on real processes, with cgroup version 1. For version 2,
+`CgroupDetectorTest` checks only the files that are written.
 
-**Cost.** A task gets fewer than its `resources.processes` on a worker that has less than twice as many.
+**Cost.** A task gets fewer than its `resources.processes` on a worker that has less than twice as many. While the tasks together are at their
+limit, none of them can fork.

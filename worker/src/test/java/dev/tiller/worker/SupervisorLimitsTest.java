@@ -3,17 +3,22 @@ package dev.tiller.worker;
 import static dev.tiller.worker.Launches.createLaunch;
 import static dev.tiller.worker.TestGateway.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tiller.core.model.HealthCheck;
 import dev.tiller.core.model.TaskReport;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.TestWorker.User;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The supervisor at its own limits of open files and processes. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -81,6 +86,67 @@ final class SupervisorLimitsTest {
       // A cgroup around the tests may have a lower limit.
       assertThat(Integer.parseInt(worker.gateway.readStdout(1).strip())).isBetween(100, 4000);
     }
+  }
+
+  /** An ordinary user's worker cannot create cgroups here, and so uses RLIMIT_NPROC. */
+  @ParameterizedTest
+  @EnumSource(User.class)
+  void tasksTogetherLeaveProcessesForTheWorker(User user) throws Exception {
+    Path cgroup = createPidsCgroup(800);
+    String script =
+        "$| = 1; for (1 .. 500) { $pid = fork; sleep if defined $pid && !$pid } print 'done'; sleep";
+    try (var worker = new TestWorker(user, directory, false)) {
+      worker.getAgent().destroyForcibly().waitFor();
+      worker.killSupervisor();
+      Files.setAttribute(cgroup.resolve("cgroup.procs"), "unix:uid", user == User.ROOT ? 0 : 65534);
+      worker.agentWrapper.addAll(
+          List.of("sh", "-c", "echo $$ >$0/cgroup.procs && exec \"$@\"", "" + cgroup));
+      worker.startAgent(false);
+      worker.recordSupervisor();
+
+      TaskLaunch.Builder checked = createLaunch(3, "sleep", "1000");
+      checked
+          .getTemplateBuilder()
+          .getHealthCheckBuilder()
+          .setKind(HealthCheck.Kind.COMMAND)
+          .addAllCommand(List.of("sh", "-c", "sleep 0 | sleep 0 | sleep 0"))
+          .setIntervalMs(100)
+          .setTimeoutMs(30_000)
+          .setFailureThreshold(1);
+      worker.gateway.launchTask(checked);
+      TaskReport healthy = worker.gateway.waitForReport(3, TaskReport::getHealthy);
+
+      for (long taskId : List.of(1L, 2L)) {
+        worker.gateway.launchTask(createLaunch(taskId, "perl", "-e", script));
+        worker.gateway.waitForReport(taskId, TaskReport::getHealthy);
+        waitUntil("the forks", () -> worker.gateway.readStdout(taskId).equals("done"));
+      }
+
+      assertThat(Integer.parseInt(Files.readString(cgroup.resolve("pids.current")).strip()))
+          .isBetween(550, 790);
+      if (user == User.ROOT) {
+        worker.gateway.waitForRenewal();
+        assertThat(worker.gateway.waitForReport(3, _ -> true)).isEqualTo(healthy);
+      }
+    } finally {
+      waitUntil(
+          "the cgroup's deletion",
+          () -> TestWorker.runCommand(List.of("find", "" + cgroup, "-type", "d", "-delete")) == 0);
+    }
+  }
+
+  /** Returns a new child of the tests' own cgroup. */
+  private Path createPidsCgroup(int processLimit) throws IOException {
+    Path parent =
+        Files.readAllLines(Path.of("/proc/self/cgroup")).stream()
+            .filter(line -> line.contains(":pids:"))
+            .map(line -> Path.of("/sys/fs/cgroup/pids", line.substring(line.indexOf('/'))))
+            .findAny()
+            .orElse(null);
+    assumeTrue(parent != null && Files.isWritable(parent), "no version 1 pids cgroup is writable");
+    Path cgroup = Files.createDirectory(parent.resolve("tiller-test-" + directory.getFileName()));
+    Files.writeString(cgroup.resolve("pids.max"), "" + processLimit);
+    return cgroup;
   }
 
   private static void setLimit(ProcessHandle process, String option) throws Exception {

@@ -41,8 +41,14 @@ final class InputRenderer {
   /**
    * @param digest equal for equal inputs
    * @param awaitsKey a secret could not be decrypted, which a key file can mend at any time
+   * @param secretsUpdatedAtMs the latest change of a secret that the inputs name
    */
-  record Rendering(TaskInputs inputs, HashCode digest, Sources sources, boolean awaitsKey) {}
+  record Rendering(
+      TaskInputs inputs,
+      HashCode digest,
+      Sources sources,
+      boolean awaitsKey,
+      long secretsUpdatedAtMs) {}
 
   private final SecretCache secrets;
   private final ServiceCache services;
@@ -99,6 +105,7 @@ final class InputRenderer {
     private final TaskInputs.Builder inputs = TaskInputs.newBuilder();
     private final Hasher digest = Hashing.sha256().newHasher();
     private boolean awaitsKey;
+    private long secretsUpdatedAtMs;
 
     Run(ClusterState state, String namespace, boolean small, long nowNanos) {
       this.state = state;
@@ -193,7 +200,7 @@ final class InputRenderer {
         templateSecrets.values().forEach(inputs::addSecretValuesBytes);
       }
       digest.putUnencodedChars(inputs.getError());
-      return new Rendering(inputs.build(), digest.hash(), sources, awaitsKey);
+      return new Rendering(inputs.build(), digest.hash(), sources, awaitsKey, secretsUpdatedAtMs);
     }
 
     private ByteString readSecret(String name, RenderBudget budget) {
@@ -203,6 +210,7 @@ final class InputRenderer {
       if (secret == null) {
         throw new IllegalArgumentException("secret %s does not exist".formatted(name));
       }
+      secretsUpdatedAtMs = Math.max(secretsUpdatedAtMs, secret.getUpdatedAtMs());
       try {
         ByteString value = secrets.getValue(secret);
         budget.addBytes(value.size());

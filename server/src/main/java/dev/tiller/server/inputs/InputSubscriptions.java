@@ -14,6 +14,7 @@ import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.SecretStore;
 import dev.tiller.core.state.WorkerState;
+import dev.tiller.protocol.wire.FileVariance;
 import dev.tiller.protocol.wire.GatewayMessage;
 import dev.tiller.protocol.wire.TaskInputs;
 import dev.tiller.server.admission.ShareContext;
@@ -93,6 +94,8 @@ final class InputSubscriptions {
     @Nullable HashCode sentDigest;
     // Of the inputs that the worker had at its request, until that is answered.
     @Nullable HashCode baseDigest;
+    // By path, the hash codes of the contents that the last message omitted.
+    Map<String, Integer> omittedHashes = Map.of();
 
     Subscription(Group group, InputConnection connection) {
       this.group = group;
@@ -248,6 +251,9 @@ final class InputSubscriptions {
                       ? subscription.baseDigest
                       : subscription.sentDigest)
               : rendering.inputs().toBuilder();
+      if (!acceptsDeltas.test(subscription.connection)) {
+        omitUncertainFiles(subscription, rendering, inputs);
+      }
       GatewayMessage message =
           GatewayMessage.newBuilder()
               .setTaskInputs(
@@ -261,6 +267,40 @@ final class InputSubscriptions {
       queue.sendMessage(subscription.connection, group.namespace, message);
     }
     return true;
+  }
+
+  /**
+   * A worker of release 0.2.0 ignores {@code lacks_address}, and would restart the job. So its
+   * running tasks get such a file only once that has changed on this connection, or a secret has.
+   */
+  private void omitUncertainFiles(
+      Subscription subscription, Rendering rendering, TaskInputs.Builder inputs) {
+    Map<String, Integer> previousHashes = subscription.omittedHashes;
+    subscription.omittedHashes = Map.of();
+    if (inputs.getVariancesCount() == 0) {
+      return;
+    }
+    for (long taskId : subscription.taskIds) {
+      AssignedSlot assigned = findSlot(subscription.connection, taskId);
+      Task task = assigned == null ? null : Slots.findTask(assigned.slot(), taskId);
+      if (task == null
+          || !Slots.isStarted(task)
+          || (inputs.getSecretDigestsCount() > 0
+              && task.getRequestedAtMs() <= rendering.secretsUpdatedAtMs())) {
+        return;
+      }
+    }
+    Map<String, Integer> omittedHashes = new HashMap<>();
+    for (int index = inputs.getFilesCount() - 1; index >= 0; index--) {
+      String path = inputs.getFiles(index).getPath();
+      Integer hash = inputs.getFiles(index).getContentBytes().hashCode();
+      if (inputs.getVariancesOrDefault(path, FileVariance.getDefaultInstance()).getLacksAddress()
+          && (subscription.sentDigest == null || hash.equals(previousHashes.get(path)))) {
+        omittedHashes.put(path, hash);
+        inputs.removeFiles(index);
+      }
+    }
+    subscription.omittedHashes = omittedHashes;
   }
 
   private @Nullable Rendering getRendering(Group group, JobVersion version, boolean small) {

@@ -96,8 +96,15 @@ final class ServiceListing {
       }
       if (entriesBySlot == null) {
         entry = inferEntry(discovery, slot, healthy.isEmpty(), nowNanos);
-        // Only the successor of a failed task has other ports.
-        if (entry != null && (!slot.hasTask() || slot.getFailureCount() == 0)) {
+        // Except in a rollout, the successor of an ended task may have other ports or another
+        // worker.
+        boolean hasLastAddress =
+            !slot.hasTask()
+                || (slot.getFailureCount() == 0
+                    && (Slots.isStopping(slot.getTask())
+                        || slot.getPredecessorsCount() > 0
+                        || job.job().getRollout().getStatus() == Rollout.Status.RUNNING));
+        if (entry != null && hasLastAddress) {
           unobservedSlotIndexes.remove(slot.getIndex());
         }
       }

@@ -154,7 +154,7 @@ public record CgroupDetector(Path mountPoint, Path membershipFile, Set<Long> wor
         Files.writeString(child.resolve("cgroup.procs"), pid);
       }
     }
-    Files.writeString(parent.resolve("cgroup.subtree_control"), "+cpu +memory +pids");
+    Files.writeString(parent.resolve("cgroup.subtree_control"), TaskCgroup.CONTROLLERS);
     return parent;
   }
 }

@@ -14,6 +14,7 @@ import dev.tiller.worker.agent.LogReader;
 import dev.tiller.worker.driver.Driver;
 import dev.tiller.worker.supervisor.AttachedTasks;
 import dev.tiller.worker.supervisor.MessageChannel;
+import dev.tiller.worker.supervisor.ProcessLimits;
 import dev.tiller.worker.supervisor.StoredResults;
 import dev.tiller.worker.supervisor.SupervisorProcess;
 import dev.tiller.worker.supervisor.WorkerDirectory;
@@ -140,11 +141,15 @@ public final class ExecDriver implements Driver, AutoCloseable {
             SupervisorLauncher.openConnection(directory), SupervisorEvent.parser());
     ExecSettings settings;
     try {
+      CgroupSettings cgroups = detectCgroups(directory);
+      long processLimit =
+          CgroupDetector.forSupervisor(directory.findSupervisor()).detectProcessLimit();
       settings =
           baseSettings.toBuilder()
-              .setCgroups(detectCgroups(directory))
-              .setMachineProcessLimit(
-                  CgroupDetector.forSupervisor(directory.findSupervisor()).detectProcessLimit())
+              .setCgroups(
+                  cgroups.toBuilder()
+                      .setTotalProcessLimit(ProcessLimits.getTotalLimit(processLimit)))
+              .setMachineProcessLimit(processLimit)
               .setAcceptsContentTables(true)
               .build();
     } catch (IOException e) {

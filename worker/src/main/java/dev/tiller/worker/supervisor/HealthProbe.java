@@ -174,6 +174,9 @@ final class HealthProbe {
     }
     if (command.getExitCode() == 0) {
       return null;
+    } else if (entrance.cgroup().isStarvedByOtherTasks(task.getProcessRlimit())) {
+      throw new NotStartedException(
+          new IOException("the worker's tasks together are at their limit of processes"));
     }
     String text = secrets.createMask(task.launch()).maskHead(head, MAX_OUTPUT_BYTES);
     return "exit code %s %s".formatted(command.getExitCode(), text).strip();

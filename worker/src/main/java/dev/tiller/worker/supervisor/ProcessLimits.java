@@ -5,27 +5,38 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Shares the worker's own limits of processes, against which the threads of its tasks count. */
-final class ProcessLimits {
+public final class ProcessLimits {
   private static final long WORKER_RLIMIT = Linux.readProcessRlimit();
 
   private ProcessLimits() {}
 
+  /** Returns the most that all tasks may have, which leaves a quarter for the worker itself. */
+  public static long getTotalLimit(long workerLimit) {
+    return workerLimit / 4 * 3;
+  }
+
   /** Returns the most that one task may have, which leaves processes for the others. */
   static long getMaxTaskLimit(ExecSettings settings) {
-    long machineLimit = settings.getMachineProcessLimit();
-    return Math.min(WORKER_RLIMIT, machineLimit == 0 ? Long.MAX_VALUE : machineLimit) / 2;
+    return getWorkerLimit(settings) / 2;
   }
 
   /**
-   * Keeps a quarter of RLIMIT_NPROC for a supervisor that has the user id of its tasks. A user
-   * namespace records the limit of its creator, and refuses a fork once the enclosing namespace has
-   * that many processes.
+   * Limits the sum of the tasks' processes where no cgroup does, or where the supervisor has their
+   * user id. A user namespace records the limit of its creator, and refuses a fork once the
+   * enclosing namespace has that many processes.
    */
   static List<String> limitCommand(ExecSettings settings, List<String> command) {
     List<String> limited = new ArrayList<>(command);
-    if (settings.getRootless() && WORKER_RLIMIT != Long.MAX_VALUE) {
-      limited.addAll(0, List.of("prlimit", "--nproc=" + WORKER_RLIMIT / 4 * 3));
+    long workerLimit = getWorkerLimit(settings);
+    if ((settings.getRootless() || settings.getCgroups().getPidsPrefix().isEmpty())
+        && workerLimit != Long.MAX_VALUE) {
+      limited.addAll(0, List.of("prlimit", "--nproc=" + getTotalLimit(workerLimit)));
     }
     return limited;
+  }
+
+  private static long getWorkerLimit(ExecSettings settings) {
+    long machineLimit = settings.getMachineProcessLimit();
+    return Math.min(WORKER_RLIMIT, machineLimit == 0 ? Long.MAX_VALUE : machineLimit);
   }
 }

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -18,25 +19,50 @@ public final class TaskCgroup {
   /** In version 2, the sibling of the tasks' cgroups that holds the supervisor. */
   public static final String AGENT_CGROUP = "tiller-agent";
 
+  /** What a version 2 cgroup enables for its children. */
+  public static final String CONTROLLERS = "+cpu +memory +pids";
+
   private static final Logger logger = LoggerFactory.getLogger(TaskCgroup.class);
   private static final int CPU_PERIOD_MICROS = 100_000;
   private static final int MIN_CPU_QUOTA_MICROS = 1_000;
   private static final int DEFAULT_PROCESS_LIMIT = 4096;
   private static final int MAX_PROCESS_LIMIT = 1 << 22;
 
+  /**
+   * A check that forks no more than this is refused only by a cgroup that is this near its limit.
+   */
+  private static final int CHECK_PROCESS_COUNT = 32;
+
+  /** Held while the parent of the tasks' pids cgroups is created or deleted. */
+  private static final Object PARENT_LOCK = new Object();
+
   private final int version;
+  private final long totalProcessLimit;
   private final Path cpuDirectory;
   private final Path memoryDirectory;
   private final @Nullable Path pidsDirectory;
+
+  /** Limits the processes of all tasks together, and exists while any has a cgroup. */
+  private final @Nullable Path parentDirectory;
+
   private final List<Path> directories;
 
   public TaskCgroup(CgroupSettings settings, long taskId) {
     version = settings.getVersion();
-    cpuDirectory = Path.of(settings.getCpuPrefix() + taskId);
-    memoryDirectory = Path.of(settings.getMemoryPrefix() + taskId);
-    pidsDirectory =
-        settings.getPidsPrefix().isEmpty() ? null : Path.of(settings.getPidsPrefix() + taskId);
-    directories = listPrefixes(settings).stream().map(prefix -> Path.of(prefix + taskId)).toList();
+    totalProcessLimit = Math.min(MAX_PROCESS_LIMIT, settings.getTotalProcessLimit());
+    String pidsPrefix = settings.getPidsPrefix();
+    Path parent =
+        pidsPrefix.isEmpty() || totalProcessLimit == 0 ? null : Path.of(pidsPrefix + "all");
+    Function<String, Path> getDirectory =
+        prefix ->
+            parent != null && prefix.equals(pidsPrefix)
+                ? parent.resolve("" + taskId)
+                : Path.of(prefix + taskId);
+    parentDirectory = parent;
+    cpuDirectory = getDirectory.apply(settings.getCpuPrefix());
+    memoryDirectory = getDirectory.apply(settings.getMemoryPrefix());
+    pidsDirectory = pidsPrefix.isEmpty() ? null : getDirectory.apply(pidsPrefix);
+    directories = listPrefixes(settings).stream().map(getDirectory).toList();
   }
 
   static int getProcessLimit(Resources resources) {
@@ -57,7 +83,13 @@ public final class TaskCgroup {
           Files.newDirectoryStream(
               Objects.requireNonNull(Path.of(prefix).getParent()),
               path -> path.toString().startsWith(prefix))) {
-        stale.forEach(TaskCgroup::deleteDirectory);
+        for (Path cgroup : stale) {
+          try (DirectoryStream<Path> children =
+              Files.newDirectoryStream(cgroup, Files::isDirectory)) {
+            children.forEach(TaskCgroup::deleteDirectory);
+          }
+          deleteDirectory(cgroup);
+        }
       } catch (IOException e) {
         logger.warn("cannot list cgroups {}*: {}", prefix, e.toString());
       }
@@ -65,8 +97,16 @@ public final class TaskCgroup {
   }
 
   public void create(Resources resources, int runtimeThreadCount) throws IOException {
-    for (Path directory : directories) {
-      Files.createDirectories(directory);
+    synchronized (PARENT_LOCK) {
+      for (Path directory : directories) {
+        Files.createDirectories(directory);
+      }
+    }
+    if (parentDirectory != null) {
+      Files.writeString(parentDirectory.resolve("pids.max"), "" + totalProcessLimit);
+      if (version == 2) {
+        Files.writeString(parentDirectory.resolve("cgroup.subtree_control"), CONTROLLERS);
+      }
     }
     long quotaMicros =
         Math.max(MIN_CPU_QUOTA_MICROS, (long) resources.getCpuMillis() * CPU_PERIOD_MICROS / 1000);
@@ -106,6 +146,22 @@ public final class TaskCgroup {
     return pidsDirectory != null && readCounter(pidsDirectory.resolve("pids.events"), "max ") > 0;
   }
 
+  /** Returns whether the task has never had {@code count} processes, if the kernel records that. */
+  boolean hasStayedBelow(int count) {
+    long peak = pidsDirectory == null ? 0 : readCounter(pidsDirectory.resolve("pids.peak"), "");
+    return peak > 0 && peak < count;
+  }
+
+  /** Returns whether the tasks together are at their limit of processes, and this one is not. */
+  boolean isStarvedByOtherTasks(int processLimit) {
+    return parentDirectory != null
+        && pidsDirectory != null
+        && readCounter(parentDirectory.resolve("pids.current"), "")
+            > totalProcessLimit - CHECK_PROCESS_COUNT
+        && readCounter(pidsDirectory.resolve("pids.current"), "")
+            < processLimit - CHECK_PROCESS_COUNT;
+  }
+
   /** Returns 0 if {@code file} is unreadable, which must not replace a task's result. */
   private static long readCounter(Path file, String linePrefix) {
     try {
@@ -121,6 +177,12 @@ public final class TaskCgroup {
 
   public void deleteDirectories() {
     directories.forEach(TaskCgroup::deleteDirectory);
+    if (parentDirectory != null) {
+      synchronized (PARENT_LOCK) {
+        // This fails while it has another task's cgroup.
+        var _ = parentDirectory.toFile().delete();
+      }
+    }
   }
 
   /** The file exists only if the kernel accounts for swap. */

@@ -34,7 +34,10 @@ record TaskExit(StopReason reason, int exitCode, String detail) {
       int signal = exitCode - SIGNAL_EXIT_CODE_BASE;
       String detail = prefix.isEmpty() ? "" : "exit code " + exitCode;
       if (cgroup.hasRefusedProcess()) {
-        detail = "reached its limit of " + task.getProcessRlimit() + " processes";
+        detail =
+            cgroup.hasStayedBelow(task.getProcessRlimit())
+                ? "the worker's tasks together reached their limit of processes"
+                : "reached its limit of " + task.getProcessRlimit() + " processes";
       } else if (signal > 0 && signal < 32) {
         detail = "killed by signal " + signal;
       }

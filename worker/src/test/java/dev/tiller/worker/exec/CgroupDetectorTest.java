@@ -32,6 +32,19 @@ final class CgroupDetectorTest {
   }
 
   @Test
+  void tasksShareAParentThatLimitsTheirProcesses() throws IOException {
+    CgroupSettings settings =
+        detectCgroups("unit", PID + "\n").toBuilder().setTotalProcessLimit(6000).build();
+
+    new TaskCgroup(settings, 7).create(Resources.newBuilder().setMemoryMib(2).build(), 0);
+
+    assertThat(root.resolve("unit/t-all/pids.max")).hasContent("6000");
+    assertThat(root.resolve("unit/t-all/cgroup.subtree_control")).hasContent("+cpu +memory +pids");
+    assertThat(root.resolve("unit/t-all/7/memory.max")).hasContent("2097152");
+    assertThat(root.resolve("unit/t-all/7/pids.max")).hasContent("4096");
+  }
+
+  @Test
   void restartedAgentUsesTheSameParent() throws IOException {
     assertThat(detectCgroups("unit/tiller-agent", "1\n" + PID + "\n").getCpuPrefix())
         .isEqualTo(root.resolve("unit/t-").toString());
