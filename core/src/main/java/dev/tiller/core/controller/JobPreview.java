@@ -2,6 +2,7 @@ package dev.tiller.core.controller;
 
 import dev.tiller.core.commands.JobCommands;
 import dev.tiller.core.commands.NamespaceCommands;
+import dev.tiller.core.decision.BatchRuns;
 import dev.tiller.core.decision.ControllerCounters;
 import dev.tiller.core.decision.JobQueue;
 import dev.tiller.core.decision.StepListener;
@@ -14,6 +15,7 @@ import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.EndedTask;
 import dev.tiller.core.model.Evaluation;
 import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.PutJob;
 import dev.tiller.core.model.Slot;
@@ -36,12 +38,13 @@ import java.util.TreeMap;
 
 /**
  * What submitting a spec would do once its rollout has finished. It runs the real scheduler on a
- * copy of the state, in which tasks stop at once.
+ * copy of the state, in which tasks stop at once and those of extra slots are healthy at once.
  *
  * @param result what the submission would return
  * @param replacedCount slots whose task would be replaced
  * @param preemptedCount tasks of other jobs that would be stopped
- * @param blockedCount slots that would get no task
+ * @param blockedCount slots that would get no task, including extra slots without which the rollout
+ *     cannot begin
  * @param blockedReason empty if every task fits
  * @param taskCountsByWorker the new tasks, by worker name
  */
@@ -95,12 +98,54 @@ public record JobPreview(
     int preemptedCount = 0;
     if (result.getCode() == CommandResult.Code.APPLIED) {
       JobSpec.Builder allAtOnce = command.getSpecBuilder();
-      allAtOnce.getUpdateBuilder().setMaxParallel(0).setCanary(0).setMaxSurge(0);
+      allAtOnce.getUpdateBuilder().setMaxParallel(0).setCanary(0);
       tip.restartAt(state);
       new JobCommands(tip, queue).putJob(command.build());
       preemptedCount = runScheduler(tip, scheduler, spec.getName(), checkCancellation);
+      int extraCount = reportExtraTasksHealthy(tip, spec.getName());
+      if (extraCount > 0) {
+        // With fewer extra slots than max_surge, the rollout would take many rounds to the same end.
+        allAtOnce.getUpdateBuilder().setMaxSurge(extraCount);
+        new JobCommands(tip, queue).putJob(command.build());
+        queue.markDirty(spec.getName());
+        preemptedCount += runScheduler(tip, scheduler, spec.getName(), checkCancellation);
+      }
     }
     return compareStates(state, tip.getState(), spec.getName(), result, preemptedCount);
+  }
+
+  /** Returns how many of the extra slots for the job's rollout have a task. */
+  private static int reportExtraTasksHealthy(Tip tip, String jobName) {
+    JobState job = Objects.requireNonNull(tip.getState().findJob(jobName));
+    JobWrite.Builder write = JobWrite.newBuilder().setName(jobName);
+    int count = job.getSpec().getCount();
+    for (int index = count + countRolloutExtraSlots(job) - 1; index >= count; index--) {
+      Slot slot = job.slots().get(index);
+      if (slot != null && isActive(slot)) {
+        write.addPutSlots(slot.toBuilder().setTask(slot.getTask().toBuilder().setHealthy(true)));
+      }
+    }
+    if (write.getPutSlotsCount() > 0) {
+      tip.commitTransaction(write);
+      tip.sealEntry();
+    }
+    return write.getPutSlotsCount();
+  }
+
+  /** Returns how many extra slots the healthy tasks of earlier revisions still wait for. */
+  private static int countRolloutExtraSlots(JobState job) {
+    JobSpec spec = job.getSpec();
+    if (spec.getUpdate().getMaxSurge() == 0 || !JobStrategy.forType(spec.getType()).movesTasks()) {
+      return 0;
+    }
+    long revision = job.getCurrentVersion().getRevision();
+    return (int)
+        job.slots().toList().stream()
+            .filter(slot -> slot.getIndex() < spec.getCount() && isActive(slot))
+            .map(Slot::getTask)
+            .filter(task -> task.getHealthy() && task.getRevision() != revision)
+            .limit(spec.getUpdate().getMaxSurge())
+            .count();
   }
 
   /** Returns the number of preempted tasks. */
@@ -195,12 +240,18 @@ public record JobPreview(
   }
 
   private static int countBlockedSlots(ClusterState state, JobState job, int placedCount) {
-    if (!job.isVisible() || job.job().getBlockedReason().isEmpty()) {
+    if (!job.isVisible()
+        || job.job().getBlockedReason().isEmpty()
+        || JobSpecs.isTemplate(job.getSpec())) {
       return 0;
     }
     JobStrategy strategy = JobStrategy.forType(job.getSpec().getType());
     if (!strategy.hasSlotPerWorker()) {
-      return Math.max(0, job.getSpec().getCount() - placedCount);
+      BatchRuns.EndCounts ends = BatchRuns.countEnds(job);
+      int endedCount =
+          strategy.runsToCompletion() ? ends.completedCount() + ends.abandonedCount() : 0;
+      return Math.max(0, job.getSpec().getCount() - placedCount - endedCount)
+          + countRolloutExtraSlots(job);
     }
     int blockedCount = 0;
     for (WorkerState worker : state.getWorkers().toList()) {

@@ -1,9 +1,13 @@
 package dev.tiller.core.planner;
 
+import com.google.common.collect.ComparisonChain;
+import dev.tiller.core.model.Evaluation;
 import dev.tiller.core.model.Preemption;
+import dev.tiller.core.planner.PreemptibleCapacities.Estimate;
 import dev.tiller.core.planner.VictimSelector.Candidate;
 import dev.tiller.core.planner.VictimSelector.Selection;
 import dev.tiller.core.state.AssignedSlot;
+import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.WorkerUsage;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -13,6 +17,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
 
 /** Finds tasks of lower priority whose end frees capacity for a blocked job. */
 final class VictimSearch {
@@ -21,8 +26,30 @@ final class VictimSearch {
 
   private static final int MAX_VICTIM_COUNT = 128;
 
-  /** The search ends once it has this many more workers to compare than it can use. */
+  /** The search selects victims on this many more workers than it can use, to compare them. */
   private static final int EXTRA_WORKER_COUNT = 32;
+
+  private static final int UNITS_PER_HOST = 8;
+
+  /**
+   * A worker that has victims, ordered as {@link Selection#DISRUPTION_ORDER} by its estimate.
+   *
+   * @param promised the capacity for the job's tasks that are chosen or awaited there
+   * @param randomIndex breaks ties, so that concurrent searches choose different workers
+   */
+  private record Host(
+      int workerId, Estimate estimate, boolean isDeferred, WorkerUsage promised, int randomIndex)
+      implements Comparable<Host> {
+    @Override
+    public int compareTo(Host other) {
+      return ComparisonChain.start()
+          .compare(estimate.highestPriority(), other.estimate.highestPriority())
+          .compareFalseFirst(isDeferred, other.isDeferred)
+          .compare(estimate.victimCount(), other.estimate.victimCount())
+          .compare(randomIndex, other.randomIndex)
+          .result();
+    }
+  }
 
   private final Candidates candidates;
   private final PreemptibleCapacities preemptibleCapacities;
@@ -38,35 +65,41 @@ final class VictimSearch {
 
   /**
    * Returns preemptions for up to {@code taskCount} tasks, the least disruptive first: by the
-   * highest priority among the victims, and then by their number. It compares a random sample of
-   * the workers that have victims, and returns none only if none has. It reorders {@code hostIds}.
+   * highest priority among the victims, and then by their number. It estimates the victims of every
+   * worker, and selects them on the workers with the best estimates. A task gets no preemption yet
+   * if its best victims are on a worker where the job awaits others. It reorders {@code hostIds}.
    */
   List<Preemption> findPreemptions(IntArrayList hostIds, int taskCount) {
     var selections = new PriorityQueue<>(Selection.DISRUPTION_ORDER);
     int sampleSize = Math.min(taskCount, MAX_WORKER_COUNT) + EXTRA_WORKER_COUNT;
-    for (int i = 0; i < hostIds.size() && selections.size() < sampleSize; i++) {
-      int workerId = candidates.drawElement(hostIds, i);
-      if (canFree(workerId) && !hasOwnPreemption(candidates.getWorker(workerId))) {
-        addSelection(selections, createSelector(candidates.getWorker(workerId)));
-      }
+    PriorityQueue<Host> hosts = rankHosts(hostIds, sampleSize);
+    while (!hosts.isEmpty() && selections.size() < sampleSize) {
+      addSelection(selections, createSelector(hosts.remove()));
     }
     List<Preemption> preemptions = new ArrayList<>();
     IntSet workerIds = new IntOpenHashSet();
     int victimCount = 0;
-    while (preemptions.size() < taskCount
-        && victimCount < MAX_VICTIM_COUNT
-        && !selections.isEmpty()) {
+    for (int index = 0;
+        index < taskCount && victimCount < MAX_VICTIM_COUNT && !selections.isEmpty();
+        index++) {
+      // An estimate may have been too low.
+      while (!hosts.isEmpty()
+          && hosts.element().estimate().highestPriority() < selections.element().highestPriority()) {
+        addSelection(selections, createSelector(hosts.remove()));
+      }
       Selection selection = selections.remove();
       VictimSelector selector = selection.selector();
       if (workerIds.add(selector.getWorkerId()) && workerIds.size() > MAX_WORKER_COUNT) {
         break;
       }
-      Preemption.Builder preemption = Preemption.newBuilder().setWorkerId(selector.getWorkerId());
-      for (Candidate victim : selection.victims()) {
-        preemption.addVictimTaskIds(victim.slot().slot().getTask().getId());
-      }
       victimCount += selection.victims().size();
-      preemptions.add(preemption.build());
+      if (!selector.isDeferred()) {
+        Preemption.Builder preemption = Preemption.newBuilder().setWorkerId(selector.getWorkerId());
+        for (Candidate victim : selection.victims()) {
+          preemption.addVictimTaskIds(victim.slot().slot().getTask().getId());
+        }
+        preemptions.add(preemption.build());
+      }
       if (!candidates.isOnePerWorker) {
         selector.commitSelection(selection);
         addSelection(selections, selector);
@@ -75,19 +108,56 @@ final class VictimSearch {
     return preemptions;
   }
 
+  /** A system job needs victims on every worker, so a random {@code sampleSize} of them suffice. */
+  private PriorityQueue<Host> rankHosts(IntArrayList hostIds, int sampleSize) {
+    int maxCount =
+        candidates.evaluation.getKind() == Evaluation.Kind.SYSTEM_TASKS
+            ? sampleSize
+            : Integer.MAX_VALUE;
+    // A slot with a volume cannot use another worker's capacity.
+    JobState job = candidates.state.findJob(candidates.evaluation.getJobName());
+    boolean mayDefer = !candidates.isOnePerWorker && (job == null || !job.hasVolumes());
+    List<Host> hosts = new ArrayList<>();
+    for (int index = 0; index < hostIds.size() && hosts.size() < maxCount; index++) {
+      int workerId = candidates.drawElement(hostIds, index);
+      Estimate estimate = estimateVictims(workerId, candidates.demand);
+      if (estimate == null) {
+        continue;
+      }
+      candidates.meter.addUnits(UNITS_PER_HOST);
+      int awaitedCount = countAwaitedTasks(workerId);
+      WorkerUsage promised = WorkerUsage.NONE;
+      for (int count = awaitedCount + chosenCountsByWorkerId.get(workerId); count > 0; count--) {
+        promised = promised.plus(candidates.demand);
+      }
+      if (!promised.equals(WorkerUsage.NONE)) {
+        estimate = estimateVictims(workerId, promised.plus(candidates.demand));
+      }
+      if (estimate != null && (awaitedCount == 0 || mayDefer)) {
+        hosts.add(new Host(workerId, estimate, awaitedCount > 0, promised, index));
+      }
+    }
+    return new PriorityQueue<>(hosts);
+  }
+
   /** Returns whether preemption could free capacity on any of {@code workerIds}. */
   boolean hasVictims(IntArrayList workerIds) {
-    return workerIds.intStream().anyMatch(this::canFree);
+    return workerIds.intStream().anyMatch(id -> estimateVictims(id, candidates.demand) != null);
   }
 
-  private boolean canFree(int workerId) {
-    return preemptibleCapacities.canFree(candidates.state, workerId, priority, candidates.demand);
+  private @Nullable Estimate estimateVictims(int workerId, WorkerUsage demand) {
+    return preemptibleCapacities.estimateVictims(candidates.state, workerId, priority, demand);
   }
 
-  /** The capacity that is being freed there is already among the awaited tasks. */
-  private boolean hasOwnPreemption(WorkerState worker) {
-    return worker.worker().getHold().getAwaitedTaskCount() > 0
-        && worker.worker().getHold().getJobName().equals(candidates.evaluation.getJobName());
+  /** Returns for how many of the job's tasks victims are exiting on {@code workerId}. */
+  private int countAwaitedTasks(int workerId) {
+    if (candidates.evaluation.getAwaitedTaskCount() == 0) {
+      return 0;
+    }
+    WorkerState worker = candidates.getWorker(workerId);
+    return worker.worker().getHold().getJobName().equals(candidates.evaluation.getJobName())
+        ? worker.worker().getHold().getAwaitedTaskCount()
+        : 0;
   }
 
   private void addSelection(PriorityQueue<Selection> selections, VictimSelector selector) {
@@ -98,13 +168,11 @@ final class VictimSearch {
     }
   }
 
-  private VictimSelector createSelector(WorkerState worker) {
+  private VictimSelector createSelector(Host host) {
+    WorkerState worker = candidates.getWorker(host.workerId());
     candidates.meter.addUnits((long) PreemptibleCapacities.UNITS_PER_SLOT * worker.getSlotCount());
     // The free resources come from the primary records, so a stale usage never stops a task.
-    WorkerUsage free = worker.capacity();
-    for (int count = chosenCountsByWorkerId.get(worker.id()); count > 0; count--) {
-      free = free.minus(candidates.demand);
-    }
+    WorkerUsage free = worker.capacity().minus(host.promised());
     List<Candidate> victims = new ArrayList<>();
     for (AssignedSlot slot : worker.slots()) {
       if (LongStops.endsSoon(candidates.state, slot, priority)) {
@@ -118,6 +186,6 @@ final class VictimSearch {
         victims.add(new Candidate(slot, victimPriority, usage));
       }
     }
-    return new VictimSelector(worker.id(), free, candidates.demand, victims);
+    return new VictimSelector(worker.id(), host.isDeferred(), free, candidates.demand, victims);
   }
 }

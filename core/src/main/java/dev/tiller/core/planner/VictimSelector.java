@@ -17,18 +17,21 @@ final class VictimSelector {
       VictimSelector selector, List<Candidate> victims, int highestPriority, long prioritySum) {
     static final Comparator<Selection> DISRUPTION_ORDER =
         Comparator.comparingInt(Selection::highestPriority)
+            .thenComparing(selection -> selection.selector().isDeferred())
             .thenComparingInt(selection -> selection.victims().size())
             .thenComparingLong(Selection::prioritySum);
   }
 
   private final int workerId;
+  private final boolean isDeferred;
   private final WorkerUsage demand;
   private final List<Candidate> candidates;
   private WorkerUsage free;
 
   /** Takes ownership of {@code candidates}. */
-  VictimSelector(int workerId, WorkerUsage free, WorkerUsage demand, List<Candidate> candidates) {
+  VictimSelector(int workerId, boolean isDeferred, WorkerUsage free, WorkerUsage demand, List<Candidate> candidates) {
     this.workerId = workerId;
+    this.isDeferred = isDeferred;
     this.free = free;
     this.demand = demand;
     this.candidates = candidates;
@@ -37,6 +40,11 @@ final class VictimSelector {
 
   int getWorkerId() {
     return workerId;
+  }
+
+  /** Returns whether the job can preempt on the worker only once its earlier victims have exited. */
+  boolean isDeferred() {
+    return isDeferred;
   }
 
   int getCandidateCount() {

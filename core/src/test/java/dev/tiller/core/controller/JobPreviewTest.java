@@ -1,13 +1,77 @@
 package dev.tiller.core.controller;
 
+import static dev.tiller.core.controller.ControllerFixture.createSpec;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.StopReason;
 import dev.tiller.core.state.ClusterState;
 import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class JobPreviewTest {
+  private final Fleet fleet = new Fleet();
+  private final ControllerFixture fixture = fleet.fixture;
+
+  /** N127. A service of 30 tasks and a job of 10 leave {@code freeCpuMillis} of one worker. */
+  @ParameterizedTest
+  @CsvSource({
+    "0, 10, 0, 100, 30, 0, 0",
+    "0, 10, 2, 100, 30, 2, 0",
+    "0, 50, 2, 100, 0, 0, 2",
+    "100, 50, 2, 100, 30, 0, 0",
+    "200, 50, 2, 100, 30, 0, 0"
+  })
+  void previewIncludesTheExtraSlots(
+      int freeCpuMillis,
+      int otherPriority,
+      int maxSurge,
+      int newCpuMillis,
+      int replacedCount,
+      int preemptedCount,
+      int blockedCount) {
+    fleet.addWorkers(1, 4000 + freeCpuMillis, "dc1");
+    JobSpec.Builder spec = createSpec("web", 30, 100);
+    spec.getUpdateBuilder().setMaxParallel(1).setMaxSurge(maxSurge);
+    fleet.runJob(spec);
+    fleet.runJob(createSpec("other", 10, 100).setPriority(otherPriority));
+    spec.getTaskBuilder().setCommand(0, "v2").getResourcesBuilder().setCpuMillis(newCpuMillis);
+
+    JobPreview preview = JobPreview.previewJob(fixture.getState(), spec.build(), 1);
+
+    assertThat(preview.replacedCount()).isEqualTo(replacedCount);
+    assertThat(preview.unchangedCount()).isEqualTo(30 - replacedCount);
+    assertThat(preview.createdCount() + preview.stoppedCount()).isZero();
+    assertThat(preview.preemptedCount()).isEqualTo(preemptedCount);
+    assertThat(preview.blockedCount()).isEqualTo(blockedCount);
+    assertThat(preview.blockedReason().isEmpty()).isEqualTo(blockedCount == 0);
+    long lastTaskId = fixture.getState().getLastTaskId();
+    fleet.runJob(spec);
+    assertThat(fixture.getTasks("web"))
+        .filteredOn(task -> task.getId() > lastTaskId)
+        .hasSize(replacedCount);
+    assertThat(fixture.getTasks("other"))
+        .filteredOn(task -> task.getId() <= lastTaskId)
+        .hasSize(10 - preemptedCount);
+  }
+
+  /** N139. */
+  @Test
+  void completedSlotsAreNotBlocked() {
+    fleet.addWorkers(1, 400, "dc1");
+    JobSpec.Builder spec = createSpec("import", 4, 100).setType(JobType.BATCH);
+    fleet.runJob(spec);
+    fleet.reportEnds(fixture.getTasks("import"), StopReason.COMPLETED);
+    fleet.runJob(createSpec("web", 1, 400));
+
+    assertThat(JobPreview.previewJob(fixture.getState(), spec.setCount(5).build(), 1).blockedCount())
+        .isEqualTo(1);
+  }
+
   @Test
   void previewEndsOnceItIsCancelled() {
     JobSpec spec = JobSpec.newBuilder().setName("large").setCount(60_000).build();

@@ -248,6 +248,26 @@ class PreemptionTest {
     assertThat(selectVictimNames(1000)).containsExactly("job-77");
   }
 
+  /** N125. */
+  @Test
+  void lowestPriorityAmong8000WorkersIsFoundWithinTheThoroughEffort() {
+    state = createUniformCluster(8000, 1);
+    for (int workerId = 0; workerId < 8000; workerId++) {
+      addTask("job-" + workerId, workerId == 4321 ? 0 : 40, workerId, 4000);
+    }
+    Evaluation evaluation =
+        Evaluation.newBuilder()
+            .setJobName("urgent")
+            .setRank(Ranks.createRank(50, false, 1))
+            .setResources(createResources(4000, 1, 0))
+            .setTaskCount(1)
+            .build();
+
+    Plan plan = new Planner(new Random(1), Effort.THOROUGH).createPlan(state, evaluation, 0);
+
+    assertThat(listChoices(plan)).extracting(Choice::workerId).containsExactly(4321);
+  }
+
   private void addTask(String jobName, int priority, int workerId, int cpuMillis) {
     Resources resources = createResources(cpuMillis, 1, 0);
     state = putJob(state, createSpec(jobName, priority, resources).build(), "");

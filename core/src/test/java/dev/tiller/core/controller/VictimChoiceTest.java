@@ -1,0 +1,68 @@
+package dev.tiller.core.controller;
+
+import static dev.tiller.core.controller.ControllerFixture.createSpec;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.core.model.Slots;
+import dev.tiller.core.model.Task;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** N125: the choice of victims among more workers than one search compares or one plan uses. */
+class VictimChoiceTest {
+  private final Fleet fleet = new Fleet();
+  private final ControllerFixture fixture = fleet.fixture;
+
+  private void fillNewWorkers(String name, int priority, int workerCount, int tasksPerWorker) {
+    fleet.addWorkers(workerCount, 1000, "dc1");
+    fleet.runJob(
+        createSpec(name, workerCount * tasksPerWorker, 1000 / tasksPerWorker)
+            .setPriority(priority));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 1", "40, 1", "20, 4", "60, 10"})
+  void onlyTheLowestPriorityIsPreemptedIfItSuffices(int workerCount, int tasksPerWorker) {
+    fillNewWorkers("production", 80, 300, 1);
+    fillNewWorkers("filler", 0, workerCount, tasksPerWorker);
+    List<Task> productionTasks = fixture.getTasks("production");
+    int count = workerCount * tasksPerWorker;
+
+    fleet.runJob(createSpec("urgent", count, 1000 / tasksPerWorker).setPriority(90));
+
+    assertThat(fixture.getTasks("urgent")).hasSize(count);
+    assertThat(fixture.getTasks("production")).isEqualTo(productionTasks);
+  }
+
+  @Test
+  void higherPriorityIsPreemptedOnceTheLowestIsExhausted() {
+    fillNewWorkers("production", 80, 100, 1);
+    fillNewWorkers("filler", 0, 20, 4);
+
+    fleet.runJob(createSpec("urgent", 88, 250).setPriority(90));
+
+    assertThat(fixture.getTasks("urgent")).hasSize(88);
+    assertThat(fixture.getTasks("production")).hasSize(98);
+  }
+
+  @Test
+  void fewestVictimsOfOnePriorityArePreempted() {
+    fillNewWorkers("small", 10, 300, 4);
+    fillNewWorkers("large", 10, 5, 1);
+
+    fixture.putJob(createSpec("urgent", 5, 1000).setPriority(90));
+
+    assertThat(fixture.findTasks(Slots::isStopping)).hasSize(5);
+  }
+
+  @Test
+  void victimsOfOnePriorityStopWithoutWaitingForEachOther() {
+    fillNewWorkers("filler", 0, 100, 4);
+
+    fixture.putJob(createSpec("urgent", 60, 250).setPriority(90));
+
+    assertThat(fixture.findTasks(Slots::isStopping)).hasSize(60);
+  }
+}
