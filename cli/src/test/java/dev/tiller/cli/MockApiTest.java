@@ -2,6 +2,7 @@ package dev.tiller.cli;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.tiller.cli.support.ExitCodes;
 import dev.tiller.client.Api;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -107,6 +109,33 @@ class MockApiTest {
 
     assertThat(result.stderr()).contains(expectedExitCode == 0 ? "[done]" : "no slots");
     assertThat(result.exitCode()).isEqualTo(expectedExitCode);
+  }
+
+  /** N210. The outage ends once the command has reported it, so it outlasts the retries. */
+  @ParameterizedTest
+  @CsvSource({"503, 0", "403, 1"})
+  void changeIsFollowedThroughAnOutageButNotARefusal(int status, int expectedExitCode)
+      throws Exception {
+    var isUnavailable = new AtomicBoolean(true);
+    Cli cli =
+        createCli(request -> {
+          if (request.path().endsWith("/scale")) {
+            sendJson(request, CHANGE);
+          } else if (isUnavailable.get()) {
+            sendProblem(request, status);
+          } else {
+            sendJson(request, formatJob("completed", 2, ""));
+          }
+        });
+
+    try (var command = cli.startCommand("job", "scale", "web", 2)) {
+      await()
+          .atMost(Cli.TIMEOUT)
+          .until(() -> Files.readString(command.stderr()).contains("progress cannot be read"));
+      isUnavailable.set(false);
+
+      assertThat(command.waitForResult().exitCode()).isEqualTo(expectedExitCode);
+    }
   }
 
   @Test

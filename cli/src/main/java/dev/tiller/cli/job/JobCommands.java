@@ -19,6 +19,7 @@ import dev.tiller.client.model.JobDetail;
 import dev.tiller.client.model.JobPlan;
 import dev.tiller.client.model.JobRevision;
 import dev.tiller.client.model.JobStatus;
+import dev.tiller.client.model.JobSummary;
 import dev.tiller.client.model.JobType;
 import dev.tiller.client.model.Page;
 import dev.tiller.client.model.TaskAddress;
@@ -113,7 +114,8 @@ public final class JobCommands {
       output.printResult(
           new JobReport(job, client.listAll(Api.listJobTasks(name, null))), () -> "");
     } else {
-      output.printResult(job, () -> JobViews.renderJob(job) + renderNewestTasks(client, name));
+      output.printResult(
+          job, () -> JobViews.renderJob(job) + renderNewestTasks(client, job.summary()));
     }
   }
 
@@ -292,10 +294,10 @@ public final class JobCommands {
     return change.name() + (purge ? ": deleted\n" : ": stopping\n");
   }
 
-  private static String renderNewestTasks(ClientOptions client, String name) {
+  private static String renderNewestTasks(ClientOptions client, JobSummary job) {
     Page<TaskInfo> tasks =
         NewestTasks.readUntil(
-            client, name, MAX_LISTED_TASKS, task -> task.state() != TaskState.STOPPED);
+            client, job.name(), MAX_LISTED_TASKS, task -> task.state() != TaskState.STOPPED);
     if (tasks.items().isEmpty()) {
       return "";
     }
@@ -309,6 +311,7 @@ public final class JobCommands {
         + TaskViews.createTaskTable().renderRows(listed)
         + (omittedCount == 0
             ? ""
-            : "%d more: `tiller task list --job %s`\n".formatted(omittedCount, name));
+            : "%d more: `tiller task list %s--job %s`\n"
+                .formatted(omittedCount, JobProgress.formatNamespaceOption(job), job.name()));
   }
 }

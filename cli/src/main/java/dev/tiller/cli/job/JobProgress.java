@@ -5,6 +5,7 @@ import dev.tiller.client.model.JobSummary;
 import dev.tiller.client.model.JobType;
 import dev.tiller.client.model.RolloutProgress;
 import dev.tiller.client.model.RolloutStatus;
+import dev.tiller.core.model.Namespaces;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -78,11 +79,8 @@ record JobProgress(Phase phase, String description) {
       return new JobProgress(
           Phase.BLOCKED, "%s; blocked: %s".formatted(describeTasks(job), job.blockedReason()));
     }
-    if (rollout != null && rollout.status() == RolloutStatus.AWAITING_PROMOTION) {
-      return new JobProgress(
-          Phase.SUCCEEDED,
-          "the canaries are healthy; continue with `tiller job promote %s`".formatted(job.name()));
-    }
+    boolean awaitsPromotion =
+        rollout != null && rollout.status() == RolloutStatus.AWAITING_PROMOTION;
     if (rollout != null && rollout.status() == RolloutStatus.RUNNING) {
       return new JobProgress(
           Phase.IN_PROGRESS,
@@ -93,7 +91,8 @@ record JobProgress(Phase phase, String description) {
                   describeWait(rollout.waitReason())));
     }
     if (job.status() == JobStatus.CRASH_LOOPING) {
-      return new JobProgress(Phase.FAILED, "crash-looping: " + job.crashLoopReason());
+      String suffix = awaitsPromotion ? "; " + describePromotion(job) : "";
+      return new JobProgress(Phase.FAILED, "crash-looping: " + job.crashLoopReason() + suffix);
     }
     if (job.rebalance() != null) {
       return new JobProgress(
@@ -101,11 +100,24 @@ record JobProgress(Phase phase, String description) {
           "rebalancing (%s)%s"
               .formatted(describeTasks(job), describeWait(job.rebalance().waitReason())));
     }
+    if (awaitsPromotion) {
+      return new JobProgress(Phase.SUCCEEDED, describePromotion(job));
+    }
     boolean settled = job.status() == JobStatus.RUNNING && job.tasks().stopping() == 0;
     if (settled && startedPhase == Phase.IN_PROGRESS && job.count() == 0) {
       return new JobProgress(Phase.FAILED, "count is 0, so the job cannot complete");
     }
     return new JobProgress(settled ? startedPhase : Phase.IN_PROGRESS, describeTasks(job));
+  }
+
+  private static String describePromotion(JobSummary job) {
+    return "the canaries are healthy; continue with `tiller job promote %s%s`"
+        .formatted(formatNamespaceOption(job), job.name());
+  }
+
+  /** Returns the option that a suggested command needs to find {@code job}, and a space. */
+  static String formatNamespaceOption(JobSummary job) {
+    return job.namespace().equals(Namespaces.DEFAULT) ? "" : "-n " + job.namespace() + " ";
   }
 
   private static String describeFailure(JobSummary job) {

@@ -32,8 +32,12 @@ final class JobWatcher {
 
   private static final int MAX_REPORTED_TASK_FAILURES = 3;
 
+  /** Status 0 means that no server answered. */
+  private static final Set<Integer> OUTAGE_STATUSES = Set.of(0, 429, 502, 503, 504);
+
   private final ClientOptions client;
   private final Goal goal;
+  private boolean hasReportedOutage;
 
   JobWatcher(ClientOptions client, Goal goal) {
     this.client = client;
@@ -67,7 +71,12 @@ final class JobWatcher {
         !active.isEmpty();
         active = active.stream().filter(this::isActive).toList()) {
       timer.sleepUntilNextPoll();
-      pollJobs(active);
+      try {
+        pollJobs(active);
+        hasReportedOutage = false;
+      } catch (TillerException failure) {
+        handleReadFailure(failure);
+      }
     }
     if (watches.stream().anyMatch(watch -> watch.progress.phase() == Phase.BLOCKED)) {
       Output.printProgress("A blocked job stays saved, and its tasks start as soon as they fit.");
@@ -101,8 +110,8 @@ final class JobWatcher {
                 .toList());
     for (int index = 0; index < watches.size(); index++) {
       TillerException failure = ClientOptions.getFailure(results.get(index));
-      if (failure != null) {
-        checkNotFound(failure);
+      if (failure != null && failure.getStatus() != 404) {
+        throw failure;
       }
       recordState(watches.get(index), failure == null ? results.get(index).join() : null);
     }
@@ -169,15 +178,23 @@ final class JobWatcher {
     try {
       return client.listAll(request.withNamespace(watch.change.namespace()));
     } catch (TillerException failure) {
-      checkNotFound(failure);
+      if (failure.getStatus() != 404) {
+        throw failure;
+      }
       return List.of();
     }
   }
 
-  private static void checkNotFound(TillerException failure) {
-    if (failure.getStatus() != 404) {
-      throw new CommandException(
-          "the change is saved, but its progress cannot be read: " + failure.getMessage());
+  /** An outage says nothing about the change, so only a refusal ends the command. */
+  private void handleReadFailure(TillerException failure) {
+    String message =
+        "the change is saved, but its progress cannot be read: " + failure.getMessage();
+    if (!OUTAGE_STATUSES.contains(failure.getStatus())) {
+      throw new CommandException(message);
+    }
+    if (!hasReportedOutage) {
+      hasReportedOutage = true;
+      Output.printProgress(message + "; retrying until the cluster answers");
     }
   }
 
@@ -193,12 +210,12 @@ final class JobWatcher {
     if (progress.equals(watch.progress)) {
       return;
     }
-    watch.progress = progress;
     if (job != null
         && goal != Goal.STOPPED
         && (job.tasks().failed() > 0 || progress.phase() == Phase.FAILED)) {
       reportTaskFailures(watch);
     }
+    watch.progress = progress;
     String suffix = progress.phase() == Phase.SUCCEEDED ? " [done]" : "";
     Output.printProgress(
         "%s: %s%s".formatted(JobViews.formatName(watch.change), progress.description(), suffix));
@@ -209,9 +226,7 @@ final class JobWatcher {
       return;
     }
     for (TaskInfo task :
-        client.listAll(
-            Api.listJobTasks(watch.change.name(), TaskState.STOPPED)
-                .withNamespace(watch.change.namespace()))) {
+        listIfPresent(watch, Api.listJobTasks(watch.change.name(), TaskState.STOPPED))) {
       if (task.jobVersion() == watch.change.version()
           && task.failureCount() > 0
           && watch.reportedTaskIds.size() < MAX_REPORTED_TASK_FAILURES

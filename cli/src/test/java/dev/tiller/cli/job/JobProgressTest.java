@@ -7,6 +7,7 @@ import dev.tiller.cli.job.JobProgress.Phase;
 import dev.tiller.client.model.JobStatus;
 import dev.tiller.client.model.JobSummary;
 import dev.tiller.client.model.JobType;
+import dev.tiller.client.model.RebalanceProgress;
 import dev.tiller.client.model.RolloutProgress;
 import dev.tiller.client.model.RolloutStatus;
 import java.time.Instant;
@@ -26,6 +27,8 @@ class JobProgressTest {
     "SERVICE, RUNNING, SUCCEEDED, FINISHED, SUCCEEDED",
     "SERVICE, STOPPING, FAILED, STOPPED, IN_PROGRESS",
     "SERVICE, STOPPED, FAILED, STOPPED, SUCCEEDED",
+    "SERVICE, PENDING, AWAITING_PROMOTION, DEPLOYED, SUCCEEDED",
+    "SERVICE, CRASH_LOOPING, AWAITING_PROMOTION, DEPLOYED, FAILED",
     "SERVICE, QUARANTINED, RUNNING, DEPLOYED, FAILED",
     "BATCH, RUNNING, , DEPLOYED, SUCCEEDED",
     "BATCH, RUNNING, , FINISHED, IN_PROGRESS",
@@ -53,12 +56,48 @@ class JobProgressTest {
     assertThat(JobProgress.evaluateJob(job, 2, Goal.DEPLOYED).phase()).isEqualTo(Phase.SUCCEEDED);
   }
 
+  /** N135. */
+  @Test
+  void rebalanceIsFollowedWhileCanariesAwaitPromotion() {
+    JobSummary job = createCanaryJob(new RebalanceProgress(null), "default");
+    assertThat(JobProgress.evaluateJob(job, 2, Goal.DEPLOYED).phase()).isEqualTo(Phase.IN_PROGRESS);
+  }
+
+  /** N213. */
+  @ParameterizedTest
+  @CsvSource({"default, `tiller job promote job`", "team, `tiller job promote -n team job`"})
+  void promotionCommandSelectsTheNamespace(String namespace, String expectedCommand) {
+    JobSummary job = createCanaryJob(null, namespace);
+    assertThat(JobProgress.evaluateJob(job, 2, Goal.DEPLOYED).description())
+        .contains(expectedCommand);
+  }
+
+  private static JobSummary createCanaryJob(RebalanceProgress rebalance, String namespace) {
+    return createJob(
+        JobType.SERVICE,
+        JobStatus.RUNNING,
+        RolloutStatus.AWAITING_PROMOTION,
+        1,
+        rebalance,
+        namespace);
+  }
+
   private static JobSummary createJob(JobType type, JobStatus status, RolloutStatus rollout) {
     return createJob(type, status, rollout, 1);
   }
 
   private static JobSummary createJob(
       JobType type, JobStatus status, RolloutStatus rollout, int count) {
+    return createJob(type, status, rollout, count, null, "default");
+  }
+
+  private static JobSummary createJob(
+      JobType type,
+      JobStatus status,
+      RolloutStatus rollout,
+      int count,
+      RebalanceProgress rebalance,
+      String namespace) {
     return new JobSummary(
         "job",
         type,
@@ -72,7 +111,7 @@ class JobProgressTest {
         null,
         Instant.EPOCH,
         null,
-        null,
-        "default");
+        rebalance,
+        namespace);
   }
 }

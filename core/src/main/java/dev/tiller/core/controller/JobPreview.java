@@ -104,7 +104,8 @@ public record JobPreview(
       preemptedCount = runScheduler(tip, scheduler, spec.getName(), checkCancellation);
       int extraCount = reportExtraTasksHealthy(tip, spec.getName());
       if (extraCount > 0) {
-        // With fewer extra slots than max_surge, the rollout would take many rounds to the same end.
+        // With fewer extra slots than max_surge, the rollout would take many rounds to the same
+        // end.
         allAtOnce.getUpdateBuilder().setMaxSurge(extraCount);
         new JobCommands(tip, queue).putJob(command.build());
         queue.markDirty(spec.getName());

@@ -86,7 +86,8 @@ public final class PreemptibleCapacities {
    * Returns null unless {@code demand} fits once stopping tasks and those below {@code priority}
    * end.
    */
-  @Nullable Estimate estimateVictims(ClusterState state, int workerId, int priority, WorkerUsage demand) {
+  @Nullable Estimate estimateVictims(
+      ClusterState state, int workerId, int priority, WorkerUsage demand) {
     meter.addUnits(4);
     Entry entry = entriesByWorkerId.get(workerId);
     if (entry == null

@@ -84,7 +84,8 @@ final class VictimSearch {
         index++) {
       // An estimate may have been too low.
       while (!hosts.isEmpty()
-          && hosts.element().estimate().highestPriority() < selections.element().highestPriority()) {
+          && hosts.element().estimate().highestPriority()
+              < selections.element().highestPriority()) {
         addSelection(selections, createSelector(hosts.remove()));
       }
       Selection selection = selections.remove();

@@ -29,7 +29,12 @@ final class VictimSelector {
   private WorkerUsage free;
 
   /** Takes ownership of {@code candidates}. */
-  VictimSelector(int workerId, boolean isDeferred, WorkerUsage free, WorkerUsage demand, List<Candidate> candidates) {
+  VictimSelector(
+      int workerId,
+      boolean isDeferred,
+      WorkerUsage free,
+      WorkerUsage demand,
+      List<Candidate> candidates) {
     this.workerId = workerId;
     this.isDeferred = isDeferred;
     this.free = free;
@@ -42,7 +47,9 @@ final class VictimSelector {
     return workerId;
   }
 
-  /** Returns whether the job can preempt on the worker only once its earlier victims have exited. */
+  /**
+   * Returns whether the job can preempt on the worker only once its earlier victims have exited.
+   */
   boolean isDeferred() {
     return isDeferred;
   }

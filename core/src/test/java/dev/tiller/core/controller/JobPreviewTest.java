@@ -68,7 +68,8 @@ class JobPreviewTest {
     fleet.reportEnds(fixture.getTasks("import"), StopReason.COMPLETED);
     fleet.runJob(createSpec("web", 1, 400));
 
-    assertThat(JobPreview.previewJob(fixture.getState(), spec.setCount(5).build(), 1).blockedCount())
+    assertThat(
+            JobPreview.previewJob(fixture.getState(), spec.setCount(5).build(), 1).blockedCount())
         .isEqualTo(1);
   }
 
