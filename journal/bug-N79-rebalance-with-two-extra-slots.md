@@ -1,10 +1,15 @@
-# N79: with max_surge 2, a rebalance ends unbalanced
+# N79: with max_surge 2, a rebalance ended unbalanced
 
 **Found by** an independent tester of the scheduler's fixes (a model). Three tasks ended as 2, 1 and 0 on three workers.
 
-**Cause.** Not confirmed. The two extra slots probably take both destinations, until the limit of three searches ends the
-rebalance.
+**Cause.** There were three. Extra slots took a destination's room, if two started in one write or one started during a move. A job
+that waited for its second extra slot was offered the worker that a moved task had just left, and the task returned there. And a
+repeated search took the room of a stopping extra slot as lost.
 
-**Fix.** None yet. `max_surge` 0 or 1 balances the job.
+**Fix.** Extra slots leave room for every move under way. A moved slot of a blocked job tries the destinations first. A search waits
+until former extra slots have exited.
 
-**Test.** `RolloutProgressTest.rebalanceWithTwoExtraSlotsEndsBalanced` is expected to fail.
+**Test.** `RolloutProgressTest.rebalanceWithTwoExtraSlotsEndsBalanced` failed without the fix, as did 17 of the 200 seeds of the new
+`RandomRebalanceTest`. With the fix, 3,000 seeds pass.
+
+**Cost.** In a full cluster a rebalance may use fewer extra slots than `max_surge`.

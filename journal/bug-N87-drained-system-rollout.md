@@ -9,6 +9,9 @@ without a usable worker succeed.
 **Fix.** Such a rollout keeps running, with its deadline suspended, and the job is `blocked` with the reason. A slot also counts
 as waiting for its worker while it still has a task from before a change of `type`, which the random test found in 1 of 3,000 seeds.
 
+At first the deadline was also suspended while excluded workers kept old tasks, so 10 of 12,000 simulator seeds never ended. Such a
+rollout fails at its deadline again; `versionThatMatchesOnlyADrainedWorkerIsRevertedWhileOthersKeepTheirTasks` shows it.
+
 **Test.** `SystemRolloutTest.rolloutWaitsWhileAllWorkersAreDrained` failed without the fix. `RandomRolloutTest` had missed the bug,
 because it only required that no old task remains. It now drains several workers at once, and requires a healthy new task.
 The simulator's `ProgressChecker` demanded the wrong success. It now accepts a running rollout if the job is blocked, and workers match it but none is usable.

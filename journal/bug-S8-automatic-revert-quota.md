@@ -9,13 +9,14 @@ revert restored the count: 2400m under a quota of 1000m.
 `max_surge`, which the usage has covered all along. A stable version of another type is then not restored. The rollout's detail
 says so. The priority rises at most to `max_priority`.
 
-**Left open.** `RandomRolloutTest` found a relative in 3 of 4,000 seeds. A job counts with the larger of its request and its live
-tasks, so a surplus task beside an empty slot is free, and that slot's restart can exceed the quota until the surplus task exits.
-An exact sum needs a derived total of the slots from `count` up, which was not built.
-`RolloutProgressTest.replacementBesideAStoppingSurplusTaskStaysWithinTheQuota` is expected to fail.
+**A relative.** `RandomRolloutTest` found it in 3 of 4,000 seeds. A job counted with the larger of its request and its live
+tasks, so a surplus or larger task beside an empty slot was free, and that slot's restart could exceed the quota. `ExcessUsage` now
+sums what each slot holds beyond its request, from the slots that change. It replaces a check that only admission made.
+`RolloutProgressTest.replacementBesideAStoppingSurplusTaskStaysWithinTheQuota` and `startBesideALargerStoppingTaskStaysWithinTheQuota`
+failed without it, and the random test no longer exempts such steps.
 
 **Test.** `AutomaticRevertTest.revertStaysWithinTheQuota` and `revertDoesNotRaiseThePriorityAboveTheLimit` failed without the fix.
 The testers' reproductions can stop early, because stopping tasks now count. With a pause of 4 s after each failing version, real
 processes reached 2400m before the fix and 1000m after it.
 
-**Cost.** A reverted job can have fewer tasks than its stable version had.
+**Cost.** A reverted job can have fewer tasks than its stable version had. Each server visits all slots of a job when the size of its tasks changes.

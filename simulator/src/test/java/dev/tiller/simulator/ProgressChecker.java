@@ -316,7 +316,7 @@ final class ProgressChecker {
       }
       blocked = true;
       List<WorkerState> candidates = system ? List.of(state.findWorker(index)) : workers;
-      JobVersion stable = job.findVersion(job.job().getStableVersion());
+      JobVersion stable = findFallbackVersion(job);
       if (slot == null
           && !system
           && stable != null
@@ -355,9 +355,25 @@ final class ProgressChecker {
         : null;
   }
 
+  /** Returns the stable version, or before a promotion the run's last one that had passed its canaries. */
+  private static JobVersion findFallbackVersion(JobState job) {
+    JobVersion stable = job.findVersion(job.job().getStableVersion());
+    if (stable != null || job.job().getRollout().getPromoted()) {
+      return stable;
+    }
+    return job.versions().reversed().stream()
+        .filter(version ->
+            version.getRevision() == JobSpecs.computeRevision(version.getSpec(), job.job().getRunId())
+                && version.getRevision() != job.getCurrentVersion().getRevision()
+                && version.getSpec().getType() != JobType.BATCH
+                && !job.job().getUnpromotedRevisionsList().contains(version.getRevision()))
+        .findFirst()
+        .orElse(null);
+  }
+
   /** A held version gets no further slot of a system job, even if the stable one cannot fill it. */
   private boolean awaitsPromotion(JobState job, Slot slot, WorkerState worker) {
-    JobVersion stable = job.findVersion(job.job().getStableVersion());
+    JobVersion stable = findFallbackVersion(job);
     if (stable == null
         || !isRolloutHeld(job)
         || (slot != null

@@ -36,6 +36,7 @@ import dev.tiller.core.model.StopTask;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.Variable;
+import dev.tiller.core.reconcile.CanaryHealth;
 import dev.tiller.core.reconcile.JobRepair;
 import dev.tiller.core.reconcile.JobStrategy;
 import dev.tiller.core.reconcile.Templates;
@@ -226,7 +227,7 @@ public final class JobCommands {
         command.hasExpectedVersion() ? command.getExpectedVersion() : ANY_VERSION,
         job -> {
           Rollout rollout = job.job().getRollout();
-          if (job.job().getStopped() || rollout.getStatus() != Rollout.Status.AWAITING_PROMOTION) {
+          if (job.job().getStopped() || CanaryHealth.getRolloutStatus(tip.getState(), job) != Rollout.Status.AWAITING_PROMOTION) {
             return Results.createError(
                 Code.CONFLICT, "job=%s has no healthy canaries that await promotion", job.name());
           }

@@ -1,10 +1,8 @@
 package dev.tiller.core.decision;
 
-import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.NamespaceUsage;
 import org.jspecify.annotations.Nullable;
 
@@ -27,26 +25,7 @@ public final class Quotas {
     int workerCount = Math.max(1, after.getWorkers().size());
     NamespaceUsage old = before.getNamespaces().getUsage(name);
     NamespaceUsage usage = after.getNamespaces().getUsage(name);
-    String excess = compareUsages(namespace, old, usage, workerCount);
-    JobState oldJob = before.findJob(jobName);
-    JobState job = after.findVisibleJob(jobName);
-    if (excess != null || oldJob == null || job == null || hasSameRequests(oldJob, job)) {
-      return excess;
-    }
-    // Only a namespace that is near its quota pays for a visit of the job's slots.
-    return compareUsages(namespace, old, usage.addTaskUsage(job), workerCount) == null
-        ? null
-        : compareUsages(
-            namespace, old.includePeakUsage(oldJob), usage.includePeakUsage(job), workerCount);
-  }
-
-  private static boolean hasSameRequests(JobState old, JobState job) {
-    if (!old.isVisible() || old.job().getStopped()) {
-      return false;
-    }
-    JobSpec oldSpec = old.getSpec();
-    return oldSpec.getCount() == job.getSpec().getCount()
-        && oldSpec.getTask().getResources().equals(job.getSpec().getTask().getResources());
+    return compareUsages(namespace, old, usage, workerCount);
   }
 
   private static @Nullable String compareUsages(

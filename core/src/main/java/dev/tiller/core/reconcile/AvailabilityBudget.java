@@ -71,7 +71,20 @@ final class AvailabilityBudget {
 
   /** Returns whether the rollout may stop one more available task. */
   boolean allowsUpdate() {
-    return getRolloutAllowance() > 0 && allowsStop(getUpdateLimit());
+    return getRolloutAllowance() > 0 && !hasUntriedExtraSlot() && allowsStop(getUpdateLimit());
+  }
+
+  /** Returns whether the rollout may replace the outdated task of an extra slot, which is spare. */
+  boolean allowsExtraUpdate() {
+    return getRolloutAllowance() > 0 && hasUntriedExtraSlot() && getUnavailableCount() < spareCount;
+  }
+
+  /** An old task in an extra slot, as after a lowered count, does not show that the target works. */
+  private boolean hasUntriedExtraSlot() {
+    return surgeCount > 0
+        && table.getCount(SlotFlag.EXTRA_OUTDATED) > 0
+        && table.getCount(SlotFlag.UPDATED) + table.getCount(SlotFlag.EXTRA_UPDATED) == 0
+        && goal.isTargetUnproven();
   }
 
   /** Returns whether a drain or a move may stop one more available task. */
@@ -117,6 +130,10 @@ final class AvailabilityBudget {
   @Nullable String describeUpdateWait() {
     if (table.getCount(SlotFlag.REGULAR) == 0 && table.hasAny(Rollouts.INELIGIBLE_FLAGS)) {
       return Rollouts.NO_ELIGIBLE_WORKER;
+    }
+    if (table.getCount(SlotFlag.UPDATE_BLOCKED) > 0 && countWaitingUpdates() == 0) {
+      return "%d tasks cannot leave workers that have disk_pressure"
+          .formatted(table.getCount(SlotFlag.UPDATE_BLOCKED));
     }
     return countWaitingUpdates() == 0 ? null : describeWait("max_parallel", getUpdateLimit());
   }

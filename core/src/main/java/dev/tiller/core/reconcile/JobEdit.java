@@ -196,6 +196,9 @@ final class JobEdit {
             && !goal.isPinned(slot, spec)
             && !reservations.admitsTask(
                 worker, spec, index -> index == slot.getIndex() || hasEdited(index)))
+        || (replaced == null
+            && goal.isExtra(slot.getIndex())
+            && !reservations.admitsExtraTask(worker, (int) (lastTaskId - tip.getState().getLastTaskId())))
         || (Fit.requiresDistinctHosts(spec.getPlacement())
             && Fit.hasOtherSlot(worker, job.name(), slot.getIndex()))) {
       return false;

@@ -53,12 +53,29 @@ public record JobGoal(
         held || rollout.getStatus() != Rollout.Status.SUCCEEDED
             ? job.findVersion(record.getStableVersion())
             : null;
+    if (stored == null && record.hasRollout() && !rollout.getPromoted()) {
+      stored = findPromotedVersion(job);
+    }
     JobVersion stable =
         stored != null && (stored.getSpec().getType() == spec.getType() || !rollout.getPromoted())
             ? withPriority(withType(stored, spec.getType()), spec.getPriority())
             : target;
     return new JobGoal(
         job, active, JobStrategy.forType(spec.getType()), target, held ? stable : target, stable);
+  }
+
+  /** Without a stable version, canaries protect the run's newest version that passed its own. */
+  private static @Nullable JobVersion findPromotedVersion(JobState job) {
+    Job record = job.job();
+    for (JobVersion version : job.versions().reversed()) {
+      if (version.getRevision() != job.getCurrentVersion().getRevision()
+          && version.getSpec().getType() != JobType.BATCH
+          && !record.getUnpromotedRevisionsList().contains(version.getRevision())
+          && version.getRevision() == JobSpecs.computeRevision(version.getSpec(), record.getRunId())) {
+        return version;
+      }
+    }
+    return null;
   }
 
   private static JobVersion withType(JobVersion version, JobType type) {

@@ -10,6 +10,9 @@ import dev.tiller.core.state.WorkerState;
 import it.unimi.dsi.fastutil.ints.Int2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.IntIterator;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.IntConsumer;
 
 /** The workers to which a rebalance has yet to move tasks. */
 final class MoveDestinations {
@@ -34,10 +37,22 @@ final class MoveDestinations {
 
   /** Returns how many of the remaining moves could be placed now, at most {@code limit}. */
   int countPlaceableMoves(Tip tip, JobGoal goal, int limit) {
+    return visitPlaceableMoves(tip, goal, limit, _ -> {});
+  }
+
+  /** Returns the worker of each move that could be placed now, for at most {@code limit} moves. */
+  Deque<Integer> listWorkers(Tip tip, JobGoal goal, int limit) {
+    Deque<Integer> workerIds = new ArrayDeque<>();
+    visitPlaceableMoves(tip, goal, limit, workerIds::add);
+    return workerIds;
+  }
+
+  private int visitPlaceableMoves(Tip tip, JobGoal goal, int limit, IntConsumer action) {
     int placeableCount = 0;
     int fullCount = 0;
     for (IntIterator workerIds = plannedCounts.keySet().iterator(); workerIds.hasNext(); ) {
-      WorkerState worker = tip.getState().findWorker(workerIds.nextInt());
+      int workerId = workerIds.nextInt();
+      WorkerState worker = tip.getState().findWorker(workerId);
       int remainingCount = worker == null ? 0 : countRemainingMoves(tip, goal, worker);
       int count =
           worker != null && remainingCount > 0 && Fit.isPlaceable(worker)
@@ -45,6 +60,9 @@ final class MoveDestinations {
               : 0;
       if (remainingCount <= 0) {
         workerIds.remove();
+      }
+      for (int index = 0; index < Math.min(count, limit - placeableCount); index++) {
+        action.accept(workerId);
       }
       placeableCount += count;
       fullCount += count == 0 ? 1 : 0;
@@ -55,11 +73,12 @@ final class MoveDestinations {
     return isUnknown ? limit : placeableCount;
   }
 
-  /** Returns false if an extra slot on {@code worker} would leave room for no move. */
-  boolean admitsExtraTask(Tip tip, JobGoal goal, WorkerState worker) {
+  /** Returns false if an extra slot on {@code worker} may leave room for fewer than {@code moveCount} moves, or takes the room of one if fewer remain. */
+  boolean admitsExtraTask(Tip tip, JobGoal goal, WorkerState worker, int moveCount) {
     return !containsWorker(worker.id())
-        || SlotReservations.countFits(worker, goal.getSpec()) > 1
-        || countPlaceableMoves(tip, goal, 2) > 1;
+        || SlotReservations.countFits(worker, goal.getSpec()) > countRemainingMoves(tip, goal, worker)
+        || SlotReservations.countFits(worker, goal.getSpec()) > moveCount
+        || countPlaceableMoves(tip, goal, moveCount + 1) > moveCount;
   }
 
   /** Returns whether a destination has fewer moved tasks than were planned for it. */

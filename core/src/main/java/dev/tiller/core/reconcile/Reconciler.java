@@ -1,5 +1,6 @@
 package dev.tiller.core.reconcile;
 
+import static dev.tiller.core.reconcile.SlotClassifier.UPDATE_FLAGS;
 import static dev.tiller.core.reconcile.SlotFlag.STABLE_VACANCY;
 import static dev.tiller.core.reconcile.SlotFlag.TARGET_VACANCY;
 
@@ -36,9 +37,6 @@ public final class Reconciler {
   /** Ends a rebalance whose moved tasks keep missing their destinations. */
   private static final int MAX_FINAL_SEARCH_COUNT = 3;
 
-  private static final long UPDATE_FLAGS =
-      SlotFlag.createMask(SlotFlag.OUTDATED, SlotFlag.OUTDATED_UNAVAILABLE);
-
   /** A job with one of these waits for another slot, or for a worker's return. */
   private static final long WAITING_FLAGS =
       SlotFlag.createMask(
@@ -48,6 +46,7 @@ public final class Reconciler {
           SlotFlag.UNBALANCED,
           SlotFlag.SURPLUS_AVAILABLE,
           SlotFlag.SURPLUS_EXTRA,
+          SlotFlag.UPDATE_BLOCKED,
           SlotFlag.UNREACHABLE);
 
   private static final List<SlotFlag> CHANGE_FLAGS =
@@ -223,6 +222,11 @@ public final class Reconciler {
       return;
     }
     queue.setLarge(name, isLarge(tracked.table));
+    // A stable task that has just started may become a canary, and may fail before its first report.
+    needsPass |=
+        edit.hasEdits()
+            && goal.isLimitedToCanaries()
+            && tracked.table.getCount(SlotFlag.OUTDATED_UNAVAILABLE) > 0;
     if (needsPass) {
       queue.markDirty(name);
     }
@@ -440,7 +444,9 @@ public final class Reconciler {
       queue.markDirty(name);
     } else if (destinations.hasDisconnectedWorker(tip.getState())) {
       queue.markDirtyAfter(name, MoveDestinations.POLL_INTERVAL_MILLIS);
-    } else {
+    } else if (tracked.table.getExtraCount() > 0
+        || tracked.table.findNext(SlotFlag.LIVE, goal.getSpec().getCount()) < 0) {
+      // Otherwise the search waits for former extra slots, which may hold a destination's room.
       tracked.finalSearchCount++;
       tracked.hasStaleMoves = true;
       queue.markDirty(name);

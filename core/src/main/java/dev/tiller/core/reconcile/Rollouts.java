@@ -31,6 +31,7 @@ final class Rollouts {
           SlotFlag.OUTDATED,
           SlotFlag.OUTDATED_UNAVAILABLE,
           SlotFlag.UNREACHABLE,
+          SlotFlag.UPDATE_BLOCKED,
           SlotFlag.RETAINED);
 
   /** A system job's slots that are not regular, but have a task or may get one. */
@@ -83,7 +84,8 @@ final class Rollouts {
             ? (rollout.getPromoted() || mayPromote) && (!goal.isHeld() || areAllSlotsUpdated(table))
             : rollout.getPromoted();
     if (maySucceed
-        && !table.hasAny(UNFINISHED_FLAGS)
+        && isFinished(job, table)
+        && !hasFailedOnManyWorkers(table)
         && table.getCount(SlotFlag.EXTRA_UPDATED) >= table.getCount(SlotFlag.SILENT)
         && countUpdatedSlots(table) > 0) {
       Job.Builder record = job.job().toBuilder().setStableVersion(job.job().getVersion());
@@ -97,6 +99,19 @@ final class Rollouts {
     if (failing != null) {
       return exemptFailingWorker(goal, table, failing.getLastEnd().getWorkerId())
           || failRollout(job, tracked, describeFailure(failing));
+    }
+    int failingIndex =
+        hasFailedOnManyWorkers(table)
+            ? table
+                .streamIndexes(SlotFlag.FAILED_ON_NEW_WORKER)
+                .filter(index -> table.hasFlag(index, SlotFlag.FAILING_EXEMPT))
+                .skip(getFailureLimit(table))
+                .findFirst()
+                .orElse(-1)
+            : -1;
+    failing = job.slots().get(failingIndex);
+    if (failing != null) {
+      return failRollout(job, tracked, describeFailure(failing));
     }
     if (mayPromote) {
       return commitRollout(
@@ -112,15 +127,45 @@ final class Rollouts {
     if (!rollout.getPromoted() && areCanariesHealthy(goal, table)) {
       return commitRollout(job, tracked, rollout.toBuilder().setStatus(Status.AWAITING_PROMOTION));
     }
-    if ((hasSlots || table.getCount(SlotFlag.UNPLACEABLE) > 0)
-        && goal.strategy().hasSlotPerWorker()
-        && table.getCount(SlotFlag.RESTORED) == 0
-        && table.getCount(SlotFlag.UPDATE_DEFERRED) == table.getCount(SlotFlag.REGULAR)) {
-      // Every eligible worker is draining or not ready, so the version cannot be tried yet.
+    if (awaitsWorkers(goal, table)) {
       tracked.progress.reset();
       return false;
     }
     return checkDeadline(job, tracked, job.getSpec().getUpdate());
+  }
+
+  /** A slot that fitted nowhere before the rollout, and still does not, says nothing about it. */
+  private static boolean isFinished(JobState job, SlotTable table) {
+    int ignoredCount =
+        job.job().getBlockedReason().isEmpty() ? 0 : table.getCount(SlotFlag.PRIOR_VACANCY);
+    return !table.hasAny(UNFINISHED_FLAGS & ~SlotFlag.AWAITED.mask)
+        && table.getCount(SlotFlag.AWAITED) == ignoredCount;
+  }
+
+  /** Returns whether the workers of all remaining slots take no task, whatever its version. */
+  private static boolean awaitsWorkers(JobGoal goal, SlotTable table) {
+    int blockedCount = table.getCount(SlotFlag.UPDATE_BLOCKED);
+    if (!goal.strategy().hasSlotPerWorker()) {
+      return blockedCount > 0 && blockedCount == table.getCount(SlotFlag.AWAITED);
+    }
+    return (table.getCount(SlotFlag.REGULAR) > 0 || hasOnlyUnplaceableSlots(table))
+        && table.getCount(SlotFlag.RESTORED) == 0
+        && table.getCount(SlotFlag.UPDATE_DEFERRED) + blockedCount
+            == table.getCount(SlotFlag.REGULAR);
+  }
+
+  static boolean hasOnlyUnplaceableSlots(SlotTable table) {
+    return table.getCount(SlotFlag.UNPLACEABLE) > 0
+        && !table.hasAny(SlotFlag.REGULAR.mask | SlotFlag.RETAINED.mask);
+  }
+
+  /** Returns how many failing workers a system job's rollout may pass. */
+  private static int getFailureLimit(SlotTable table) {
+    return FaultyWorkers.getLimit(table.getCount(SlotFlag.REGULAR));
+  }
+
+  private static boolean hasFailedOnManyWorkers(SlotTable table) {
+    return table.getCount(SlotFlag.FAILED_ON_NEW_WORKER) > getFailureLimit(table);
   }
 
   /** Returns whether the rollout goes beyond its canaries without {@code job promote}. */
@@ -214,7 +259,7 @@ final class Rollouts {
         || goal.isFormerService()
         || goal.strategy().isExempt(goal.job(), slot)
         || (table.getCount(SlotFlag.UPDATED) == 0 && !Fit.isFaulty(worker) && !awaitsSecondWorker)
-        || countSkippedSlots(table) >= FaultyWorkers.getLimit(table.getCount(SlotFlag.REGULAR))) {
+        || countSkippedSlots(table) >= getFailureLimit(table)) {
       return false;
     }
     boolean isUnproven = table.getCount(SlotFlag.UPDATED) == 0 || goal.isLimitedToCanaries();
@@ -249,6 +294,10 @@ final class Rollouts {
     long version = job.job().getRollout().getVersion();
     int updatedCount = countUpdatedSlots(tracked.table);
     long taskId = tracked.table.getNewestUpdatedTaskId();
+    if (tracked.progressVersion != version) {
+      // The empty slots may fit with this version.
+      tracked.extraSlots.reset();
+    }
     if (tracked.progressVersion != version
         || tracked.progressCount < updatedCount
         || tracked.progressTaskId < taskId) {
@@ -279,6 +328,7 @@ final class Rollouts {
 
   /** {@code cause} has only the detail and the failed task. */
   private boolean failRollout(JobState job, TrackedJob tracked, Rollout.Builder cause) {
+    tracked.extraSlots.reset();
     return AutomaticReverts.revertJob(tip, job, cause)
         || commitRollout(
             job,

@@ -12,6 +12,10 @@ import static dev.tiller.core.reconcile.SlotFlag.EXTRA_SILENT;
 import static dev.tiller.core.reconcile.SlotFlag.EXTRA_UNMARKED;
 import static dev.tiller.core.reconcile.SlotFlag.EXTRA_UPDATED;
 import static dev.tiller.core.reconcile.SlotFlag.FAILING;
+import static dev.tiller.core.reconcile.SlotFlag.UPDATE_BLOCKED;
+import static dev.tiller.core.reconcile.SlotFlag.PRIOR_VACANCY;
+import static dev.tiller.core.reconcile.SlotFlag.FAILED_ON_NEW_WORKER;
+import static dev.tiller.core.reconcile.SlotFlag.EXTRA_OUTDATED;
 import static dev.tiller.core.reconcile.SlotFlag.FAILING_EXEMPT;
 import static dev.tiller.core.reconcile.SlotFlag.LIVE;
 import static dev.tiller.core.reconcile.SlotFlag.LOCAL_VACANCY;
@@ -74,6 +78,8 @@ final class SlotClassifier {
   /** A rollout fails once one slot has failed this often in a row with the new revision. */
   private static final int ROLLOUT_FAILURE_COUNT = 3;
 
+  static final long UPDATE_FLAGS = SlotFlag.createMask(OUTDATED, OUTDATED_UNAVAILABLE);
+
   private static final long REGULAR_ONLY_FLAGS =
       SlotFlag.createMask(
           UNAVAILABLE,
@@ -87,6 +93,7 @@ final class SlotClassifier {
           CANARY_CANDIDATE,
           VACATED_CANDIDATE,
           UPDATE_DEFERRED,
+          PRIOR_VACANCY,
           MOVING);
 
   /**
@@ -199,7 +206,7 @@ final class SlotClassifier {
     if (strategy.isRegular(state, spec, index, slot)) {
       return flags
           | REGULAR.mask
-          | applyExemption(slot, classifyDesiredSlot(index, slot, selected));
+          | applyExemption(index, slot, classifyDesiredSlot(index, slot, selected));
     }
     if (strategy.hasSlotPerWorker()) {
       return flags | classifyIneligibleSlot(index, slot);
@@ -234,6 +241,7 @@ final class SlotClassifier {
     return (desired & ~REGULAR_ONLY_FLAGS)
         | EXTRA_AVAILABLE.maskIf(!UNAVAILABLE.isIn(desired))
         | EXTRA_UPDATED.maskIf(UPDATED.isIn(desired))
+        | EXTRA_OUTDATED.maskIf(OUTDATED.isIn(desired))
         | EXTRA_SILENT.maskIf(SILENT.isIn(desired));
   }
 
@@ -314,6 +322,7 @@ final class SlotClassifier {
     long flags;
     if (slot == null || !slot.hasTask()) {
       flags = UNAVAILABLE.mask | classifyEmptySlot(index, slot, selected);
+      flags |= PRIOR_VACANCY.maskIf(TARGET_VACANCY.isIn(flags) && wasEmptyBeforeRollout(index, slot));
     } else {
       Task task = slot.getTask();
       WorkerState worker = state.findWorker(task.getWorkerId());
@@ -329,11 +338,37 @@ final class SlotClassifier {
       flags &= ~(OUTDATED.maskIf(goal.isHeld()) | OUTDATED_UNAVAILABLE.maskIf(goal.isHeld()));
     }
     boolean pending = UNAVAILABLE.isIn(flags) || OUTDATED.isIn(flags);
+    if (slot != null && (flags & UPDATE_FLAGS) != 0 && isUpdateBlocked(slot)) {
+      // A system job's rollout passes the slot, like one whose worker is away.
+      flags = (flags & ~(UPDATE_FLAGS | UPDATE_DEFERRED.mask)) | UPDATE_BLOCKED.mask;
+      pending = !strategy.hasSlotPerWorker();
+    }
     return flags | AWAITED.maskIf(pending && !SILENT.isIn(flags));
   }
 
+  /** Returns whether a new task of {@code slot} would need a worker that has disk pressure. */
+  private boolean isUpdateBlocked(Slot slot) {
+    boolean isSystemJob = strategy.hasSlotPerWorker();
+    WorkerState worker = state.findWorker(isSystemJob ? slot.getIndex() : slot.getTask().getWorkerId());
+    return worker != null
+        && worker.hasDiskPressure()
+        && (isSystemJob || (goal.isPinned(slot, spec) && Volumes.isOnWorker(slot, worker.info())));
+  }
+
+  private boolean wasEmptyBeforeRollout(int index, @Nullable Slot slot) {
+    JobVersion stable = job.findVersion(job.job().getStableVersion());
+    JobVersion first = job.findVersion(inputs.rolloutVersion());
+    return stable != null
+        && first != null
+        && strategy.movesTasks()
+        && index < stable.getSpec().getCount()
+        && (slot == null
+            || (slot.getLastEnd().getEndedAtMs() < first.getCreatedAtMs()
+                && slot.getLastEnd().getReason() != StopReason.UPDATED));
+  }
+
   /** An exempt slot holds up the rollout only until its first new task is healthy or has failed. */
-  private long applyExemption(@Nullable Slot slot, long flags) {
+  private long applyExemption(int index, @Nullable Slot slot, long flags) {
     if (!UNAVAILABLE.isIn(flags) || !isExempt(slot)) {
       return flags;
     }
@@ -345,7 +380,20 @@ final class SlotClassifier {
     return (flags
             & ~(UNAVAILABLE.mask | FAILING.mask | AWAITED.mask | UPDATE_BEGUN.maskIf(failing)))
         | AWAITED.maskIf(STARTING.isIn(flags) && !failed)
-        | FAILING_EXEMPT.maskIf(failing);
+        | FAILING_EXEMPT.maskIf(failing)
+        | FAILED_ON_NEW_WORKER.maskIf(failed && isNewWorker(index));
+  }
+
+  private boolean isNewWorker(int workerId) {
+    JobVersion stable = job.findVersion(job.job().getStableVersion());
+    WorkerState worker = state.findWorker(workerId);
+    if (!inputs.retainsSlots() || worker == null) {
+      return false;
+    } else if (stable == null || stable.getSpec().getType() != spec.getType()) {
+      return true;
+    }
+    work += Work.estimateMatch(stable.getSpec().getPlacement());
+    return !Fit.matchesPlacement(worker, JobSpecs.getEffectivePlacement(stable.getSpec()));
   }
 
   private boolean isExempt(@Nullable Slot slot) {

@@ -101,7 +101,7 @@ final class SlotDecisions {
         edit.stopTask(getSlot(index), StopReason.SCALED_DOWN);
       }
     }
-    if (keeps && table.countVacancies() > 0 && goal.job().job().getBlockedReason().isEmpty()) {
+    if (keeps && table.countVacancies() > 0 && !isBlocked()) {
       queue.markDirtyAfter(goal.job().name(), PLANNING_MILLIS);
     }
   }
@@ -148,6 +148,10 @@ final class SlotDecisions {
     } else {
       queue.markDirty(goal.job().name());
     }
+    if (hasChangingExtraSlot()) {
+      // It may hold a destination's room, which a new search would take as lost.
+      return;
+    }
     int extraIndex =
         table
             .streamIndexes(SlotFlag.EXTRA_AVAILABLE)
@@ -163,6 +167,18 @@ final class SlotDecisions {
       edit.stopTask(getSlot(extraIndex), StopReason.SCALED_DOWN);
       budget.recordStop();
     }
+  }
+
+  private boolean hasChangingExtraSlot() {
+    for (int index = table.findNext(SlotFlag.LIVE, goal.getSpec().getCount());
+        index >= 0;
+        index = table.findNext(SlotFlag.LIVE, index + 1)) {
+      if (Slots.isStopping(getSlot(index).getTask())
+          || table.hasFlag(index, SlotFlag.SURPLUS_EXTRA)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Gives the target version to the slots that may have it. {@code moves} leave their workers. */
@@ -193,6 +209,7 @@ final class SlotDecisions {
         Integer.MAX_VALUE,
         () -> budget.getRolloutAllowance() > 0,
         updateUnlessDeferred);
+    forEachSlot(SlotFlag.EXTRA_OUTDATED, Integer.MAX_VALUE, budget::allowsExtraUpdate, updateTask);
     forEachSlot(SlotFlag.OUTDATED, budget, budget::allowsUpdate, updateUnlessDeferred);
     if (table.getCount(SlotFlag.ON_OTHER_WORKER) > 0 && !edit.hasEdits()) {
       stopBlockingTask();
@@ -280,6 +297,7 @@ final class SlotDecisions {
     SlotFlag flag = table.getFirstVacancyFlag();
     BooleanSupplier fillsLastAttempts = Suppliers.memoize(this::requestsLastAttempts)::get;
     Supplier<Multiset<String>> offeredNames = Suppliers.memoize(() -> collectWorkerNames(offered));
+    Supplier<Deque<Integer>> destinationIds = Suppliers.memoize(this::listDestinations);
     // A start on the slot's own worker uses no offer, so the offers alone do not bound the edit.
     int maxWrittenCount = JobEdit.MAX_SLOT_COUNT + 2 * workerIds.size();
     boolean needsPass = false;
@@ -317,6 +335,11 @@ final class SlotDecisions {
       if (needsWorker && slot != null && goal.isOnLastAttempt(slot)) {
         needsWorker = fillsLastAttempts.getAsBoolean();
       }
+      // A job that waits for an extra slot is offered the worker that a moved task has just left.
+      if (needsWorker && table.hasFlag(index, SlotFlag.MOVING) && isBlocked()) {
+        needsWorker = !startOnDestination(index, destinationIds.get());
+        needsPass |= !needsWorker;
+      }
       while (needsWorker && !offered.isEmpty()) {
         int workerId = offered.remove();
         needsWorker =
@@ -327,6 +350,26 @@ final class SlotDecisions {
     if (needsPass) {
       queue.markDirty(goal.job().name());
     }
+  }
+
+  private boolean isBlocked() {
+    return !goal.job().job().getBlockedReason().isEmpty();
+  }
+
+  private Deque<Integer> listDestinations() {
+    return tracked.destinations == null
+        ? new ArrayDeque<>()
+        : tracked.destinations.listWorkers(tip, goal, table.getCount(SlotFlag.MOVING));
+  }
+
+  /** Removes the workers that it tries from {@code workerIds}. */
+  private boolean startOnDestination(int index, Deque<Integer> workerIds) {
+    while (!workerIds.isEmpty() && !edit.isFull()) {
+      if (edit.startTask(index, getVacancyVersion(index), workerIds.remove())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns whether a vacancy whose volume is on the worker has started. */

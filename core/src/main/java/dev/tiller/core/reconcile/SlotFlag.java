@@ -38,6 +38,10 @@ enum SlotFlag {
   RESTORED,
   /** It is updated only once the target revision is healthy in another slot. */
   UPDATE_DEFERRED,
+  /** It is outdated, but keeps its task, because its only possible worker has disk pressure. */
+  UPDATE_BLOCKED,
+  /** It is a vacancy that the stable version had too, since before the rollout began. */
+  PRIOR_VACANCY,
   /** A rebalance has stopped its task, and it has no new one yet. */
   MOVING,
 
@@ -46,12 +50,16 @@ enum SlotFlag {
   RETAINED,
   /** It would be regular if its worker took tasks. */
   UNPLACEABLE,
+  /** The target revision has failed on its worker, for which the job has no stable version. */
+  FAILED_ON_NEW_WORKER,
   /** Its task is from before a change of the job's type, and is on another slot's worker. */
   ON_OTHER_WORKER,
 
   // Slots from count up.
   EXTRA_AVAILABLE,
   EXTRA_UPDATED,
+  /** It is available with another revision than the target's, and the rollout is not held. */
+  EXTRA_OUTDATED,
   EXTRA_SILENT,
   /** {@code Task.extra} is wrong, because a scaling has made the slot extra or regular. */
   EXTRA_UNMARKED,

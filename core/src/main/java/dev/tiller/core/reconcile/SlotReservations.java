@@ -34,8 +34,7 @@ final class SlotReservations {
     this.goal = goal;
     this.table = tracked.table;
     boolean surgesForRebalance =
-        table.getCount(SlotFlag.UNBALANCED) > 0
-            && table.getCount(SlotFlag.UNAVAILABLE) == 0
+        table.hasAny(SlotFlag.UNBALANCED.mask | SlotFlag.MOVING.mask)
             && !table.hasAny(OTHER_SURGE_FLAGS);
     this.destinations = surgesForRebalance ? tracked.destinations : null;
   }
@@ -47,9 +46,6 @@ final class SlotReservations {
    *     the state
    */
   boolean admitsTask(WorkerState worker, JobSpec spec, IntPredicate isPlaced) {
-    if (destinations != null && !destinations.admitsExtraTask(tip, goal, worker)) {
-      return false;
-    }
     long reservedCount =
         mayHaveWaitingSlots()
             ? listWaitingSlots(worker).stream()
@@ -59,10 +55,26 @@ final class SlotReservations {
     return reservedCount == 0 || countFits(worker, spec) > reservedCount;
   }
 
+  /**
+   * Returns whether an extra slot on {@code worker} leaves room for the tasks that a rebalance is
+   * moving, and for at least one.
+   *
+   * @param unwrittenCount the tasks that have been placed, but are not in the state yet
+   */
+  boolean admitsExtraTask(WorkerState worker, int unwrittenCount) {
+    int requiredCount = Math.max(1, table.getCount(SlotFlag.MOVING)) + unwrittenCount;
+    return destinations == null || destinations.admitsExtraTask(tip, goal, worker, requiredCount);
+  }
+
+  private boolean hasOnlyExtraVacancies() {
+    return goal.isExtra(table.findNext(table.getFirstVacancyFlag(), 0));
+  }
+
   /** Returns whether a vacancy may start on the worker: a pinned one, or any of {@code spec}. */
   boolean acceptsWorker(int workerId, JobSpec spec) {
     WorkerState worker = tip.getState().findWorker(workerId);
     return worker != null
+        && (destinations == null || !hasOnlyExtraVacancies() || admitsExtraTask(worker, 0))
         && (admitsTask(worker, spec, _ -> false) || !listPinnedVacancies(workerId).isEmpty());
   }
 
@@ -100,7 +112,7 @@ final class SlotReservations {
 
   /** Returns a suffix for the job's blocked reason, which is empty if nothing is reserved. */
   String describeReservations() {
-    if (destinations != null) {
+    if (destinations != null && hasOnlyExtraVacancies()) {
       return "; the extra slot must leave room for the task that the rebalance moves, so add capacity or set max_surge to 0";
     }
     return mayHaveWaitingSlots()

@@ -36,8 +36,7 @@ public final class WaitReasons {
 
   /** Returns the blocked reason of a job without vacancies, which is empty if it has none. */
   static String explainEmptySlots(JobState job, SlotTable table) {
-    return table.getCount(SlotFlag.REGULAR) == 0
-            && table.getCount(SlotFlag.UNPLACEABLE) > 0
+    return Rollouts.hasOnlyUnplaceableSlots(table)
             && job.job().getRollout().getStatus() == Rollout.Status.RUNNING
         ? Rollouts.NO_ELIGIBLE_WORKER
         : explainMissingVolumes(job, table);

@@ -11,15 +11,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The records of namespaces, and their derived usage. Immutable. */
 public final class NamespaceTable {
-  static final NamespaceTable EMPTY = new NamespaceTable(Map.empty(), Map.empty());
+  static final NamespaceTable EMPTY = new NamespaceTable(Map.empty(), Map.empty(), Map.empty());
 
   private static final Namespace UNLIMITED_DEFAULT =
       Namespace.newBuilder().setName(Namespaces.DEFAULT).build();
 
   final IMap<String, Namespace> records;
   private final IMap<String, NamespaceUsage> usages;
+  // Only the jobs that have an excess.
+  private final IMap<String, ExcessUsage> excessesByJob;
 
-  private NamespaceTable(IMap<String, Namespace> records, IMap<String, NamespaceUsage> usages) {
+  private NamespaceTable(IMap<String, Namespace> records, IMap<String, NamespaceUsage> usages, IMap<String, ExcessUsage> excessesByJob) {
+    this.excessesByJob = excessesByJob;
     this.records = records;
     this.usages = usages;
   }
@@ -81,27 +84,39 @@ public final class NamespaceTable {
 
   NamespaceTable withRecord(String name, @Nullable Namespace record) {
     return new NamespaceTable(
-        record == null ? records.remove(name) : records.put(name, record), usages);
+        record == null ? records.remove(name) : records.put(name, record), usages, excessesByJob);
   }
 
   NamespaceTable withUsage(String name, NamespaceUsage usage) {
     return new NamespaceTable(
         records,
-        usage.equals(NamespaceUsage.EMPTY) ? usages.remove(name) : usages.put(name, usage));
+        usage.equals(NamespaceUsage.EMPTY) ? usages.remove(name) : usages.put(name, usage), excessesByJob);
   }
 
   NamespaceTable replaceJob(String jobName, @Nullable JobState oldJob, @Nullable JobState newJob) {
-    NamespaceUsage removed = NamespaceUsage.ofJob(oldJob);
-    NamespaceUsage added = NamespaceUsage.ofJob(newJob);
+    ExcessUsage oldExcess = excessesByJob.get(jobName, ExcessUsage.NONE);
+    ExcessUsage excess = oldExcess.update(oldJob, newJob);
+    NamespaceTable table = excess.equals(oldExcess) ? this : withExcess(jobName, excess);
+    NamespaceUsage removed = NamespaceUsage.ofJob(oldJob, oldExcess);
+    NamespaceUsage added = NamespaceUsage.ofJob(newJob, excess);
     if (removed.equals(added)) {
-      return this;
+      return table;
     }
     String name = Namespaces.getNamespace(jobName);
-    return withUsage(name, getUsage(name).replaceUsage(removed, added));
+    return table.withUsage(name, getUsage(name).replaceUsage(removed, added));
+  }
+
+  private NamespaceTable withExcess(String jobName, ExcessUsage excess) {
+    return new NamespaceTable(
+        records,
+        usages,
+        excess.equals(ExcessUsage.NONE)
+            ? excessesByJob.remove(jobName)
+            : excessesByJob.put(jobName, excess));
   }
 
   NamespaceTable recountUsages(Iterable<JobState> jobs) {
-    NamespaceTable table = new NamespaceTable(records, Map.empty());
+    NamespaceTable table = new NamespaceTable(records, Map.empty(), Map.empty());
     for (JobState job : jobs) {
       table = table.replaceJob(job.name(), null, job);
     }

@@ -7,12 +7,12 @@ import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Resources;
 import dev.tiller.core.model.Rollout;
-import dev.tiller.core.model.Slot;
+import dev.tiller.core.state.ExcessUsage.Allowance;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Derived: what the jobs of a namespace may occupy, whether or not their tasks are placed, or what
- * their live tasks hold if that is more. See journal/namespaces.md.
+ * Derived: what the jobs of a namespace may occupy, whether or not their tasks are placed, and what
+ * their live tasks hold beyond that. See journal/namespaces.md.
  *
  * @param cpuMillisPerWorker of system jobs, which count for every worker
  */
@@ -26,11 +26,17 @@ public record NamespaceUsage(
 
   private static final NamespaceUsage IDLE_JOB = new NamespaceUsage(1, 0, 0, 0, 0);
 
-  static NamespaceUsage ofJob(@Nullable JobState job) {
+  static NamespaceUsage ofJob(@Nullable JobState job, ExcessUsage excess) {
     if (job == null) {
       return EMPTY;
     }
     NamespaceUsage requested = ofRequests(job);
+    Allowance allowance = requested.getAllowance(job);
+    if (allowance.slotCount() > 0) {
+      return requested.raiseTo(
+          (long) allowance.slotCount() * allowance.cpuMillis() + excess.cpuMillis(),
+          (long) allowance.slotCount() * allowance.memoryMib() + excess.memoryMib());
+    }
     JobSummary summary = job.getSummary();
     long liveCount = summary.getLiveSlotCount();
     return requested.raiseTo(
@@ -49,34 +55,26 @@ public record NamespaceUsage(
             memoryMibPerWorker);
   }
 
-  /** Returns an upper bound of {@link #includePeakUsage}, in constant time. */
-  public NamespaceUsage addTaskUsage(JobState job) {
-    JobSummary summary = job.getSummary();
-    return replaceUsage(
-        EMPTY, new NamespaceUsage(0, summary.heldCpuMillis(), summary.heldMemoryMib(), 0, 0));
+  /** It is {@link Allowance#NONE} for a system job, and for one that requests nothing. */
+  static Allowance findAllowance(@Nullable JobState job) {
+    return job == null ? Allowance.NONE : ofRequests(job).getAllowance(job);
   }
 
-  /**
-   * Returns this usage once every slot of {@code job} has its task while the other live tasks are
-   * still stopping. Takes time in proportion to the job's slots.
-   */
-  public NamespaceUsage includePeakUsage(JobState job) {
-    NamespaceUsage requested = ofRequests(job);
-    if (requested.cpuMillis == 0 && requested.memoryMib == 0) {
-      return this;
+  /** This must be the result of {@link #ofRequests} for {@code job}. */
+  private Allowance getAllowance(JobState job) {
+    if (cpuMillis == 0 && memoryMib == 0) {
+      return Allowance.NONE;
     }
-    int count = job.getSpec().getCount();
+    int slotCount = (int) countSlots(job.getSpec());
     Resources size = job.getSpec().getTask().getResources();
-    long peakCpuMillis = (long) count * size.getCpuMillis();
-    long peakMemoryMib = (long) count * size.getMemoryMib();
-    for (Slot slot : job.slots().toList()) {
-      WorkerUsage held = WorkerUsage.ofSlot(slot);
-      boolean regular = slot.getIndex() < count;
-      peakCpuMillis += Math.max(0, held.cpuMillis() - (regular ? size.getCpuMillis() : 0));
-      peakMemoryMib += Math.max(0, held.memoryMib() - (regular ? size.getMemoryMib() : 0));
-    }
-    NamespaceUsage current = ofJob(job);
-    return replaceUsage(current, current.raiseTo(peakCpuMillis, peakMemoryMib));
+    return hasStableRevision(job)
+        ? new Allowance(slotCount, size.getCpuMillis(), size.getMemoryMib())
+        : new Allowance(slotCount, (int) (cpuMillis / slotCount), (int) (memoryMib / slotCount));
+  }
+
+  private static boolean hasStableRevision(JobState job) {
+    JobVersion stable = job.findVersion(job.job().getStableVersion());
+    return stable != null && stable.getRevision() == job.getCurrentVersion().getRevision();
   }
 
   private static NamespaceUsage ofRequests(JobState job) {
@@ -115,10 +113,7 @@ public record NamespaceUsage(
       }
     }
     // A return to the stable version starts no larger task, so only the existing ones count so.
-    JobVersion stable = job.findVersion(record.getStableVersion());
-    boolean isStable =
-        stable != null && stable.getRevision() == job.getCurrentVersion().getRevision();
-    long largeCount = isStable ? Math.min(slotCount, largerSlotCount) : slotCount;
+    long largeCount = hasStableRevision(job) ? Math.min(slotCount, largerSlotCount) : slotCount;
     long otherCount = slotCount - largeCount;
     Resources resources = spec.getTask().getResources();
     return spec.getType() == JobType.SYSTEM

@@ -13,6 +13,7 @@ import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.RestartJob;
+import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.UpdatePolicy;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -155,6 +156,7 @@ class AutomaticRevertTest {
     fleet.runJob(spec.setCount(6));
     spec.setCount(2).getTaskBuilder().getResourcesBuilder().setCpuMillis(cpuMillis);
     job.submitRelease("v2");
+    fleet.reportEnds(fixture.getTasks(NAME).subList(2, 6), StopReason.SCALED_DOWN);
     setLimits(Namespace.newBuilder().setQuotaCpuMillis(1000));
     return failRollout().getCount();
   }

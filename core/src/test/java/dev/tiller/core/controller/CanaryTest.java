@@ -294,4 +294,42 @@ class CanaryTest {
       assertThat(job.listCommands()).containsExactly("v1", "v1");
     }
   }
+
+  @Test
+  void slotsKeepThePreviousVersionAlthoughItsRolloutNeverSucceeded() {
+    spec.setCount(4);
+    job.requireDistinctHosts();
+    job.runRelease("v1");
+    spec.setCount(3);
+    job.submitRelease("v2");
+    assertOneCanaryWaits();
+    job.stopTask(1);
+    job.stopTask(2);
+
+    assertOneCanaryWaits();
+  }
+
+  @Test
+  void canaryReplacesAPinnedTaskThatFailsBeforeItsFirstReport() {
+    spec.setCount(1);
+    job.addVolume();
+    job.runRelease("bad");
+    fleet.reportEnds(fixture.getTasks(NAME), StopReason.START_FAILED);
+    job.submitRelease("v2");
+    job.runSeconds(30);
+
+    assertThat(job.listCommands()).containsExactly("v2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SERVICE, 3", "SYSTEM, 0"})
+  void canaryThatHasFailedIsPromotedOnlyOnceItIsHealthyAgain(JobType type, int count) {
+    spec.setType(type).setCount(count);
+    runCanary();
+    fleet.reportEnds(List.of(job.getTask(0)), StopReason.FAILED);
+
+    assertThat(job.promoteJob()).isEqualTo(Code.CONFLICT);
+    assertOneCanaryWaits();
+    assertThat(job.promoteJob()).isEqualTo(Code.APPLIED);
+  }
 }

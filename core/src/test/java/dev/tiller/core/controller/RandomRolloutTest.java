@@ -84,8 +84,7 @@ class RandomRolloutTest {
       try {
         invariants.checkStep(before, fixture.getState(), command);
         // A worker that joins raises the usage of a system job, whatever the quota.
-        if (!hasSurplusTask(before)
-            && IntStream.range(0, WORKER_COUNT)
+        if (IntStream.range(0, WORKER_COUNT)
                 .allMatch(id -> before.findWorker(id).info().equals(fleet.getWorker(id).info()))) {
           assertThat(getCpuUsage(fixture.getState()))
               .as("the usage")
@@ -117,18 +116,6 @@ class RandomRolloutTest {
 
   private static String formatMessage(MessageOrBuilder message) {
     return TextFormat.printer().emittingSingleLine(true).printToString(message);
-  }
-
-  /** A quota delays no replacement, so one that starts beside such a task can exceed it. */
-  private static boolean hasSurplusTask(ClusterState state) {
-    JobState job = state.findVisibleJob(NAME);
-    return job != null
-        && job.getSpec().getType() == JobType.SERVICE
-        && job.slots().toList().stream()
-            .anyMatch(slot ->
-                slot.hasTask()
-                    && slot.getIndex()
-                        >= job.getSpec().getCount() + job.getSpec().getUpdate().getMaxSurge());
   }
 
   private static long getCpuUsage(ClusterState state) {

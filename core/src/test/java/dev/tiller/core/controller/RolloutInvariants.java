@@ -93,10 +93,13 @@ final class RolloutInvariants {
   private void checkCanaries(JobState old, JobState job, Command command) {
     JobVersion stable = old.findVersion(old.job().getStableVersion());
     long revision = job.getCurrentVersion().getRevision();
-    if (stable == null || stable.getRevision() == revision || old.job().getStopped()) {
+    Rollout rollout = job.job().getRollout();
+    if (old.job().getStopped()
+        || (stable == null
+            ? rollout.getPromoted() || !runsPromotedVersion(job)
+            : stable.getRevision() == revision)) {
       return;
     }
-    Rollout rollout = job.job().getRollout();
     UpdatePolicy policy = job.getSpec().getUpdate();
     if (!rollout.getPromoted()) {
       assertThat(countTasks(job, revision))
@@ -117,6 +120,16 @@ final class RolloutInvariants {
           .as("the slots of a version that needs no promotion")
           .isLessThanOrEqualTo(policy.getCanary());
     }
+  }
+
+  /** Returns whether an earlier version that passed its canaries has a task. */
+  private static boolean runsPromotedVersion(JobState job) {
+    return listActiveSlots(job).stream()
+        .map(slot -> slot.getTask().getRevision())
+        .anyMatch(revision ->
+            revision != job.getCurrentVersion().getRevision()
+                && job.findRevision(revision) != null
+                && !job.job().getUnpromotedRevisionsList().contains(revision));
   }
 
   /** Such a version has another revision, and may have passed its canaries in its own run. */

@@ -8,15 +8,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.RebalanceJob;
 import dev.tiller.core.model.StopReason;
+import dev.tiller.core.model.Variable;
+import dev.tiller.core.model.WorkerInfo;
+import dev.tiller.core.model.Rollout;
+import org.junit.jupiter.params.provider.CsvSource;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rollouts and rebalances that overlap with other changes. */
 class RolloutProgressTest {
@@ -57,7 +61,6 @@ class RolloutProgressTest {
   }
 
   @Test
-  @ExpectedToFail("S8: the usage does not add a surplus task to the request of an empty slot")
   void replacementBesideAStoppingSurplusTaskStaysWithinTheQuota() {
     fleet.addWorkers(1, 1000, "dc1");
     job.runCommand(
@@ -71,6 +74,18 @@ class RolloutProgressTest {
 
     assertThat(fixture.getState().getNamespaces().getUsage("default").cpuMillis())
         .isLessThanOrEqualTo(200);
+  }
+
+  @Test
+  void startBesideALargerStoppingTaskStaysWithinTheQuota() {
+    fleet.addWorkers(1, 500, "dc1");
+    spec.setType(JobType.BATCH).setCount(2).getTaskBuilder().getResourcesBuilder().setCpuMillis(500);
+    job.runRelease("v1");
+    spec.getTaskBuilder().getResourcesBuilder().setCpuMillis(100);
+    job.submitRelease("v2");
+
+    assertThat(job.getJob().getSummary().heldCpuMillis()).isEqualTo(500);
+    assertThat(fixture.getState().getNamespaces().getUsage("default").cpuMillis()).isEqualTo(600);
   }
 
   @Test
@@ -153,7 +168,6 @@ class RolloutProgressTest {
   }
 
   @Test
-  @ExpectedToFail("N79: two extra slots take both destinations of a rebalance")
   void rebalanceWithTwoExtraSlotsEndsBalanced() {
     fleet.addWorkers(1, 300, "dc1");
     spec.getUpdateBuilder().setMaxSurge(2);
@@ -163,5 +177,75 @@ class RolloutProgressTest {
     job.runSeconds(60);
 
     assertThat(job.listWorkerIds()).containsExactlyInAnyOrder(0, 1, 2);
+  }
+
+  private void submitOversizedRelease() {
+    spec.getTaskBuilder().getResourcesBuilder().setCpuMillis(5_000);
+    job.submitRelease("v2");
+  }
+
+  @Test
+  void versionThatLowersTheCountIsTriedInTheExtraSlotFirst() {
+    fleet.addWorkers(1, 1000, "dc1");
+    spec.setCount(2).getUpdateBuilder().setMaxSurge(1).setAutoRevert(false);
+    job.runRelease("v1");
+    spec.setCount(1);
+    submitOversizedRelease();
+
+    assertThat(job.runSeconds(200)).isEqualTo(1);
+    assertThat(job.getTask(0).getJobVersion()).isEqualTo(1);
+  }
+
+  @Test
+  void revertAfterALeaderChangeKeepsTheExtraSlotUntilItsOwnTaskIsHealthy() {
+    fleet.addWorkers(1, 1000, "dc1");
+    spec.setCount(1).getUpdateBuilder().setMaxSurge(1).setCanary(1).setAutoPromote(true);
+    job.runRelease("v1");
+    submitOversizedRelease();
+    job.runSeconds(10);
+    fixture.changeLeader();
+    fixture.advanceBy(DEADLINE_MILLIS);
+
+    assertThat(job.getRollout().getFailedVersion()).isEqualTo(2);
+    assertThat(job.runSeconds(10)).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, v2", "200, v1"})
+  void rolloutPassesOnlyASlotThatDidNotFitBefore(int cpuMillis, String expectedCommand) {
+    fleet.addWorkers(1, 400, "dc1");
+    job.runRelease("v1");
+    job.scaleJob(5);
+    spec.setCount(5).getUpdateBuilder().setMaxParallel(2);
+    spec.getTaskBuilder().getResourcesBuilder().setCpuMillis(cpuMillis);
+    job.submitRelease("v2");
+    job.runSeconds(100);
+
+    assertThat(job.listCommands()).hasSize(4).containsOnly(expectedCommand);
+    assertThat(job.getStatus()).isEqualTo(Rollout.Status.SUCCEEDED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SERVICE, 2, RUNNING", "SYSTEM, 0, SUCCEEDED"})
+  void taskThatCannotMoveIsUpdatedOnlyAfterItsWorkersDiskPressure(
+      JobType type, int count, Rollout.Status expectedStatus) {
+    fleet.addWorkers(2, 1000, "dc1");
+    spec.setType(type).setCount(count);
+    job.addVolume();
+    job.runRelease("v1");
+    WorkerInfo info = fleet.getWorker(job.getTask(0).getWorkerId()).info();
+    fleet.submitRegistration(
+        info.toBuilder().addAttributes(Variable.newBuilder().setName("disk_pressure").setValue("true")));
+    fixture.runUntilSettled();
+    job.submitRelease("v2");
+    job.runSeconds(100);
+
+    assertThat(job.listCommands()).containsExactly("v1", "v2");
+    assertThat(job.getStatus()).isEqualTo(expectedStatus);
+
+    fleet.submitRegistration(info.toBuilder());
+    job.runSeconds(10);
+    assertThat(job.listCommands()).containsExactly("v2", "v2");
+    assertThat(job.getStatus()).isEqualTo(Rollout.Status.SUCCEEDED);
   }
 }

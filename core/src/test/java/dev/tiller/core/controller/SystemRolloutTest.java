@@ -247,4 +247,41 @@ class SystemRolloutTest {
     assertThat(job.listCommands()).containsExactly(expectedCommand);
     assertThat(job.getJob().job().getBlockedReason()).isEmpty();
   }
+
+  @ParameterizedTest
+  @CsvSource({"false, 1, true", "false, 3, false", "true, 1, true", "true, 3, false"})
+  void rolloutPassesFewWorkersOnWhichTheJobIsNewAndFails(
+      boolean hasStableVersion, int failingCount, boolean expectsSuccess) {
+    fleet.addWorkers(1, 1000, "dc2");
+    if (hasStableVersion) {
+      job.setDatacenter("dc2");
+      job.runRelease("v1");
+    }
+    job.setDatacenter("dc*");
+    job.submitRelease("v2");
+    long version = job.getJob().job().getVersion();
+
+    for (int second = 0; second < 20; second++) {
+      fleet.reportEnds(
+          fixture.findTasks(task -> task.getWorkerId() < failingCount), StopReason.FAILED);
+      fleet.reportUntilSettled();
+      fixture.advanceBy(1_000);
+    }
+
+    assertThat(job.getJob().job().getStableVersion() == version).isEqualTo(expectsSuccess);
+    assertThat(job.getStatus()).isNotEqualTo(RUNNING);
+  }
+
+  @Test
+  void versionThatMatchesOnlyADrainedWorkerIsRevertedWhileOthersKeepTheirTasks() {
+    job.setDatacenter("dc1");
+    job.runRelease("v1");
+    fleet.addWorkers(1, 1000, "dc2");
+    fleet.drainWorker(4, HOUR_MILLIS);
+    job.setDatacenter("dc2");
+    job.submitRelease("v2");
+
+    assertThat(job.runSeconds(70)).isEqualTo(4);
+    assertThat(job.getRollout().getFailedVersion()).isEqualTo(2);
+  }
 }

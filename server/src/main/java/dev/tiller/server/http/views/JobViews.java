@@ -27,6 +27,7 @@ import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.Volumes;
+import dev.tiller.core.reconcile.CanaryHealth;
 import dev.tiller.core.reconcile.CrashLoops;
 import dev.tiller.core.reconcile.Templates;
 import dev.tiller.core.reconcile.WaitReasons;
@@ -225,16 +226,21 @@ public final class JobViews {
       }
     }
     Rollout rollout = job.job().getRollout();
+    Rollout.Status status = CanaryHealth.getRolloutStatus(state, job);
+    String waitReason = null;
+    if (status != rollout.getStatus()) {
+      waitReason = "a canary is no longer healthy";
+    } else if (hasOutdatedTask && status == Rollout.Status.RUNNING) {
+      waitReason = WaitReasons.explainRollout(state, job);
+    }
     return new RolloutProgress(
-        RolloutStatus.valueOf(rollout.getStatus().name()),
+        RolloutStatus.valueOf(status.name()),
         rollout.getVersion(),
         getSlotCount(job),
         updatedCount,
         healthyCount,
         zeroToNull(rollout.getFailedVersion()),
         emptyToNull(rollout.getDetail()),
-        hasOutdatedTask && rollout.getStatus() == Rollout.Status.RUNNING
-            ? WaitReasons.explainRollout(state, job)
-            : null);
+        waitReason);
   }
 }

@@ -1,0 +1,63 @@
+package dev.tiller.core.reconcile;
+
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.Rollout;
+import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.Slots;
+import dev.tiller.core.model.Task;
+import dev.tiller.core.model.Worker;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.WorkerState;
+
+/**
+ * The stored status AWAITING_PROMOTION says only that the canaries have been healthy. This class
+ * tells whether they still are.
+ */
+public final class CanaryHealth {
+  private CanaryHealth() {}
+
+  /**
+   * Returns the status for users, which is RUNNING while canaries that awaited promotion are not
+   * healthy. For such a rollout it visits every slot of {@code job}, which must be visible.
+   */
+  public static Rollout.Status getRolloutStatus(ClusterState state, JobState job) {
+    Rollout.Status status = job.job().getRollout().getStatus();
+    return status == Rollout.Status.AWAITING_PROMOTION && !areCanariesHealthy(state, job)
+        ? Rollout.Status.RUNNING
+        : status;
+  }
+
+  private static boolean areCanariesHealthy(ClusterState state, JobState job) {
+    JobSpec spec = job.getSpec();
+    JobStrategy strategy = JobStrategy.forType(spec.getType());
+    int indexLimit = strategy.hasSlotPerWorker() ? Integer.MAX_VALUE : spec.getCount();
+    long revision = job.getCurrentVersion().getRevision();
+    int healthyCount = 0;
+    boolean hasUnhealthyCanary = false;
+    for (Slot slot : job.slots().toList()) {
+      long slotRevision =
+          slot.hasTask() ? slot.getTask().getRevision() : slot.getLastEnd().getRevision();
+      if (slot.getIndex() >= indexLimit || slotRevision != revision) {
+        continue;
+      }
+      if (isHealthy(state, slot.getTask())) {
+        healthyCount++;
+      } else {
+        hasUnhealthyCanary |= !strategy.isExempt(job, slot);
+      }
+    }
+    return indexLimit == 0
+        || healthyCount >= spec.getUpdate().getCanary()
+        || (healthyCount > 0 && !hasUnhealthyCanary);
+  }
+
+  /** A worker that is only disconnected, as during its agent's restart, delays no promotion. */
+  private static boolean isHealthy(ClusterState state, Task task) {
+    WorkerState worker = state.findWorker(task.getWorkerId());
+    return task.getHealthy()
+        && !Slots.isStopping(task)
+        && worker != null
+        && worker.status() != Worker.Status.DOWN;
+  }
+}

@@ -1,0 +1,67 @@
+package dev.tiller.core.state;
+
+import dev.tiller.core.model.Slot;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derived: what a job's live tasks hold beyond the {@link Allowance} of their slots. An empty slot
+ * may start at any time, so it does not offset a surplus or larger task in another.
+ */
+record ExcessUsage(long cpuMillis, long memoryMib) {
+  static final ExcessUsage NONE = new ExcessUsage(0, 0);
+
+  /** Each slot with an index below {@code slotCount} may start a task of this size. */
+  record Allowance(int slotCount, int cpuMillis, int memoryMib) {
+    static final Allowance NONE = new Allowance(0, 0, 0);
+  }
+
+  /**
+   * Returns the excess of {@code job}, given that this is the excess of {@code old}. It visits
+   * every slot only if the size of the tasks has changed, or a scaling concerns as many slots.
+   */
+  ExcessUsage update(@Nullable JobState old, @Nullable JobState job) {
+    Allowance allowance = NamespaceUsage.findAllowance(job);
+    if (job == null || allowance.slotCount == 0 || job.slots().size() == 0) {
+      return NONE;
+    }
+    Allowance oldAllowance = NamespaceUsage.findAllowance(old);
+    int firstIndex = Math.min(oldAllowance.slotCount, allowance.slotCount);
+    int endIndex = Math.max(oldAllowance.slotCount, allowance.slotCount);
+    var sum = new Sum();
+    if (old == null
+        || firstIndex == 0
+        || endIndex - firstIndex > job.slots().size()
+        || oldAllowance.cpuMillis != allowance.cpuMillis
+        || oldAllowance.memoryMib != allowance.memoryMib) {
+      job.slots().forEach(slot -> sum.addSlot(slot, allowance, 1));
+      return new ExcessUsage(sum.cpuMillis, sum.memoryMib);
+    }
+    job.slots()
+        .forEachChangedKey(
+            old.slots(),
+            index -> {
+              sum.addSlot(old.slots().get(index), oldAllowance, -1);
+              sum.addSlot(job.slots().get(index), oldAllowance, 1);
+            });
+    for (int index = firstIndex; index < endIndex; index++) {
+      Slot slot = job.slots().get(index);
+      sum.addSlot(slot, oldAllowance, -1);
+      sum.addSlot(slot, allowance, 1);
+    }
+    return new ExcessUsage(cpuMillis + sum.cpuMillis, memoryMib + sum.memoryMib);
+  }
+
+  private static final class Sum {
+    long cpuMillis;
+    long memoryMib;
+
+    void addSlot(@Nullable Slot slot, Allowance allowance, long sign) {
+      if (slot != null) {
+        WorkerUsage held = WorkerUsage.ofSlot(slot);
+        boolean isRequested = slot.getIndex() < allowance.slotCount;
+        cpuMillis += sign * Math.max(0, held.cpuMillis() - (isRequested ? allowance.cpuMillis : 0));
+        memoryMib += sign * Math.max(0, held.memoryMib() - (isRequested ? allowance.memoryMib : 0));
+      }
+    }
+  }
+}
