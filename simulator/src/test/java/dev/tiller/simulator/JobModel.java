@@ -16,6 +16,8 @@ import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.PackedSpec;
 import dev.tiller.core.model.PutJob;
 import dev.tiller.core.model.Transaction;
+import dev.tiller.core.model.UpdatePolicy;
+import dev.tiller.core.model.Volumes;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import java.util.HashMap;
@@ -85,6 +87,7 @@ final class JobModel {
               .map(JobSpec.getDescriptor()::findFieldByName)
               .filter(field -> !before.getField(field).equals(after.getField(field)))
               .forEach(field -> spec.setField(field, after.getField(field)));
+          keepUpdatePolicy(spec, before.getUpdate(), after.getUpdate());
         }
         counts.add(after.getCount());
       }
@@ -94,6 +97,20 @@ final class JobModel {
             spec.getName(), actual.getCount(), counts);
       }
       return spec.setCount(actual.getCount()).build();
+    }
+
+    private static void keepUpdatePolicy(
+        JobSpec.Builder spec, UpdatePolicy before, UpdatePolicy after) {
+      UpdatePolicy.Builder policy = spec.getUpdate().toBuilder();
+      UpdatePolicy.getDescriptor().getFields().stream()
+          .filter(field -> !before.getField(field).equals(after.getField(field)))
+          .forEach(field -> policy.setField(field, after.getField(field)));
+      if (policy.getProgressDeadlineMs() <= policy.getMinHealthyMs()) {
+        policy
+            .setProgressDeadlineMs(spec.getUpdate().getProgressDeadlineMs())
+            .setMinHealthyMs(spec.getUpdate().getMinHealthyMs());
+      }
+      spec.setUpdate(Volumes.hasSlotVolume(spec) ? policy.clearMaxSurge() : policy);
     }
 
     void addVersion(JobSpec spec, boolean isStopped) {
@@ -126,8 +143,12 @@ final class JobModel {
       for (JobWrite write : transaction.getJobWritesList()) {
         if (write.getName().indexOf(JobSpecs.CHILD_SEPARATOR) < 0) {
           changedNames.add(write.getName());
+          // A command's writes precede the record of its result.
           boolean byUser =
-              index + 1 < transactions.size() && isRevertOf(transactions.get(index + 1), write);
+              transactions.subList(index + 1, transactions.size()).stream()
+                  .filter(later -> later.getIdempotencyRecordsCount() > 0)
+                  .limit(1)
+                  .anyMatch(later -> isRevertOf(later, write));
           JobState old = before.findJob(write.getName());
           Job record =
               recordsByName.getOrDefault(

@@ -355,7 +355,10 @@ final class ProgressChecker {
         : null;
   }
 
-  /** Returns the stable version, or before a promotion the run's last one that had passed its canaries. */
+  /**
+   * Returns the stable version, or before a promotion the run's last one that had passed its
+   * canaries.
+   */
   private static JobVersion findFallbackVersion(JobState job) {
     JobVersion stable = job.findVersion(job.job().getStableVersion());
     if (stable != null || job.job().getRollout().getPromoted()) {
@@ -363,7 +366,8 @@ final class ProgressChecker {
     }
     return job.versions().reversed().stream()
         .filter(version ->
-            version.getRevision() == JobSpecs.computeRevision(version.getSpec(), job.job().getRunId())
+            version.getRevision()
+                    == JobSpecs.computeRevision(version.getSpec(), job.job().getRunId())
                 && version.getRevision() != job.getCurrentVersion().getRevision()
                 && version.getSpec().getType() != JobType.BATCH
                 && !job.job().getUnpromotedRevisionsList().contains(version.getRevision()))

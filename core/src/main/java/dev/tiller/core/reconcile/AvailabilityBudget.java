@@ -79,7 +79,9 @@ final class AvailabilityBudget {
     return getRolloutAllowance() > 0 && hasUntriedExtraSlot() && getUnavailableCount() < spareCount;
   }
 
-  /** An old task in an extra slot, as after a lowered count, does not show that the target works. */
+  /**
+   * An old task in an extra slot, as after a lowered count, does not show that the target works.
+   */
   private boolean hasUntriedExtraSlot() {
     return surgeCount > 0
         && table.getCount(SlotFlag.EXTRA_OUTDATED) > 0

@@ -198,7 +198,8 @@ final class JobEdit {
                 worker, spec, index -> index == slot.getIndex() || hasEdited(index)))
         || (replaced == null
             && goal.isExtra(slot.getIndex())
-            && !reservations.admitsExtraTask(worker, (int) (lastTaskId - tip.getState().getLastTaskId())))
+            && !reservations.admitsExtraTask(
+                worker, (int) (lastTaskId - tip.getState().getLastTaskId())))
         || (Fit.requiresDistinctHosts(spec.getPlacement())
             && Fit.hasOtherSlot(worker, job.name(), slot.getIndex()))) {
       return false;

@@ -71,7 +71,8 @@ public record JobGoal(
       if (version.getRevision() != job.getCurrentVersion().getRevision()
           && version.getSpec().getType() != JobType.BATCH
           && !record.getUnpromotedRevisionsList().contains(version.getRevision())
-          && version.getRevision() == JobSpecs.computeRevision(version.getSpec(), record.getRunId())) {
+          && version.getRevision()
+              == JobSpecs.computeRevision(version.getSpec(), record.getRunId())) {
         return version;
       }
     }

@@ -73,10 +73,14 @@ final class MoveDestinations {
     return isUnknown ? limit : placeableCount;
   }
 
-  /** Returns false if an extra slot on {@code worker} may leave room for fewer than {@code moveCount} moves, or takes the room of one if fewer remain. */
+  /**
+   * Returns false if an extra slot on {@code worker} may leave room for fewer than {@code
+   * moveCount} moves, or takes the room of one if fewer remain.
+   */
   boolean admitsExtraTask(Tip tip, JobGoal goal, WorkerState worker, int moveCount) {
     return !containsWorker(worker.id())
-        || SlotReservations.countFits(worker, goal.getSpec()) > countRemainingMoves(tip, goal, worker)
+        || SlotReservations.countFits(worker, goal.getSpec())
+            > countRemainingMoves(tip, goal, worker)
         || SlotReservations.countFits(worker, goal.getSpec()) > moveCount
         || countPlaceableMoves(tip, goal, moveCount + 1) > moveCount;
   }

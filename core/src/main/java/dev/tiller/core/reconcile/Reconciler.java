@@ -222,7 +222,8 @@ public final class Reconciler {
       return;
     }
     queue.setLarge(name, isLarge(tracked.table));
-    // A stable task that has just started may become a canary, and may fail before its first report.
+    // A stable task that has just started may become a canary, and may fail before its first
+    // report.
     needsPass |=
         edit.hasEdits()
             && goal.isLimitedToCanaries()

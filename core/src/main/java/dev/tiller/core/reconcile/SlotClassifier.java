@@ -8,14 +8,12 @@ import static dev.tiller.core.reconcile.SlotFlag.COMPLETED;
 import static dev.tiller.core.reconcile.SlotFlag.DRAINING;
 import static dev.tiller.core.reconcile.SlotFlag.EVICTED;
 import static dev.tiller.core.reconcile.SlotFlag.EXTRA_AVAILABLE;
+import static dev.tiller.core.reconcile.SlotFlag.EXTRA_OUTDATED;
 import static dev.tiller.core.reconcile.SlotFlag.EXTRA_SILENT;
 import static dev.tiller.core.reconcile.SlotFlag.EXTRA_UNMARKED;
 import static dev.tiller.core.reconcile.SlotFlag.EXTRA_UPDATED;
-import static dev.tiller.core.reconcile.SlotFlag.FAILING;
-import static dev.tiller.core.reconcile.SlotFlag.UPDATE_BLOCKED;
-import static dev.tiller.core.reconcile.SlotFlag.PRIOR_VACANCY;
 import static dev.tiller.core.reconcile.SlotFlag.FAILED_ON_NEW_WORKER;
-import static dev.tiller.core.reconcile.SlotFlag.EXTRA_OUTDATED;
+import static dev.tiller.core.reconcile.SlotFlag.FAILING;
 import static dev.tiller.core.reconcile.SlotFlag.FAILING_EXEMPT;
 import static dev.tiller.core.reconcile.SlotFlag.LIVE;
 import static dev.tiller.core.reconcile.SlotFlag.LOCAL_VACANCY;
@@ -25,6 +23,7 @@ import static dev.tiller.core.reconcile.SlotFlag.OBSOLETE;
 import static dev.tiller.core.reconcile.SlotFlag.ON_OTHER_WORKER;
 import static dev.tiller.core.reconcile.SlotFlag.OUTDATED;
 import static dev.tiller.core.reconcile.SlotFlag.OUTDATED_UNAVAILABLE;
+import static dev.tiller.core.reconcile.SlotFlag.PRIOR_VACANCY;
 import static dev.tiller.core.reconcile.SlotFlag.REGULAR;
 import static dev.tiller.core.reconcile.SlotFlag.REPLACEABLE;
 import static dev.tiller.core.reconcile.SlotFlag.RESTORED;
@@ -45,6 +44,7 @@ import static dev.tiller.core.reconcile.SlotFlag.UNPLACEABLE;
 import static dev.tiller.core.reconcile.SlotFlag.UNREACHABLE;
 import static dev.tiller.core.reconcile.SlotFlag.UPDATED;
 import static dev.tiller.core.reconcile.SlotFlag.UPDATE_BEGUN;
+import static dev.tiller.core.reconcile.SlotFlag.UPDATE_BLOCKED;
 import static dev.tiller.core.reconcile.SlotFlag.UPDATE_DEFERRED;
 import static dev.tiller.core.reconcile.SlotFlag.VACATED_CANDIDATE;
 
@@ -322,7 +322,8 @@ final class SlotClassifier {
     long flags;
     if (slot == null || !slot.hasTask()) {
       flags = UNAVAILABLE.mask | classifyEmptySlot(index, slot, selected);
-      flags |= PRIOR_VACANCY.maskIf(TARGET_VACANCY.isIn(flags) && wasEmptyBeforeRollout(index, slot));
+      flags |=
+          PRIOR_VACANCY.maskIf(TARGET_VACANCY.isIn(flags) && wasEmptyBeforeRollout(index, slot));
     } else {
       Task task = slot.getTask();
       WorkerState worker = state.findWorker(task.getWorkerId());
@@ -349,7 +350,8 @@ final class SlotClassifier {
   /** Returns whether a new task of {@code slot} would need a worker that has disk pressure. */
   private boolean isUpdateBlocked(Slot slot) {
     boolean isSystemJob = strategy.hasSlotPerWorker();
-    WorkerState worker = state.findWorker(isSystemJob ? slot.getIndex() : slot.getTask().getWorkerId());
+    WorkerState worker =
+        state.findWorker(isSystemJob ? slot.getIndex() : slot.getTask().getWorkerId());
     return worker != null
         && worker.hasDiskPressure()
         && (isSystemJob || (goal.isPinned(slot, spec) && Volumes.isOnWorker(slot, worker.info())));

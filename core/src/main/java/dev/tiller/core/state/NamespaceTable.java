@@ -21,7 +21,10 @@ public final class NamespaceTable {
   // Only the jobs that have an excess.
   private final IMap<String, ExcessUsage> excessesByJob;
 
-  private NamespaceTable(IMap<String, Namespace> records, IMap<String, NamespaceUsage> usages, IMap<String, ExcessUsage> excessesByJob) {
+  private NamespaceTable(
+      IMap<String, Namespace> records,
+      IMap<String, NamespaceUsage> usages,
+      IMap<String, ExcessUsage> excessesByJob) {
     this.excessesByJob = excessesByJob;
     this.records = records;
     this.usages = usages;
@@ -90,7 +93,8 @@ public final class NamespaceTable {
   NamespaceTable withUsage(String name, NamespaceUsage usage) {
     return new NamespaceTable(
         records,
-        usage.equals(NamespaceUsage.EMPTY) ? usages.remove(name) : usages.put(name, usage), excessesByJob);
+        usage.equals(NamespaceUsage.EMPTY) ? usages.remove(name) : usages.put(name, usage),
+        excessesByJob);
   }
 
   NamespaceTable replaceJob(String jobName, @Nullable JobState oldJob, @Nullable JobState newJob) {

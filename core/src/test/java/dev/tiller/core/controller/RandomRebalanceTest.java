@@ -45,7 +45,9 @@ class RandomRebalanceTest {
         .isGreaterThanOrEqualTo(count - Math.max(0, job.spec.getMaxUnavailable() - maxSurge));
     List<Integer> workerIds = job.listWorkerIds();
     List<Integer> taskCounts =
-        IntStream.range(0, workerCount).mapToObj(id -> Collections.frequency(workerIds, id)).toList();
+        IntStream.range(0, workerCount)
+            .mapToObj(id -> Collections.frequency(workerIds, id))
+            .toList();
     int freeCount =
         IntStream.range(0, workerCount)
             .map(id -> job.fleet.getWorker(id).info().getCpuMillis() / 100 - taskCounts.get(id))

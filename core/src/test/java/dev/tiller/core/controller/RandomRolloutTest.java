@@ -85,7 +85,7 @@ class RandomRolloutTest {
         invariants.checkStep(before, fixture.getState(), command);
         // A worker that joins raises the usage of a system job, whatever the quota.
         if (IntStream.range(0, WORKER_COUNT)
-                .allMatch(id -> before.findWorker(id).info().equals(fleet.getWorker(id).info()))) {
+            .allMatch(id -> before.findWorker(id).info().equals(fleet.getWorker(id).info()))) {
           assertThat(getCpuUsage(fixture.getState()))
               .as("the usage")
               .isLessThanOrEqualTo(Math.max(QUOTA_CPU_MILLIS, getCpuUsage(before)));

@@ -11,15 +11,15 @@ import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.RebalanceJob;
+import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Variable;
 import dev.tiller.core.model.WorkerInfo;
-import dev.tiller.core.model.Rollout;
-import org.junit.jupiter.params.provider.CsvSource;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rollouts and rebalances that overlap with other changes. */
@@ -79,7 +79,11 @@ class RolloutProgressTest {
   @Test
   void startBesideALargerStoppingTaskStaysWithinTheQuota() {
     fleet.addWorkers(1, 500, "dc1");
-    spec.setType(JobType.BATCH).setCount(2).getTaskBuilder().getResourcesBuilder().setCpuMillis(500);
+    spec.setType(JobType.BATCH)
+        .setCount(2)
+        .getTaskBuilder()
+        .getResourcesBuilder()
+        .setCpuMillis(500);
     job.runRelease("v1");
     spec.getTaskBuilder().getResourcesBuilder().setCpuMillis(100);
     job.submitRelease("v2");
@@ -235,7 +239,8 @@ class RolloutProgressTest {
     job.runRelease("v1");
     WorkerInfo info = fleet.getWorker(job.getTask(0).getWorkerId()).info();
     fleet.submitRegistration(
-        info.toBuilder().addAttributes(Variable.newBuilder().setName("disk_pressure").setValue("true")));
+        info.toBuilder()
+            .addAttributes(Variable.newBuilder().setName("disk_pressure").setValue("true")));
     fixture.runUntilSettled();
     job.submitRelease("v2");
     job.runSeconds(100);
