@@ -15,33 +15,39 @@ final class LargeTransferAnnouncer {
   /** At 10 Mbit/s, four copies of this take about as long as a leader may be silent. */
   private static final int MIN_BYTES_IN_FLIGHT = 48 << 10;
 
+  private static final long MAX_CATCH_UP_NANOS = 15 * Timeouts.RESPONSIVE_NANOS;
+
   private final NodeContext context;
   private final PeerTable peers;
   private boolean wasActive;
-  private long startNanos;
+  private long updatedNanos;
+
+  /** A commit needs only a quorum, so the other followers may need as long again to catch up. */
+  private long catchUpNanos;
+
   private long announcedNanos;
 
   LargeTransferAnnouncer(NodeContext context, PeerTable peers) {
     this.context = context;
     this.peers = peers;
+    updatedNanos = context.readNanos();
   }
 
   /** Call it before the commands' entry is proposed, so that the announcement precedes it. */
   void announceIfDue(int bytesInFlight) {
     long nowNanos = context.readNanos();
     boolean isActive = bytesInFlight >= MIN_BYTES_IN_FLIGHT;
+    long elapsedNanos = nowNanos - updatedNanos;
+    updatedNanos = nowNanos;
+    catchUpNanos =
+        Math.clamp(catchUpNanos + (wasActive ? elapsedNanos : -elapsedNanos), 0, MAX_CATCH_UP_NANOS);
     if (isActive == wasActive
         && (!isActive || nowNanos - announcedNanos < Timeouts.STATUS_INTERVAL_NANOS)) {
       return;
     }
-    startNanos = wasActive ? startNanos : nowNanos;
     announcedNanos = nowNanos;
     wasActive = isActive;
-    // A commit needs only a quorum, so the other followers may need as long again.
-    long remainingNanos =
-        isActive
-            ? Timeouts.RESPONSIVE_NANOS
-            : Math.min(nowNanos - startNanos, Timeouts.RESPONSIVE_NANOS);
+    long remainingNanos = catchUpNanos + (isActive ? Timeouts.RESPONSIVE_NANOS : 0);
     LargeTransfer transfer =
         LargeTransfer.newBuilder().setEndNanos(nowNanos + remainingNanos).build();
     for (Member member : peers.getMembers()) {
