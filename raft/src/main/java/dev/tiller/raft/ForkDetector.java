@@ -23,6 +23,7 @@ final class ForkDetector {
 
   private final Node node;
   private final SequencedMap<Peer, Fork> forksByPeer = new LinkedHashMap<>();
+  private long forkedLeaderEndMillis;
   private @Nullable String haltReason;
 
   ForkDetector(Node node) {
@@ -52,6 +53,15 @@ final class ForkDetector {
           "a majority of the voters has another history: epoch=%d here, epoch=%d on serverId=%d"
               .formatted(node.getEpoch().getNumber(), peerEpoch.getNumber(), peer.getId());
     }
+  }
+
+  /** Records a request of a leader of another epoch. */
+  void recordForkedLeader() {
+    forkedLeaderEndMillis = node.getMillis() + node.getTiming().getMaxElectionTimeoutMillis();
+  }
+
+  boolean hearsForkedLeader() {
+    return node.getMillis() < forkedLeaderEndMillis;
   }
 
   /** Records that {@code peer}, of this epoch, holds committed entries that this leader lacks. */

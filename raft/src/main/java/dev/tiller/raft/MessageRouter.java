@@ -43,6 +43,9 @@ final class MessageRouter {
             : message.hasRecoveryQuery() || message.hasIdentityMismatch();
     if (!isSameEpoch && !admission.isBlank()) {
       forks.recordFork(message.getFrom(), message.getEpoch());
+      if (message.hasAppendRequest() || message.hasSnapshotOffer()) {
+        forks.recordForkedLeader();
+      }
       sendForkNotice(message);
     } else if (!message.hasRecoveryQuery() && !node.isSelf(message.getTo())) {
       reportMismatch(message);

@@ -280,6 +280,7 @@ public final class RaftCore {
         node.getMembership(),
         admission.describeRecovery(),
         forks.listForkedPeers(),
+        forks.hearsForkedLeader(),
         probe.getLaterEpochMember(),
         followers);
   }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param membership the newest one, which may be uncommitted or empty
  * @param recovery null once this server has recovered
  * @param forkedPeers the servers whose history is known to have diverged from this server's
+ * @param hearsForkedLeader whether a leader of another epoch has just sent a request
  * @param laterEpochMember null unless this server elects no leader, because that member has
  *     continued in a later epoch
  * @param followers empty unless this server leads
@@ -27,6 +28,7 @@ public record RaftStatus(
     Membership membership,
     @Nullable RecoveryStatus recovery,
     List<Peer> forkedPeers,
+    boolean hearsForkedLeader,
     @Nullable Peer laterEpochMember,
     List<FollowerStatus> followers) {
 

@@ -123,6 +123,7 @@ public final class TillerServer implements AutoCloseable {
         new ServerNetwork(
             self, node, environment, credentials.getTlsContext(), hooks.getLinkFilter());
     LocalDisk disk = IncarnationFile.openDisk(config, hooks.getMarkDirectory());
+    disk.allowMarkInProcess();
     logRunner =
         new LogRunner(
             new RaftLogOptions(

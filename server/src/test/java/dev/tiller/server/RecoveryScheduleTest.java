@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import dev.tiller.server.replica.ServerNode;
 
 /** Reboots, old disk images and the operator's remedies, on whole servers. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -190,6 +191,25 @@ class RecoveryScheduleTest {
         script.startServers(serverId);
       }
       script.assertJobs(List.of(1, 2));
+    }
+  }
+
+  @Test
+  void holdStartsAnewWhileTheFormerClusterHasALeader() throws Exception {
+    try (var script = ClusterScript.start(directory, 3)) {
+      script.faults.cutLinks(List.of(1, 2), List.of(3));
+      script.killServers(3);
+      script.cluster.recoverServer(3, Set.of(3));
+      script.startServers(3);
+      script.submitJob(3, "held");
+      ServerNode survivor = script.cluster.getServer(3).getNode();
+      long holdSequence = survivor.getLocalState().getClusterInfo().getHoldSequence();
+
+      script.faults.healNetwork();
+
+      waitUntil(
+          "a later start of the hold",
+          () -> survivor.getLocalState().getClusterInfo().getHoldSequence() > holdSequence);
     }
   }
 

@@ -71,6 +71,14 @@ public final class Epochs {
         .setHoldMs(holdMillis);
   }
 
+  /** Starts an unfinished hold anew, because another history may just have granted leases. */
+  public static void restartHold(Tip tip) {
+    ClusterInfo info = tip.getState().getClusterInfo();
+    if (info.getHoldMs() > 0) {
+      commitInfo(tip, info.toBuilder().setHoldSequence(tip.getSequence()));
+    }
+  }
+
   public static CommandResult releaseHold(Tip tip) {
     ClusterInfo info = tip.getState().getClusterInfo();
     if (info.getHoldMs() == 0) {

@@ -36,7 +36,7 @@ public final class RaftLog implements ReplicatedLog {
   private final CoalescedTask actionTask;
   private final ListenerFeed feed;
   private volatile LogStatus status =
-      new LogStatus(0, 0, true, 0, 0, 0, 0, "starting", 0, 0, List.of());
+      new LogStatus(0, 0, true, 0, 0, 0, 0, "starting", 0, 0, List.of(), false);
 
   // Confined to the consensus thread.
   private @Nullable RaftSession session;
@@ -393,7 +393,7 @@ public final class RaftLog implements ReplicatedLog {
             reason,
             0,
             0,
-            last.forkedServerIds());
+            last.forkedServerIds(), false);
   }
 
   private void closeStorage() {

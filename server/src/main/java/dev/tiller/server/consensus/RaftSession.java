@@ -201,7 +201,7 @@ final class RaftSession {
         describeRecovery(nowNanos),
         NANOSECONDS.toMillis(writer.getStallNanos(nowNanos)),
         NANOSECONDS.toMillis(writer.getRecentWriteNanos(nowNanos)),
-        status.forkedPeers().stream().map(Peer::getId).toList());
+        status.forkedPeers().stream().map(Peer::getId).toList(), status.hearsForkedLeader());
   }
 
   void executeActions() {

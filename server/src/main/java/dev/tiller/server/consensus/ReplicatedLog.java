@@ -90,6 +90,7 @@ public interface ReplicatedLog {
    * @param diskStallMillis how long the oldest unfinished log write has taken, or 0
    * @param recentWriteMillis the same, or the duration of the last append if that is more
    * @param forkedServerIds the servers whose history has diverged from this server's
+   * @param hearsForkedLeader whether a leader of another epoch has just sent a request
    */
   record LogStatus(
       long term,
@@ -102,7 +103,7 @@ public interface ReplicatedLog {
       String recoveryDetail,
       long diskStallMillis,
       long recentWriteMillis,
-      List<Integer> forkedServerIds) {}
+      List<Integer> forkedServerIds, boolean hearsForkedLeader) {}
 
   /** Receives the log, in order, on {@link LogEnvironment.LogThread#APPLY}. */
   interface Listener {

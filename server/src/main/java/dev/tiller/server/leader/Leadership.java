@@ -32,6 +32,8 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import dev.tiller.core.leases.Epochs;
+import dev.tiller.server.config.Timeouts;
 
 /** One term as leader: feeds the controller, and proposes its entries. */
 public final class Leadership {
@@ -60,6 +62,7 @@ public final class Leadership {
   private final MembershipChanges membershipChanges;
   private final CoalescedTask roundTask;
   private final TokenBucket entryPacer;
+  private final TokenBucket holdPacer;
   private final EntryEncoder encoder;
   private final LatenessCheck lateness = new LatenessCheck();
   private final CommandRounds commandRounds;
@@ -99,6 +102,7 @@ public final class Leadership {
         new CommandRounds(tip, controller, lateness, context.counters().shares, this::addDecision);
     this.transferAnnouncer = new LargeTransferAnnouncer(context, peers);
     this.membershipChanges = new MembershipChanges(context, peers, lateness, tip, term);
+    this.holdPacer = new TokenBucket(Timeouts.RETRY_NANOS, 1, context.readNanos());
     this.entryPacer = new TokenBucket(ENTRY_INTERVAL_NANOS, ENTRY_BURST_COUNT, context.readNanos());
     roundTask.scheduleRun();
   }
@@ -151,12 +155,19 @@ public final class Leadership {
     setTime();
     if (!tip.isEntryFull()) {
       controller.recordClusterInfo(peers.getMembers(), getCommonFeatureLevel());
+      restartHoldIfDue();
       controller.handleTimers(attestations);
     }
     if (!inFlight.isEmpty() && context.readNanos() - proposedNanos > PROPOSAL_TIMEOUT_NANOS) {
       proposeEntry();
     }
     roundTask.scheduleRun();
+  }
+
+  private void restartHoldIfDue() {
+    if (context.getLog().getStatus().hearsForkedLeader() && holdPacer.tryAcquire(context.readNanos())) {
+      Epochs.restartHold(tip);
+    }
   }
 
   private int getCommonFeatureLevel() {

@@ -54,7 +54,7 @@ class StartupPhasesTest {
     uptimeMillis = nowMillis;
     phases.recordStatus(
         new LogStatus(
-            1, 2, false, lastIndex, lastIndex, 100, lastIndex - appliedIndex, "", 0, 0, List.of()),
+            1, 2, false, lastIndex, lastIndex, 100, lastIndex - appliedIndex, "", 0, 0, List.of(), false),
         new NodeStatus(1, 2, 1, true, hasCaughtUp, reason, List.of()));
   }
 }

@@ -49,6 +49,12 @@ public interface Disk {
   /** Keeps a durable copy of a damaged file for inspection, outside {@link #listFiles}. */
   void preserveFile(String name) throws IOException;
 
+  /** Like {@link #preserveFile} and then {@link #deleteFile}. */
+  default void discardFile(String name) throws IOException {
+    preserveFile(name);
+    deleteFile(name);
+  }
+
   void syncDirectory() throws IOException;
 
   long getModifiedWallMillis(String name) throws IOException;

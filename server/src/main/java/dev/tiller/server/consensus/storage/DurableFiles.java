@@ -97,8 +97,8 @@ final class DurableFiles {
 
   /** Removes a damaged file, and keeps a copy for inspection. */
   void discardFile(String name) throws IOException {
-    disk.preserveFile(name);
-    deleteFile(name);
+    disk.discardFile(name);
+    disk.syncDirectory();
   }
 
   /** A file that is being written. Closing the stream has no effect. */

@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import java.nio.channels.ClosedChannelException;
 
 /** A directory of the local file system, with its mark in a mapped file on a tmpfs. */
 public final class LocalDisk implements Disk {
@@ -36,7 +37,10 @@ public final class LocalDisk implements Disk {
   private final MarkFile markFile;
   private final MarkFile counterFile;
   private final Path tokenFile;
+  private final ReadFailures readFailures = new ReadFailures();
   private boolean hasPreservedFiles;
+  private volatile boolean allowsMarkInProcess;
+  private volatile @Nullable ByteBuffer markInProcess;
 
   /**
    * {@code directory} must exist. {@code markDirectory} may be shared by servers, whose marks
@@ -52,6 +56,11 @@ public final class LocalDisk implements Disk {
   /** Returns the file whose random content lets the server of {@code directory} found a cluster. */
   public static Path getTokenFile(Path directory) {
     return directory.resolveSibling("bootstrap-token");
+  }
+
+  /** Lets a running server keep its mark in its own memory if the mark's directory is full. */
+  public void allowMarkInProcess() {
+    allowsMarkInProcess = true;
   }
 
   /** Opens or creates the counter, which is kept beside the mark. */
@@ -93,16 +102,17 @@ public final class LocalDisk implements Disk {
 
   @Override
   public File openFile(String name) throws IOException {
-    return new LocalFile(FileChannel.open(directory.resolve(name), READ, WRITE));
+    return new LocalFile(name, FileChannel.open(directory.resolve(name), READ, WRITE), readFailures);
   }
 
   @Override
   public File createFile(String name) throws IOException {
     return new LocalFile(
+        name,
         FileChannel.open(
             directory.resolve(name),
             Set.of(CREATE, TRUNCATE_EXISTING, READ, WRITE),
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"))));
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"))), readFailures);
   }
 
   @Override
@@ -115,16 +125,28 @@ public final class LocalDisk implements Disk {
     Files.delete(directory.resolve(name));
   }
 
-  /** The first call deletes the files that an earlier process has preserved. */
   @Override
   public synchronized void preserveFile(String name) throws IOException {
+    FileSync.syncWithAncestors(
+        Files.copy(directory.resolve(name), prepareDiscardedDirectory().resolve(name), REPLACE_EXISTING));
+  }
+
+  /** A rename needs no space, and no read of the file. */
+  @Override
+  public synchronized void discardFile(String name) throws IOException {
+    Path discardedDirectory = prepareDiscardedDirectory();
+    Files.move(directory.resolve(name), discardedDirectory.resolve(name), ATOMIC_MOVE);
+    FileSync.syncPath(discardedDirectory);
+  }
+
+  /** The first call deletes the files that an earlier process has preserved. */
+  private Path prepareDiscardedDirectory() throws IOException {
     Path discardedDirectory = Files.createDirectories(directory.resolve(DISCARDED_DIRECTORY));
     if (!hasPreservedFiles) {
       MoreFiles.deleteDirectoryContents(discardedDirectory);
       hasPreservedFiles = true;
     }
-    FileSync.syncWithAncestors(
-        Files.copy(directory.resolve(name), discardedDirectory.resolve(name), REPLACE_EXISTING));
+    return discardedDirectory;
   }
 
   @Override
@@ -134,16 +156,30 @@ public final class LocalDisk implements Disk {
 
   @Override
   public @Nullable ByteBuffer openMark() throws IOException {
-    return markFile.open();
+    return markInProcess == null ? markFile.open() : markInProcess;
   }
 
   @Override
   public ByteBuffer createMark(byte[] content) throws IOException {
-    return markFile.create(content);
+    markInProcess = null;
+    try {
+      return markFile.create(content);
+    } catch (IOException e) {
+      if (!allowsMarkInProcess) {
+        throw e;
+      }
+      // The next process would take an earlier mark for the end of the acknowledged entries.
+      markFile.delete();
+      logger.warn("cannot store the high-water mark, so a restart counts as a reboot: {}", e.toString());
+      ByteBuffer mark = ByteBuffer.allocateDirect(content.length).put(0, content);
+      markInProcess = mark;
+      return mark;
+    }
   }
 
   @Override
   public void deleteMark() throws IOException {
+    markInProcess = null;
     markFile.delete();
   }
 
@@ -161,7 +197,7 @@ public final class LocalDisk implements Disk {
     }
   }
 
-  private record LocalFile(FileChannel channel) implements File {
+  private record LocalFile(String name, FileChannel channel, ReadFailures failures) implements File {
     @Override
     public long getSize() throws IOException {
       return channel.size();
@@ -170,11 +206,19 @@ public final class LocalDisk implements Disk {
     @Override
     public void fillBuffer(long offset, ByteBuffer buffer) throws IOException {
       long endOffset = offset + buffer.remaining();
-      while (buffer.hasRemaining()) {
-        if (channel.read(buffer, endOffset - buffer.remaining()) < 0) {
-          throw new EOFException("the file ends before offset " + endOffset);
+      var read = new ReadFailures.Read(name, offset, endOffset);
+      try {
+        while (buffer.hasRemaining()) {
+          if (channel.read(buffer, endOffset - buffer.remaining()) < 0) {
+            throw new EOFException("the file ends before offset " + endOffset);
+          }
         }
+      } catch (EOFException | ClosedChannelException e) {
+        throw e;
+      } catch (IOException e) {
+        throw failures.recordFailure(read, e);
       }
+      failures.recordSuccess(read);
     }
 
     @Override
