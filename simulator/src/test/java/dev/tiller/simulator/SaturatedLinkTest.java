@@ -23,6 +23,21 @@ class SaturatedLinkTest {
   }
 
   @Test
+  void leaderThatLosesPowerDuringALargeTransferIsReplacedWithin700Milliseconds() {
+    Cluster cluster = startCluster(1, SLOW_BITS_PER_SECOND);
+    submitJobs(cluster, LARGE_COMMAND_BYTES);
+    Server leader = cluster.findLeader();
+    leader.losePower();
+    // The frames that the simulated uplink has queued still arrive.
+    cluster.runFor(SECOND / 2);
+
+    cluster.runUntil(
+        "another server leads",
+        SECOND * 7 / 10,
+        () -> cluster.findLeader() != null && cluster.findLeader().id != leader.id);
+  }
+
+  @Test
   void smallJobsOnSlowLinksCauseNoElection() {
     assertThat(countElections(1, SLOW_BITS_PER_SECOND, 100)).isZero();
   }
@@ -32,13 +47,24 @@ class SaturatedLinkTest {
     assertThat(countElections(1, 1_000_000_000, LARGE_COMMAND_BYTES)).isZero();
   }
 
-  /** Submits 40 jobs to five servers within 4 s, and returns the increase of the term. */
   private static long countElections(long seed, long uplinkBitsPerSecond, int commandBytes) {
+    Cluster cluster = startCluster(seed, uplinkBitsPerSecond);
+    long initialTerm = cluster.committedLog.getLastTerm();
+    submitJobs(cluster, commandBytes);
+    cluster.runFor(10 * SECOND);
+    return cluster.committedLog.getLastTerm() - initialTerm;
+  }
+
+  private static Cluster startCluster(long seed, long uplinkBitsPerSecond) {
     var cluster = new Cluster(Cluster.Options.createDefault(seed, 5, 1));
     cluster.start();
     cluster.runFor(6 * SECOND);
     cluster.network.uplinkBitsPerSecond = uplinkBitsPerSecond;
-    long initialTerm = cluster.committedLog.getLastTerm();
+    return cluster;
+  }
+
+  /** Submits 40 jobs to five servers within 4 s. */
+  private static void submitJobs(Cluster cluster, int commandBytes) {
     for (int index = 0; index < 40; index++) {
       Server server = cluster.servers.get(index % 5);
       // The arguments differ, because equal content is stored once.
@@ -48,7 +74,5 @@ class SaturatedLinkTest {
       cluster.clients.sendWrite(cluster.clients.createWrite(Jobs.putJob(spec)), server);
       cluster.runFor(SECOND / 10);
     }
-    cluster.runFor(10 * SECOND);
-    return cluster.committedLog.getLastTerm() - initialTerm;
   }
 }

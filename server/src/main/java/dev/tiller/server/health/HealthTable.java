@@ -192,6 +192,7 @@ final class HealthTable {
       peer.updateSilence(elapsedNanos, pauseNanos, minSilenceNanos, isCorroborated, nowNanos);
     }
     isolatedNanos = isIsolated() ? nowNanos : isolatedNanos;
+    double quorumLossRatio = selectQuorumValue(PeerHealth::getLossRatio);
     var limits =
         new Limits(
             isSaturated,
@@ -200,7 +201,8 @@ final class HealthTable {
                 (double) Timeouts.SLOW_DELAY_NANOS,
                 DELAY_RATIO * selectQuorumValue(peer -> (double) peer.getDelayNanos())),
             SLOWDOWN_RATIO * selectQuorumValue(PeerHealth::getSlowdown),
-            Math.max(getMinLossRatio(), LOSS_RATIO * selectQuorumValue(PeerHealth::getLossRatio)),
+            computeLossLimit(quorumLossRatio),
+            computeLossLimit(Math.min(quorumLossRatio, findBestFollowerLossRatio(leaderId))),
             isSharedByMajority(true, peer -> !peer.report.getIsIsolated()));
     for (PeerHealth peer : peers.values()) {
       boolean isLeader = peer.id == leaderId;
@@ -212,6 +214,25 @@ final class HealthTable {
               && isSharedByMajority(true, other -> other.reportsFaulty(leaderId));
       peer.updateScore(limits.findExceeded(peer, isLeader, isCorroborated), isLeader, nowNanos);
     }
+  }
+
+  private double computeLossLimit(double referenceRatio) {
+    return Math.max(getMinLossRatio(), LOSS_RATIO * referenceRatio);
+  }
+
+  /**
+   * Returns the loss on this server's best link to a follower, or infinity unless a voter is silent.
+   * Beside a silent voter, the link to a lossy leader may be the one that completes a quorum.
+   */
+  private double findBestFollowerLossRatio(int leaderId) {
+    if (voters.stream().noneMatch(peer -> peer.isSilent() && peer.id != leaderId)) {
+      return Double.POSITIVE_INFINITY;
+    }
+    return voters.stream()
+        .filter(peer -> !peer.isSilent() && peer.id != leaderId)
+        .mapToDouble(peer -> peer.loss.getLossRatio())
+        .min()
+        .orElse(Double.POSITIVE_INFINITY);
   }
 
   private long getMinSilenceNanos() {
@@ -234,12 +255,14 @@ final class HealthTable {
       double delayNanos,
       double slowdown,
       double lossRatio,
+      double leaderLossRatio,
       boolean isMajorityConnected) {
     @Nullable Cause findExceeded(PeerHealth peer, boolean isLeader, boolean isCorroborated) {
       // The estimate of an idle link is noisy, so a lossy peer must fall well below the limit.
+      double lossLimit = isLeader ? leaderLossRatio : lossRatio;
       boolean wasLossy = peer.findSlownessCause() == Cause.PACKET_LOSS;
       if (!isSaturated
-          && peer.getLossRatio() > (wasLossy || isCorroborated ? lossRatio / 2 : lossRatio)) {
+          && peer.getLossRatio() > (wasLossy || isCorroborated ? lossLimit / 2 : lossLimit)) {
         return Cause.PACKET_LOSS;
       }
       if (peer.report.getIsIsolated() && isMajorityConnected) {

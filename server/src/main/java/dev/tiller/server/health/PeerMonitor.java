@@ -36,6 +36,8 @@ public final class PeerMonitor {
   private HealthReport sentReport = HealthReport.getDefaultInstance();
   private long sampledNanos;
   private double quorumDelayNanos;
+  private long saturatedTerm;
+  private long saturationEndNanos;
   private long rejectedTerm;
   private long rejectedNanos;
   // The leader of rejectedTerm, if it was silent then and has not been heard since; otherwise 0.
@@ -54,6 +56,7 @@ public final class PeerMonitor {
     startNanos = context.readNanos();
     sampledNanos = startNanos;
     ownTransferEndNanos = startNanos;
+    saturationEndNanos = startNanos;
     table = new HealthTable(context.serverId(), startNanos);
     policy = new HealthPolicy(context.serverId(), table, startNanos);
     replica = new ReplicaSample(startNanos, 1, false);
@@ -152,8 +155,7 @@ public final class PeerMonitor {
         !sentReport.hasSentNanos()
             || hasElapsed(sentReport.getSentNanos(), intervalNanos, nowNanos);
     PeerHealth leader = table.findPeer(log.leaderId());
-    boolean isSaturated =
-        leader == null ? nowNanos - ownTransferEndNanos < 0 : leader.isTransferring();
+    boolean isSaturated = updateSaturation(log, leader, nowNanos);
     table.setSaturated(isSaturated);
     if (hasElapsed(sampledNanos, Timeouts.LEADER_REPORT_INTERVAL_NANOS, nowNanos)) {
       sampledNanos = nowNanos;
@@ -190,6 +192,16 @@ public final class PeerMonitor {
       context.getLog().setCampaignOrder(view.successorIds());
     }
     rejectLeaderIfFaulty(nowNanos);
+  }
+
+  /** A successor must first replicate what its predecessor was sending, and announces none of it. */
+  private boolean updateSaturation(LogStatus log, @Nullable PeerHealth leader, long nowNanos) {
+    if (leader == null ? nowNanos - ownTransferEndNanos < 0 : leader.isTransferring()) {
+      saturatedTerm = log.term();
+      saturationEndNanos = nowNanos + Timeouts.CATCH_UP_NANOS;
+      return true;
+    }
+    return log.term() > saturatedTerm && nowNanos - saturationEndNanos < 0;
   }
 
   /** Rounds to the nearest tick. */
@@ -229,6 +241,7 @@ public final class PeerMonitor {
         .setQuorumLossRatio(Double.isFinite(lossRatio) ? (float) lossRatio : 0)
         .setQuorumDelayNanos((long) quorumDelayNanos)
         .setMinRoundTripNanos(table.findMinRoundTripNanos())
+        .setRejectedTerm(policy.shouldReplaceLeader(log.leaderId()) ? log.term() : 0)
         .setUptimeNanos(nowNanos - startNanos)
         .setIsUnfitToLead(!sample.isFitToLead() || log.isDeprioritized());
     for (PeerHealth peer : table.getPeers()) {
@@ -247,7 +260,7 @@ public final class PeerMonitor {
 
   private void rejectLeaderIfFaulty(long nowNanos) {
     LogStatus log = context.getLog().getStatus();
-    if (!policy.shouldReplaceLeader(log.leaderId())) {
+    if (!policy.shouldReplaceLeader(log.leaderId()) && !isRejectionRelayed(log)) {
       expireDetection(log, nowNanos);
       return;
     }
@@ -272,6 +285,17 @@ public final class PeerMonitor {
           Math.round(100 * leader.getLossRatio()),
           Math.round(leader.getSlowdown()));
     }
+  }
+
+  /**
+   * This server may not hear every member of the majority. It follows another's count only if it
+   * finds the leader faulty too, so one false report gains no vote (P5).
+   */
+  private boolean isRejectionRelayed(LogStatus log) {
+    return sentReport.getSlowServerIdsList().contains(log.leaderId())
+        && table.findPeer(log.leaderId()) != null
+        && table.getPeers().stream()
+            .anyMatch(peer -> !peer.isSilent() && peer.report.getRejectedTerm() == log.term());
   }
 
   /** A rejection was needless if the leader returns before the election timeout would have run. */

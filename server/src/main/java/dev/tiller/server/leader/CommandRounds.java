@@ -21,6 +21,7 @@ import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import dev.tiller.server.config.Timeouts;
 
 /**
  * Gives the commands that servers forward to the controller. Workers' batches go first in each
@@ -47,7 +48,7 @@ final class CommandRounds {
   }
 
   /** The bytes that a large command has added to the entry {@code sequence}. */
-  private record LargeWrite(Flow flow, long sequence, int byteCount) {}
+  private record LargeWrite(Flow flow, long sequence, int byteCount, long decidedNanos) {}
 
   /** A flow's next commands. It is queued while the flow has any. */
   private final class Turn implements WorkQueue.Task {
@@ -80,7 +81,7 @@ final class CommandRounds {
 
     @Override
     public boolean isReady() {
-      return largeByteCount < MAX_LARGE_BYTES_IN_FLIGHT || !largeWriteFlows.contains(flow);
+      return (areCommitsFast && largeByteCount < MAX_LARGE_BYTES_IN_FLIGHT) || !largeWriteFlows.contains(flow);
     }
 
     @Override
@@ -115,6 +116,9 @@ final class CommandRounds {
   private final ArrayDeque<LargeWrite> largeWrites = new ArrayDeque<>();
   private final Multiset<Flow> largeWriteFlows = HashMultiset.create();
   private int largeByteCount;
+
+  /** On slow links, two large commands in flight would delay renewals until the leader is replaced. */
+  private boolean areCommitsFast;
 
   /** A result that {@code onDecided} gets holds only if the open entry applies. */
   CommandRounds(
@@ -153,7 +157,7 @@ final class CommandRounds {
 
   private void recordBytes(Flow flow, int byteCount) {
     if (byteCount >= LARGE_COMMAND_BYTES) {
-      largeWrites.add(new LargeWrite(flow, tip.getSequence(), byteCount));
+      largeWrites.add(new LargeWrite(flow, tip.getSequence(), byteCount, tip.getNowNanos()));
       largeWriteFlows.add(flow);
       largeByteCount += byteCount;
     }
@@ -168,6 +172,7 @@ final class CommandRounds {
       LargeWrite committed = largeWrites.remove();
       largeWriteFlows.remove(committed.flow());
       largeByteCount -= committed.byteCount();
+      areCommitsFast = tip.getNowNanos() - committed.decidedNanos() < Timeouts.STALL_NANOS / 4;
     }
     long workLimit = tip.getWork() + URGENT_WORK_PER_ROUND;
     while (tip.getWork() < workLimit && !tip.isEntryFull()) {
