@@ -197,6 +197,28 @@ class DamagedStateTest extends DirectedTest {
   }
 
   @Test
+  void successorReportsTheLatest500Rejections() {
+    Server leader = cluster.findLeader();
+    for (int count = 0; count < 510; count++) {
+      damage.commitUndecodableEntry(leader);
+    }
+    Runnable restoreProposals = faults.dropProposals(leader, 100);
+    cluster.runUntil(
+        "the followers reject the entries",
+        SECOND,
+        () ->
+            cluster.getFollowers().stream()
+                .allMatch(server -> server.getNode().getCounters().rejectedEntries.sum() == 510));
+    long lastIndex = leader.getLog().getStatus().lastIndex();
+
+    changeLeader();
+    restoreProposals.run();
+
+    assertThat(awaitIncidents(Incident.Kind.ENTRY_REJECTED, 500))
+        .anyMatch(incident -> incident.getSubject().equals("entry:" + lastIndex));
+  }
+
+  @Test
   void writesInFlightBehindABadRecordAreDecidedAgain() {
     Server leader = cluster.findLeader();
     damage.corruptNextProposal(leader);

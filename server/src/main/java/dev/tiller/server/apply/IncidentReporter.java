@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import java.util.SequencedMap;
 
 /** Records in the replicated log what this server has repaired or rejected. */
 final class IncidentReporter {
@@ -35,7 +36,7 @@ final class IncidentReporter {
   private final NodeContext context;
   private final BiConsumer<Command.Builder, Completion> commandSubmitter;
   // Every server keeps them, because the leader that commits an entry may never report it.
-  private final Map<Long, Incident> unrecordedRejectionsByIndex = new LinkedHashMap<>();
+  private final SequencedMap<Long, Incident> unrecordedRejectionsByIndex = new LinkedHashMap<>();
   private final Map<IdempotencyKey, Incident> unrecordedIncidentsByKey = new LinkedHashMap<>();
   private long rejectionsReportedNanos;
   private long submittedNanos;
@@ -50,8 +51,9 @@ final class IncidentReporter {
   /** Keeps the rejection until the log records it, and reports it now if {@code leading}. */
   void addRejection(long index, String reason, boolean leading) {
     Incident incident = createIncident(Incident.Kind.ENTRY_REJECTED, "entry:" + index, reason);
-    if (unrecordedRejectionsByIndex.size() < MAX_UNRECORDED_REJECTIONS) {
-      unrecordedRejectionsByIndex.put(index, incident);
+    unrecordedRejectionsByIndex.put(index, incident);
+    if (unrecordedRejectionsByIndex.size() > MAX_UNRECORDED_REJECTIONS) {
+      unrecordedRejectionsByIndex.pollFirstEntry();
     }
     if (leading) {
       reportRejection(index, incident);

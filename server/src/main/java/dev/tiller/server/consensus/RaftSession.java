@@ -157,8 +157,8 @@ final class RaftSession {
       SnapshotRequest request = frame.getSnapshotRequest();
       if (!context.directory.sharesHistory(peer, frame.getEpoch())) {
         sender.refuseRequest(peer, request, "the two servers have different histories");
-      } else if (isRemoved(peer)) {
-        sender.refuseRequest(peer, request, "the requesting server has been removed");
+      } else if (!isMemberOrJoining(peer)) {
+        sender.refuseRequest(peer, request, "the requesting server is not a member");
       } else if (writer.getStallNanos(context.readNanos()) > Timeouts.DISK_STALL_NANOS) {
         sender.refuseRequest(peer, request, "its disk has stalled");
       } else {
@@ -227,13 +227,12 @@ final class RaftSession {
     return Memberships.listVoters(status.membership()).equals(List.of(self));
   }
 
-  /** This server may not know a new member yet, so only one that it has known counts as removed. */
-  private boolean isRemoved(Peer peer) {
+  /** A follower may not know a new member yet, which then gets the leader's snapshot. */
+  private boolean isMemberOrJoining(Peer peer) {
     RaftStatus current = core.getStatus();
-    return context.directory.isKnown(peer)
-        && Peers.listPeers(current.membership()).stream()
-            .noneMatch(member -> member.getId() == peer.getId())
-        && current.followers().stream().noneMatch(follower -> follower.peer().equals(peer));
+    return Peers.listPeers(current.membership()).stream()
+            .anyMatch(member -> member.getId() == peer.getId())
+        || current.followers().stream().anyMatch(follower -> follower.peer().equals(peer));
   }
 
   private void executeAction(Action action) {

@@ -107,12 +107,17 @@ class SnapshotTransferTest {
     }
   }
 
-  @Test
-  void removedServerGetsNoSnapshot() throws IOException {
+  @ParameterizedTest(name = "the source has restarted: {0}")
+  @ValueSource(booleans = {false, true})
+  void removedServerGetsNoSnapshot(boolean restartsSource) throws IOException {
     try (var cluster = new VirtualTimeCluster(directory, 3)) {
       Server removed = cluster.getServer(3);
       cluster.executeOperation(new Operation.RemoveServer(3));
       long value = compactLogWithout(cluster, removed, 0);
+      if (restartsSource) {
+        cluster.getServer(1).stop();
+        cluster.getServer(1).start();
+      }
       removed.start();
       cluster.runFor(Duration.ofSeconds(1));
 
