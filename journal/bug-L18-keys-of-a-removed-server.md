@@ -7,7 +7,8 @@ And a certificate issued with its copy of the CA's key was accepted.
 
 **Cause.** Every server holds both keys, and a snapshot request was checked only for its epoch.
 
-**Fix.** Only in part: a server refuses its snapshot to a server that it has seen removed, unless that is being added again.
+**Fix.** Only in part: a server refuses its snapshot to any server that is neither a member nor being added. The first fix refused only those
+that the process had seen removed, so a restart of the source undid it.
 
 Refusing an identity cannot do more, because the holder of the CA's key can issue any member's. The rest needs a new CA and new
 secret values, which today means a [restore](../docs/security.md#replacing-the-ca). Rotating the CA in a running cluster was not

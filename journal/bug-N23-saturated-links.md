@@ -16,11 +16,30 @@ within 250 ms, and otherwise halves. They are sent again after 2 s. One that get
 | Before, by the tester | 4 and 3 | 12.3 and 12.6 s | 34 and 44 | 31 and 24 |
 | After | 0 and 0 | 4.1 and 4.8 s | 109 and 96 | 38 and 37 |
 
-The elections remain. At that rate the leader needs 400 ms to send one such job to four followers, who suspect it after 160 ms.
+## The elections
 
-**Tests.** `LargeCommandTest` shows the fix. `SaturatedLinkTest.largeJobsOnSlowLinksCauseNoElection` shows the elections, and is expected
-to fail. With 40 jobs of 250 KB in 4 s on simulated uplinks of 20 Mbit/s, 8 of 12 seeds had one election and the others none, which is far
-fewer than on real processes. The test therefore tries those 12 seeds. With small jobs or with 1 Gbit/s, seed 1 has no election.
+They remained after that fix. At that rate the leader needs 400 ms to send one such job to four followers, who suspected it after 160 ms, and
+each successor too. The script of the first tester was lost, and was rebuilt from this file.
 
-**Cost.** While commits take over 250 ms, a server forwards only 256 KiB of large commands at a time. The effect on the benchmarks was
+- The leader announces a `LargeTransfer` before it proposes 48 KiB or more of large commands. Servers then count arriving bytes as contact, wait at
+  least 480 ms, and disregard delay and loss on all links. Disk, processor and the stall detector still count.
+- The transfer lasts as long again after the last commit, up to 15 s. With at most 1 s, the slowest followers' backlog caused one election in two runs.
+- It also lasts 3 s into the next term, because a successor first replicates what its predecessor was sending.
+- The leader has one large command of a flow in flight, unless the last one committed within 500 ms. Without this and the previous rule, 10 Mbit/s had 13 elections.
+
+| Five servers, uplinks limited with `tc`; one run each | Elections before | After |
+|---|---|---|
+| 150 clients, jobs of 250 KiB for 40 s, 20 Mbit/s | 45, with 53 jobs saved | 0, with 93 |
+| The same at 10 Mbit/s | Not run | 3 |
+| The shipped client, 1,000 jobs of 50 kB, 50 Mbit/s | 3 | 0 |
+| The same at 10 Mbit/s | Not run | 0 |
+
+No task with a lease of 10 s stopped in the runs after the fix. In the three elections that remain, a majority's requests had waited for 2 s, after
+which the leader must be replaced.
+
+**Tests.** `LargeCommandTest` shows the first fix, and `SaturatedLinkTest.largeJobsOnSlowLinksCauseNoElection` the second. The simulator
+delivers whole frames, so only the runs above exercise the counting of bytes.
+
+**Cost.** While commits take over 250 ms, a server forwards only 256 KiB of large commands at a time. During a transfer a silent leader is found
+after 480 ms instead of 160. A leader whose link alone is slow stays for as long as large commands keep it busy, unless it stalls. The effect on the benchmarks was
 not measured.

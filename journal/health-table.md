@@ -219,7 +219,7 @@ Elections in 80 runs with a sudden loss on all links, and 300 seeds of a lossy l
 With all of these, 1 of 800 seeds of a lossy leader exceeds 400 ms, with 430. With [the sooner replacement of connections](redundant-paths.md#replacing-connections) too,
 1 of 400 faults in `StartLatencyRun` exceeds its bound, with 865 ms (seed 16), against 5 with 513 to 2,400. Each change also gives the seeds other histories, and nothing was built against a split vote.
 
-The longest of the idle leader's times, 3 to 12 s in six seeds, did not change, and their cause was not examined. Another follower had lost 30% of its packets until 2 s before.
+The longest of the idle leader's times, 3 to 12 s in six seeds, did not change; [N91](bug-N91-lossy-leader-beside-a-stalled-link.md) has their cause and its fix. Another follower had lost 30% of its packets until 2 s before.
 
 For a server that is catching up, the leader's delay to a quorum was tried first in place of its best link. Two returning servers and one more delayed link then replaced a healthy leader.
 

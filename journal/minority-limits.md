@@ -46,7 +46,7 @@ From [the second series](one-machine-runs.md#a-second-series), whose phases are 
 
 | Bound | Measured | What remains |
 |---|---|---|
-| A lossy leader, half the time with a faulty follower; 500 | None of 800 seeds exceeds it; the maximum is 430 | After a follower was lossy too, 9 of 30 seeds of an idle cluster take over 1 s to replace the leader, and up to 11.5 s |
+| A lossy leader, half the time with a faulty follower; 500 | None of 800 seeds exceeds it; the maximum is 430 | After a follower was lossy too, 9 of 30 seeds of an idle cluster took over 1 s to replace the leader, and up to 11.5 s; since [N91](bug-N91-lossy-leader-beside-a-stalled-link.md), at most 1.5 s |
 | Successive faults; 250 or 500 | 1 of 400 faults: 865. Earlier, six took 513 to 2,400 | Part of the gain is from replacing connections sooner, which applies only below 1,000 workers |
 | A uniformly bad network elects no one | In 80 runs each, no election at 1 or 2% of loss, and 2 each at 5 and 10%. Earlier, 5 and 10 | For up to 300 ms, only the leader's busy links show a sudden loss |
 

@@ -23,6 +23,7 @@ import dev.tiller.server.admin.ClusterFiles;
 import dev.tiller.server.admin.ClusterInitializer;
 import dev.tiller.server.admin.ClusterRecovery;
 import dev.tiller.server.config.ServerConfig;
+import dev.tiller.server.replica.ServerNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,7 +33,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import dev.tiller.server.replica.ServerNode;
 
 /** Reboots, old disk images and the operator's remedies, on whole servers. */
 @Execution(ExecutionMode.CONCURRENT)

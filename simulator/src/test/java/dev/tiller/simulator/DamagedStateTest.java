@@ -199,6 +199,7 @@ class DamagedStateTest extends DirectedTest {
   @Test
   void successorReportsTheLatest500Rejections() {
     Server leader = cluster.findLeader();
+    long startIndex = leader.getLog().getStatus().lastIndex();
     for (int count = 0; count < 510; count++) {
       damage.commitUndecodableEntry(leader);
     }
@@ -209,13 +210,12 @@ class DamagedStateTest extends DirectedTest {
         () ->
             cluster.getFollowers().stream()
                 .allMatch(server -> server.getNode().getCounters().rejectedEntries.sum() == 510));
-    long lastIndex = leader.getLog().getStatus().lastIndex();
 
     changeLeader();
     restoreProposals.run();
 
     assertThat(awaitIncidents(Incident.Kind.ENTRY_REJECTED, 500))
-        .anyMatch(incident -> incident.getSubject().equals("entry:" + lastIndex));
+        .anyMatch(incident -> incident.getSubject().equals("entry:" + (startIndex + 510)));
   }
 
   @Test

@@ -14,11 +14,11 @@ import dev.tiller.server.replica.NodeContext;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.SequencedMap;
 
 /** Records in the replicated log what this server has repaired or rejected. */
 final class IncidentReporter {

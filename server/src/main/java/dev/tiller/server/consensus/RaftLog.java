@@ -393,7 +393,8 @@ public final class RaftLog implements ReplicatedLog {
             reason,
             0,
             0,
-            last.forkedServerIds(), false);
+            last.forkedServerIds(),
+            false);
   }
 
   private void closeStorage() {

@@ -201,7 +201,8 @@ final class RaftSession {
         describeRecovery(nowNanos),
         NANOSECONDS.toMillis(writer.getStallNanos(nowNanos)),
         NANOSECONDS.toMillis(writer.getRecentWriteNanos(nowNanos)),
-        status.forkedPeers().stream().map(Peer::getId).toList(), status.hearsForkedLeader());
+        status.forkedPeers().stream().map(Peer::getId).toList(),
+        status.hearsForkedLeader());
   }
 
   void executeActions() {

@@ -103,7 +103,8 @@ public interface ReplicatedLog {
       String recoveryDetail,
       long diskStallMillis,
       long recentWriteMillis,
-      List<Integer> forkedServerIds, boolean hearsForkedLeader) {}
+      List<Integer> forkedServerIds,
+      boolean hearsForkedLeader) {}
 
   /** Receives the log, in order, on {@link LogEnvironment.LogThread#APPLY}. */
   interface Listener {

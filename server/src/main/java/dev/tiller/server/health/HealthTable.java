@@ -221,8 +221,9 @@ final class HealthTable {
   }
 
   /**
-   * Returns the loss on this server's best link to a follower, or infinity unless a voter is silent.
-   * Beside a silent voter, the link to a lossy leader may be the one that completes a quorum.
+   * Returns the loss on this server's best link to a follower, or infinity unless a voter is
+   * silent. Beside a silent voter, the link to a lossy leader may be the one that completes a
+   * quorum.
    */
   private double findBestFollowerLossRatio(int leaderId) {
     if (voters.stream().noneMatch(peer -> peer.isSilent() && peer.id != leaderId)) {

@@ -194,7 +194,9 @@ public final class PeerMonitor {
     rejectLeaderIfFaulty(nowNanos);
   }
 
-  /** A successor must first replicate what its predecessor was sending, and announces none of it. */
+  /**
+   * A successor must first replicate what its predecessor was sending, and announces none of it.
+   */
   private boolean updateSaturation(LogStatus log, @Nullable PeerHealth leader, long nowNanos) {
     if (leader == null ? nowNanos - ownTransferEndNanos < 0 : leader.isTransferring()) {
       saturatedTerm = log.term();

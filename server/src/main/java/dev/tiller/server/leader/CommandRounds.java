@@ -16,12 +16,12 @@ import dev.tiller.server.admission.CommandForwarder;
 import dev.tiller.server.admission.CommandQueue;
 import dev.tiller.server.admission.QueuedCommand;
 import dev.tiller.server.admission.UrgentQueue;
+import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.tracing.Hop;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import dev.tiller.server.config.Timeouts;
 
 /**
  * Gives the commands that servers forward to the controller. Workers' batches go first in each
@@ -81,7 +81,8 @@ final class CommandRounds {
 
     @Override
     public boolean isReady() {
-      return (areCommitsFast && largeByteCount < MAX_LARGE_BYTES_IN_FLIGHT) || !largeWriteFlows.contains(flow);
+      return (areCommitsFast && largeByteCount < MAX_LARGE_BYTES_IN_FLIGHT)
+          || !largeWriteFlows.contains(flow);
     }
 
     @Override
@@ -117,7 +118,9 @@ final class CommandRounds {
   private final Multiset<Flow> largeWriteFlows = HashMultiset.create();
   private int largeByteCount;
 
-  /** On slow links, two large commands in flight would delay renewals until the leader is replaced. */
+  /**
+   * On slow links, two large commands in flight would delay renewals until the leader is replaced.
+   */
   private boolean areCommitsFast;
 
   /** A result that {@code onDecided} gets holds only if the open entry applies. */

@@ -40,7 +40,8 @@ final class LargeTransferAnnouncer {
     long elapsedNanos = nowNanos - updatedNanos;
     updatedNanos = nowNanos;
     catchUpNanos =
-        Math.clamp(catchUpNanos + (wasActive ? elapsedNanos : -elapsedNanos), 0, MAX_CATCH_UP_NANOS);
+        Math.clamp(
+            catchUpNanos + (wasActive ? elapsedNanos : -elapsedNanos), 0, MAX_CATCH_UP_NANOS);
     if (isActive == wasActive
         && (!isActive || nowNanos - announcedNanos < Timeouts.STATUS_INTERVAL_NANOS)) {
       return;

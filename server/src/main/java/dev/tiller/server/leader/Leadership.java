@@ -4,6 +4,7 @@ import dev.tiller.client.TokenBucket;
 import dev.tiller.core.controller.Controller;
 import dev.tiller.core.decision.SealedEntry;
 import dev.tiller.core.decision.Tip;
+import dev.tiller.core.leases.Epochs;
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.Entry;
@@ -19,6 +20,7 @@ import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.protocol.wire.Plans;
 import dev.tiller.server.admission.QueuedCommand;
 import dev.tiller.server.concurrent.CoalescedTask;
+import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.health.PeerTable;
 import dev.tiller.server.replica.NodeContext;
 import dev.tiller.server.replica.ServerEnvironment.Component;
@@ -32,8 +34,6 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import dev.tiller.core.leases.Epochs;
-import dev.tiller.server.config.Timeouts;
 
 /** One term as leader: feeds the controller, and proposes its entries. */
 public final class Leadership {
@@ -165,7 +165,8 @@ public final class Leadership {
   }
 
   private void restartHoldIfDue() {
-    if (context.getLog().getStatus().hearsForkedLeader() && holdPacer.tryAcquire(context.readNanos())) {
+    if (context.getLog().getStatus().hearsForkedLeader()
+        && holdPacer.tryAcquire(context.readNanos())) {
       Epochs.restartHold(tip);
     }
   }

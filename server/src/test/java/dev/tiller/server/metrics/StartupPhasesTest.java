@@ -54,7 +54,18 @@ class StartupPhasesTest {
     uptimeMillis = nowMillis;
     phases.recordStatus(
         new LogStatus(
-            1, 2, false, lastIndex, lastIndex, 100, lastIndex - appliedIndex, "", 0, 0, List.of(), false),
+            1,
+            2,
+            false,
+            lastIndex,
+            lastIndex,
+            100,
+            lastIndex - appliedIndex,
+            "",
+            0,
+            0,
+            List.of(),
+            false),
         new NodeStatus(1, 2, 1, true, hasCaughtUp, reason, List.of()));
   }
 }

@@ -13,6 +13,7 @@ import dev.tiller.protocol.tls.FileSync;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,7 +24,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.nio.channels.ClosedChannelException;
 
 /** A directory of the local file system, with its mark in a mapped file on a tmpfs. */
 public final class LocalDisk implements Disk {
@@ -102,7 +102,8 @@ public final class LocalDisk implements Disk {
 
   @Override
   public File openFile(String name) throws IOException {
-    return new LocalFile(name, FileChannel.open(directory.resolve(name), READ, WRITE), readFailures);
+    return new LocalFile(
+        name, FileChannel.open(directory.resolve(name), READ, WRITE), readFailures);
   }
 
   @Override
@@ -112,7 +113,8 @@ public final class LocalDisk implements Disk {
         FileChannel.open(
             directory.resolve(name),
             Set.of(CREATE, TRUNCATE_EXISTING, READ, WRITE),
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"))), readFailures);
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"))),
+        readFailures);
   }
 
   @Override
@@ -128,7 +130,8 @@ public final class LocalDisk implements Disk {
   @Override
   public synchronized void preserveFile(String name) throws IOException {
     FileSync.syncWithAncestors(
-        Files.copy(directory.resolve(name), prepareDiscardedDirectory().resolve(name), REPLACE_EXISTING));
+        Files.copy(
+            directory.resolve(name), prepareDiscardedDirectory().resolve(name), REPLACE_EXISTING));
   }
 
   /** A rename needs no space, and no read of the file. */
@@ -170,7 +173,8 @@ public final class LocalDisk implements Disk {
       }
       // The next process would take an earlier mark for the end of the acknowledged entries.
       markFile.delete();
-      logger.warn("cannot store the high-water mark, so a restart counts as a reboot: {}", e.toString());
+      logger.warn(
+          "cannot store the high-water mark, so a restart counts as a reboot: {}", e.toString());
       ByteBuffer mark = ByteBuffer.allocateDirect(content.length).put(0, content);
       markInProcess = mark;
       return mark;
@@ -197,7 +201,8 @@ public final class LocalDisk implements Disk {
     }
   }
 
-  private record LocalFile(String name, FileChannel channel, ReadFailures failures) implements File {
+  private record LocalFile(String name, FileChannel channel, ReadFailures failures)
+      implements File {
     @Override
     public long getSize() throws IOException {
       return channel.size();

@@ -1,0 +1,15 @@
+# N91: a lossy leader stayed beside a dead follower and a stalled link
+
+**Found by.** The simulator. It was not tried on real processes.
+
+**How it showed.** One of five idle servers lost 30% of its packets for 5 s. Then another died, and the leader lost 15% of its inbound
+packets. In 9 of 60 seeds the leader stayed for over 2 s, and for up to 21.5 s.
+
+**Cause.** In the seed that was traced, TCP's backoff kept one link of the first follower stalled long after its loss had ended. The follower at its
+other end then heard only two servers, so it compared the leader's loss with the leader's own. It also could not hear all members of a majority, and the election needs its pre-vote.
+
+**Fix.** While a follower is silent, a server also compares the leader's loss with that of its own best link to a follower. And a server that
+finds the leader slow joins the election once any peer reports that it has counted a majority. One false report thus gains no vote.
+Neither part alone shortened the worst case to less than 20 s. With both, the longest of 120 seeds is 1.5 s.
+
+**Test.** `LossyLeaderTest`.
