@@ -9,4 +9,4 @@ The next version with an artifact deleted it.
 
 **Test.** `TaskFeaturesTest.versionWithoutArtifactsKeepsItsFilesAfterAFailedUnpacking` failed without the fix. The tester's reproduction on real processes passes.
 
-**Cost.** As for N110, with the same limit.
+**Cost.** As for N110. The first version of the fix missed absolute paths: [N236](bug-N236-pending-list-behind-absolute-path.md).

@@ -4,8 +4,10 @@
 
 **Cause.** The fix of [D12](bug-D12-truncated-artifact.md) listed incomplete files only for an artifact without a record.
 
-**Fix.** An artifact with missing files is unpacked like a new one: with that list, a sync, and a new record.
+**Fix.** Missing files get that list too.
+
+**Failed attempt.** I first unpacked such an artifact like a new one, with a new record. That caused [N238, N239 and N240](bug-N238-restoration-forgets-changes.md).
 
 **Test.** `TaskFeaturesTest.interruptedRestorationLeavesNoTruncatedFile` failed without the fix. The tester's reproduction on real processes passes.
 
-**Cost.** Each start looks up the artifact's files. One that finds some missing also compares the others with the archive, and syncs the file system.
+**Cost.** Each start looks up the artifact's files. One that finds some missing syncs the file system.

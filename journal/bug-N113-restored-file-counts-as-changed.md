@@ -4,7 +4,7 @@
 
 **Cause.** The revert restored release 1's files, which were then newer than their record, and so counted as changed by a task.
 
-**Fix.** That of [N112](bug-N112-interrupted-restoration.md). The new record lists the files that a task has really changed, by their content.
+**Fix.** Restored files are listed in a second record, with a time of its own.
 
 **Test.** `TaskFeaturesTest.restoredFileIsDeletedWithItsArtifactButAChangedOneIsNot` failed without the fix. The tester's reproduction on real processes passes.
 

@@ -4,8 +4,8 @@
 
 **Cause.** The manifest remembered every subdirectory that a scan had seen, and the absence of any made the directory incomplete.
 
-**Fix.** The manifest also lists the names that the latest launch mounts, and only those count.
+**Fix.** The worker reports the missing names, and only one that the job mounts blocks the slot. The first fix kept the mounted names on the worker, and caused [N237](bug-N237-blocked-by-unmounted-volume.md).
 
 **Test.** `DiskVolumeStoreTest.temporaryCopyThatIsRenamedCompletesTheVolume` failed without the fix. The tester's reproduction on real processes passes.
 
-**Cost.** One more field in the manifest.
+**Cost.** None.

@@ -456,7 +456,60 @@ record TaskFeaturesTest(User user) {
     runWithVolume(1984, "sleep .02; echo mine >data/rows");
 
     assertThat(runWithVolume(1984, "cat data/*", serveArchive(directory, "echo 2 | tee app >rows")))
-        .isEqualTo("2\nmine\n1\n");
+        .isEqualTo("1\nmine\n1\n");
+  }
+
+  @Test
+  void failedVersionLeavesTheFilesOfARemovedArtifact(@TempDir Path directory) throws Exception {
+    runWithVolume(1979, "true", serveArchive(directory, "echo 1 >rows"));
+    runWithVolume(1979, "true");
+    runWithVolume(1979, "true", serveArchive(directory, "echo 2 >rows"), serveInvalidArchive());
+
+    assertThat(runWithVolume(1979, "cat data/rows")).isEqualTo("1\n");
+  }
+
+  @Test
+  void revertAfterAFailedUnpackingGetsTheTasksChangesBack(@TempDir Path directory)
+      throws Exception {
+    Artifact.Builder first = serveArchive(directory, "echo 1 >rows");
+    runWithVolume(1978, "sleep .02; echo mine >data/rows", first);
+    runWithVolume(1978, "true", serveArchive(directory, "echo 2 >rows"), serveInvalidArchive());
+
+    assertThat(runWithVolume(1978, "cat data/rows", first)).isEqualTo("mine\n");
+  }
+
+  @Test
+  void versionWithAnAbsolutePathKeepsItsFilesAfterAFailedUnpacking(@TempDir Path directory)
+      throws Exception {
+    runWithVolume(1977, "true", serveArchive(directory, "echo seed >rows"), serveInvalidArchive());
+    TaskLaunch.Builder launch =
+        createTask("echo mine >/data/rows").setVolumeId(1977).setSlotIndex(1977);
+    launch.getTemplateBuilder().addVolumes(VolumeMount.newBuilder().setName("d").setPath("/data"));
+    assertThat(gateway.runTask(launch).getDetail()).isEmpty();
+
+    assertThat(runWithVolume(1977, "cat data/rows", serveArchive(directory, "touch plugin")))
+        .isEqualTo("mine\n");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1976, absolute.tar, tar cPf ../result --transform 's|^|/|' *",
+    "1975, plain.zip, $JAR cfM ../result *"
+  })
+  void restorationChangesNothingAboutTheOtherFiles(
+      int volumeId, String name, String pack, @TempDir Path directory) throws Exception {
+    byte[] archive =
+        createFile(
+            directory,
+            "JAR=%s/bin/jar; mkdir root; cd root; touch empty; echo 1 | tee marker '[id]' >rows; %s"
+                .formatted(System.getProperty("java.home"), pack));
+    Artifact.Builder first = server.serveArtifact(lastTaskId + name, archive).setPath("data");
+    runWithVolume(volumeId, "sleep .02; echo mine >data/rows; rm data/marker", first);
+    runWithVolume(volumeId, "sleep .02; rm data/empty", first);
+    runWithVolume(volumeId, "true", first);
+
+    assertThat(runWithVolume(volumeId, "ls data", serveArchive(directory, "touch next")))
+        .isEqualTo("next\nrows\n");
   }
 
   @Test

@@ -71,7 +71,7 @@ public final class VolumeReports {
     Slot slot = edit.findSlot(manifest.getJobName(), index);
     if (slot != null
         && slot.getVolume().getId() == manifest.getId()
-        && Volumes.awaitsReport(state.getClusterInfo(), slot.getVolume(), held)) {
+        && SlotVolumes.awaitsReport(state, slot.getVolume(), held)) {
       Slot.Builder confirmed = slot.toBuilder();
       confirmed
           .getVolumeBuilder()

@@ -31,13 +31,6 @@ public final class Volumes {
     return slot.hasVolume() && !slot.hasTask() && !slot.hasLastEnd();
   }
 
-  /** Returns whether {@code held}, which is the directory of {@code volume}, changes its record. */
-  public static boolean awaitsReport(ClusterInfo info, SlotVolume volume, HeldVolume held) {
-    return isReleased(info, volume, held.getManifest())
-        ? !volume.getMissing()
-        : (volume.getCreationPending() || volume.getMissing()) && !held.getIncomplete();
-  }
-
   /** Returns whether entries that a restore has dropped took the directory from its slot. */
   public static boolean isReleased(ClusterInfo info, SlotVolume volume, VolumeManifest manifest) {
     return manifest.getReleaseSequence() > volume.getAdoptionSequence()

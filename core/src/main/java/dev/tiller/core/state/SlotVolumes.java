@@ -1,10 +1,14 @@
 package dev.tiller.core.state;
 
+import dev.tiller.core.model.HeldVolume;
+import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.Namespaces;
+import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.SlotVolume;
 import dev.tiller.core.model.VolumeManifest;
 import dev.tiller.core.model.Volumes;
 import java.util.HashMap;
@@ -94,5 +98,31 @@ public final class SlotVolumes {
 
   private boolean hasVolume(Slot slot, long volumeId) {
     return slot.getVolume().getId() == volumeId && Volumes.isOnWorker(slot, worker.info());
+  }
+
+  /** Returns whether {@code held}, which is the directory of {@code volume}, changes its record. */
+  public static boolean awaitsReport(ClusterState state, SlotVolume volume, HeldVolume held) {
+    if (Volumes.isReleased(state.getClusterInfo(), volume, held.getManifest())) {
+      return !volume.getMissing();
+    }
+    return (volume.getCreationPending() || volume.getMissing()) && !lacksMountedVolume(state, held);
+  }
+
+  /** Until a rollout is promoted, and after it has failed, a slot may start the stable version. */
+  private static boolean lacksMountedVolume(ClusterState state, HeldVolume held) {
+    JobState job = state.findJob(held.getManifest().getJobName());
+    if (job == null) {
+      return false;
+    }
+    Job record = job.job();
+    boolean isHeld =
+        !record.getRollout().getPromoted()
+            || record.getRollout().getStatus() == Rollout.Status.FAILED;
+    return job.versions().stream()
+        .filter(version ->
+            version.getVersion() == record.getVersion()
+                || (isHeld && version.getVersion() == record.getStableVersion()))
+        .flatMap(version -> version.getSpec().getTask().getVolumesList().stream())
+        .anyMatch(mount -> held.getMissingNamesList().contains(mount.getName()));
   }
 }

@@ -65,7 +65,7 @@ class VolumeIdentityTest {
     reportMissingVolume(fleet.getTask("db", 0));
     fixture.changeLeader();
     submitReport(
-        "w0", HeldVolume.newBuilder().setManifest(getManifest(0)).setIncomplete(true).build());
+        "w0", HeldVolume.newBuilder().setManifest(getManifest(0)).addMissingNames("data").build());
 
     assertThat(fixture.getTasks("db")).isEmpty();
     assertThat(fixture.getJob("db").job().getBlockedReason()).contains("is missing on worker w0");
@@ -75,6 +75,23 @@ class VolumeIdentityTest {
     assertThat(fixture.getTasks("db")).hasSize(1);
     assertThat(getVolume()).isEqualTo(volume);
     assertThat(fixture.getJob("db").job().getBlockedReason()).isEmpty();
+  }
+
+  @Test
+  void versionThatDoesNotMountTheMissingVolumeStarts() {
+    spec.getTaskBuilder().addVolumesBuilder().setName("cache").setPath("cache");
+    fixture.putJob(spec);
+    reportVolumes("w0", getManifest(0));
+    reportMissingVolume(fleet.getTask("db", 0));
+    var held = HeldVolume.newBuilder().setManifest(getManifest(0)).addMissingNames("cache").build();
+    submitReport("w0", held);
+    assertThat(fixture.getTasks("db")).isEmpty();
+
+    spec.getTaskBuilder().removeVolumes(1);
+    fixture.putJob(spec);
+    submitReport("w0", held);
+
+    assertThat(fixture.getTasks("db")).hasSize(1);
   }
 
   @Test

@@ -129,7 +129,7 @@ public final class VolumeSync {
         if (isOutdated && !Volumes.isReleased(state.getClusterInfo(), slot.getVolume(), manifest)) {
           corrections.addManifests(expected);
         }
-        differs = Volumes.awaitsReport(state.getClusterInfo(), slot.getVolume(), held);
+        differs = SlotVolumes.awaitsReport(state, slot.getVolume(), held);
       }
       if (differs && report.getHeldVolumesCount() < MAX_DIFFERENCE_COUNT) {
         report.addHeldVolumes(held);

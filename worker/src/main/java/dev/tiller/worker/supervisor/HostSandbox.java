@@ -113,12 +113,9 @@ final class HostSandbox implements Sandbox {
     return new TaskEnvironment(task, command, defaults, task.getWorkDirectory());
   }
 
-  /** An artifact's path is relative, and the absolute paths may be meant for a container. */
   private List<Volume> listVolumes() throws IOException {
     if (command.role() == TaskCommand.Role.ARTIFACT) {
-      return TaskVolumes.listVolumes(task, command).stream()
-          .filter(volume -> !volume.path().isAbsolute())
-          .toList();
+      return TaskArtifacts.listVolumes(task);
     }
     if (task.getTemplate().getVolumesList().stream().anyMatch(VolumeMounts::isInSystemDirectory)) {
       throw new IOException("only a container can have a volume in a system directory");

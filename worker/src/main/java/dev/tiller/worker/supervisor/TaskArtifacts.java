@@ -63,17 +63,11 @@ final class TaskArtifacts {
   static @Nullable TaskCommand createCommand(TaskContext task, List<Path> files)
       throws IOException {
     List<Artifact> artifacts = task.getTemplate().getArtifactsList();
-    String jobName = task.launch().getJobName();
-    String jobKey =
-        hashName(Objects.requireNonNullElse(JobSpecs.findTemplateName(jobName), jobName));
     List<VolumeMount> targetVolumes = listTargetVolumes(task.getTemplate());
     Set<Path> mountPoints = new LinkedHashSet<>();
     targetVolumes.forEach(volume -> mountPoints.add(getMountPoint(task.getTemplate(), volume)));
-    for (Volume volume : TaskVolumes.listVolumes(task, createCommand(List.of()))) {
-      if (!volume.readOnly()
-          && !volume.path().isAbsolute()
-          && Files.exists(
-              volume.source().resolve(RECORDS_DIRECTORY).resolve(jobKey), NOFOLLOW_LINKS)) {
+    for (Volume volume : listVolumes(task)) {
+      if (hasRecords(task, volume)) {
         mountPoints.add(Path.of(".").resolve(volume.path()));
       }
     }
@@ -81,7 +75,7 @@ final class TaskArtifacts {
       return null;
     }
     List<String> arguments = new ArrayList<>(List.of("/bin/sh", "-c", SCRIPT, "tiller-artifacts"));
-    arguments.add(jobKey);
+    arguments.add(getJobKey(task));
     // The job's tasks on this worker share a host volume, and the cached download.
     arguments.add(
         targetVolumes.stream().anyMatch(VolumeMount::hasHostVolume) ? "" + files.getFirst() : "");
@@ -103,6 +97,33 @@ final class TaskArtifacts {
       Collections.addAll(arguments, id, kind, files.get(index).toString(), target);
     }
     return createCommand(arguments);
+  }
+
+  /**
+   * Returns the volumes that the command sees. An artifact's path is relative, and an absolute path
+   * may be meant for a container, so such a volume appears only for its records, at another path.
+   */
+  static List<Volume> listVolumes(TaskContext task) throws IOException {
+    List<Volume> volumes = new ArrayList<>();
+    for (Volume volume : TaskVolumes.listVolumes(task, createCommand(List.of()))) {
+      if (!volume.path().isAbsolute()) {
+        volumes.add(volume);
+      } else if (hasRecords(task, volume)) {
+        Path path = Path.of("/.tiller-volume-" + hashName(volume.path().toString()));
+        volumes.add(new Volume(volume.source(), path, false, volume.hiddenPaths()));
+      }
+    }
+    return volumes;
+  }
+
+  private static boolean hasRecords(TaskContext task, Volume volume) {
+    Path records = volume.source().resolve(RECORDS_DIRECTORY).resolve(getJobKey(task));
+    return !volume.readOnly() && Files.exists(records, NOFOLLOW_LINKS);
+  }
+
+  private static String getJobKey(TaskContext task) {
+    String jobName = task.launch().getJobName();
+    return hashName(Objects.requireNonNullElse(JobSpecs.findTemplateName(jobName), jobName));
   }
 
   private static TaskCommand createCommand(List<String> arguments) {

@@ -1,5 +1,7 @@
 package dev.tiller.worker.volumes;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import com.google.protobuf.TextFormat;
 import dev.tiller.core.model.HeldVolume;
 import dev.tiller.core.model.JobType;
@@ -16,8 +18,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Collection;
-import java.util.List;
-import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
@@ -34,6 +34,9 @@ record VolumeDirectory(Path path, String jobName, long id) {
   private static final Logger logger = LoggerFactory.getLogger(VolumeDirectory.class);
   private static final Pattern NAME = Pattern.compile("(.+)\\.([1-9]\\d{0,17})");
   private static final int FORMAT_VERSION = 1;
+
+  /** Bounds an inventory. A launch is still refused for a missing name beyond this count. */
+  private static final int MAX_MISSING_COUNT = 32;
 
   /** No named volume can start with a dot. */
   private static final String FILE_NAME = ".manifest";
@@ -78,10 +81,11 @@ record VolumeDirectory(Path path, String jobName, long id) {
     }
     SortedSet<String> names = new TreeSet<>(file.getNamesList());
     names.addAll(presentNames);
-    tryUpdateFile(file, createFile(file.getManifest(), names, file.getMountedNamesList()));
+    tryUpdateFile(file, file.getManifest(), names);
     return HeldVolume.newBuilder()
         .setManifest(file.getManifest())
-        .setIncomplete(findMissingName(file, file.getMountedNamesList(), presentNames) != null)
+        .addAllMissingNames(
+            Iterables.limit(Sets.difference(names, presentNames), MAX_MISSING_COUNT))
         .build();
   }
 
@@ -101,47 +105,36 @@ record VolumeDirectory(Path path, String jobName, long id) {
             .setNamespaceCreationId(launch.getNamespaceCreationId())
             .setPerWorker(launch.getJobType() == JobType.SYSTEM)
             .build();
-    List<String> mountedNames =
-        launch.getTemplate().getVolumesList().stream()
-            .filter(VolumeMount::hasName)
-            .map(VolumeMount::getName)
-            .toList();
     if (file == null && presentNames.isEmpty()) {
       if (launch.getVolumeCreated()) {
         return path;
       }
-      PrivateFiles.writeString(
-          getFile(), formatFile(createFile(manifest, presentNames, mountedNames)));
+      PrivateFiles.writeString(getFile(), formatFile(createFile(manifest, presentNames)));
       return null;
     }
-    String missingName = file == null ? null : findMissingName(file, mountedNames, presentNames);
-    if (file != null && missingName != null) {
-      tryUpdateFile(file, createFile(file.getManifest(), file.getNamesList(), mountedNames));
-      return path.resolve(missingName);
+    for (VolumeMount mount : launch.getTemplate().getVolumesList()) {
+      if (file != null
+          && file.getNamesList().contains(mount.getName())
+          && !presentNames.contains(mount.getName())) {
+        return path.resolve(mount.getName());
+      }
     }
-    tryUpdateFile(file, createFile(manifest, presentNames, mountedNames));
+    tryUpdateFile(file, manifest, presentNames);
     return null;
-  }
-
-  private static @Nullable String findMissingName(
-      VolumeFile file, List<String> mountedNames, Set<String> presentNames) {
-    return mountedNames.stream()
-        .filter(name -> file.getNamesList().contains(name) && !presentNames.contains(name))
-        .findFirst()
-        .orElse(null);
   }
 
   void replaceManifest(VolumeManifest manifest) throws IOException {
     VolumeFile file = readFile();
-    if (file != null) {
-      tryUpdateFile(file, createFile(manifest, file.getNamesList(), file.getMountedNamesList()));
-    } else if (!listNames().isEmpty()) {
-      tryUpdateFile(null, createFile(manifest, listNames(), List.of()));
+    Collection<String> names = file == null ? listNames() : file.getNamesList();
+    if (file != null || !names.isEmpty()) {
+      tryUpdateFile(file, manifest, names);
     }
   }
 
   /** A full disk must neither hide an existing volume nor keep its task from starting. */
-  private void tryUpdateFile(@Nullable VolumeFile old, VolumeFile file) {
+  private void tryUpdateFile(
+      @Nullable VolumeFile old, VolumeManifest manifest, Collection<String> names) {
+    VolumeFile file = createFile(manifest, names);
     try {
       if (!file.equals(old) && Files.isDirectory(path)) {
         PrivateFiles.writeString(getFile(), formatFile(file));
@@ -197,13 +190,11 @@ record VolumeDirectory(Path path, String jobName, long id) {
     return path.resolve(FILE_NAME);
   }
 
-  private static VolumeFile createFile(
-      VolumeManifest manifest, Collection<String> names, List<String> mountedNames) {
+  private static VolumeFile createFile(VolumeManifest manifest, Collection<String> names) {
     return VolumeFile.newBuilder()
         .setFormatVersion(FORMAT_VERSION)
         .setManifest(manifest)
         .addAllNames(names)
-        .addAllMountedNames(mountedNames)
         .build();
   }
 

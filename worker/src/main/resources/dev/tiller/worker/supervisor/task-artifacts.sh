@@ -9,8 +9,10 @@
 # record .tiller-artifacts/JOB_KEY/ID of each artifact with files in it, which lists those files. While
 # the artifact is being unpacked, ID.pending lists the files that may be incomplete. ID.changed lists
 # those that already existed with another content, and former.changed those that remain of earlier
-# artifacts. ID.retired says that a task has started without the artifact, so no later one succeeds it.
-# For that, a task without artifacts runs this script too if a volume has records.
+# artifacts. ID.restored lists the files that were unpacked again after the record's time, and
+# displaced.list those that an unfinished run has moved to the backup.
+#
+# A task without artifacts runs this script too if a volume has records. Such a VOLUME may be absolute.
 set -eu
 umask 022
 job_key=$1 lock_file=$2 cache_directory=$3
@@ -55,10 +57,8 @@ list_members() {
   esac
 }
 
-# Prints the artifact's files in the volume, relative to the volume.
-list_files() {
-  case $target/ in "$volume"/*) ;; *) case $volume in "${target%/}"/*) ;; *) return ;; esac ;; esac
-  list_members | convert_member_names
+is_volume_targeted() {
+  case $target/ in "$volume"/*) ;; *) case $volume in "${target%/}"/*) ;; *) return 1 ;; esac ;; esac
 }
 
 convert_member_names() {
@@ -79,9 +79,13 @@ delete_files() {
   tr '\n' '\0' | (cd "$volume" && xargs -0r rm -f --)
 }
 
+list_ancestors() {
+  awk '{ while (sub(/\/[^\/]*$/, "") && !seen[$0]++) print "./" $0 }'
+}
+
 # Prints the ancestors that were read-only, of the files on standard input, which are relative to $1.
 make_parents_writable() {
-  awk '{ while (sub(/\/[^\/]*$/, "") && !seen[$0]++) print "./" $0 }' | tr '\n' '\0' |
+  list_ancestors | tr '\n' '\0' |
     (cd "$1" && xargs -0r sh -c 'find "$@" -maxdepth 0 -type d ! -perm -u+w -print -exec chmod u+w {} + 2>/dev/null; :' find)
 }
 
@@ -90,8 +94,25 @@ move_files_to_backup() {
   names=$(cat)
   [ -n "$names" ] || return 0
   # The second attempt succeeds where an earlier backup has a file in place of a directory.
-  link_backups 2>/dev/null || { rm -rf -- "${volume:?}/$backup_directory" && link_backups; }
+  link_backups 2>/dev/null || { delete_conflicting_backups && link_backups; }
+  printf '%s\n' "$names" >>"$records/displaced.list"
+  sync -- "$records/displaced.list" "$records"
   printf '%s\n' "$names" | delete_files
+}
+
+delete_conflicting_backups() (
+  volume=$volume/$backup_directory
+  printf '%s\n' "$names" | list_ancestors | filter_files | delete_files
+  printf '%s\n' "$names" | tr '\n' '\0' | (cd "$volume" && xargs -0 rm -rf --)
+)
+
+# A file stays in the backup if a directory has taken its name.
+return_displaced_files() {
+  [ -f "$records/displaced.list" ] || return 0
+  list_missing_files "$records/displaced.list" | tr '\n' '\0' |
+    (cd "$volume/$backup_directory" && xargs -0r cp -Pln --parents -t ../.. --) 2>/dev/null || :
+  sync --file-system -- "$records"
+  rm -- "$records/displaced.list"
 }
 
 link_backups() {
@@ -106,13 +127,14 @@ list_identical_files() {
     tar)
       # tar prints each member's name, and then a line for each difference.
       tar --compare --verbose --quoting-style=literal --file "$file" --directory "$target" 2>&1 | awk '
-        index($0, name ": ") == 1 || /^tar: / { if (!/: (Uid|Gid|Mode) differs$/) equal = 0; next }
-        { if (equal) print name; name = $0; equal = 1 }
+        index($0, name ": ") == 1 || index($0, path ": ") == 1 || /^tar: / { if (!/: (Uid|Gid|Mode) differs$/) equal = 0; next }
+        { if (equal) print name; name = path = $0; sub(/^\/+/, "", path); equal = 1 }
         END { if (equal) print name }'
       ;;
     zip)
-      list_members | while IFS= read -r name; do
-        if [ -s "$target/$name" ] && unzip -p "$file" "$name" | cmp -s -- - "$target/$name"; then
+      # unzip reads a member's name as a pattern.
+      list_members | sed 'p; s/[][*?\\]/\\&/g' | while IFS= read -r name && IFS= read -r pattern; do
+        if [ -f "$target/$name" ] && unzip -p "$file" "$pattern" | cmp -s -- - "$target/$name"; then
           printf '%s\n' "$name"
         fi
       done
@@ -132,16 +154,20 @@ list_legacy_files() (
 # Fails if the job has a record here.
 may_have_unrecorded_files() {
   for record in "$records"/*; do
-    case $record in *.changed) ;; *) [ ! -f "$record" ] || return 1 ;; esac
+    case $record in *.changed | *.list) ;; *) [ ! -f "$record" ] || return 1 ;; esac
   done
 }
 
 add_current_id() { current_ids="$current_ids $id "; }
 
+add_volume_id() { if is_volume_targeted; then volume_ids="$volume_ids $id "; fi; }
+
 list_obsolete_records() {
+  volume_ids=
+  visit_artifacts add_volume_id "$@"
   for record in "$records"/*; do
-    case $record in *.pending | *.files | *.changed | *.retired) continue ;; esac
-    case $current_ids in *" ${record##*/} "*) ;; *) [ ! -f "$record" ] || echo "${record##*/}" ;; esac
+    case $record in *.pending | *.files | *.changed | *.restored | *.list) continue ;; esac
+    case $volume_ids in *" ${record##*/} "*) ;; *) [ ! -f "$record" ] || echo "${record##*/}" ;; esac
   done
 }
 
@@ -149,13 +175,18 @@ list_missing_files() {
   filter_files <"$1" | match_lines - -v "$1"
 }
 
-# Missing files are restored as if the artifact were new, and its record is written again.
+# Prints those of the files on standard input that have not changed since the last restoration of $1.
+filter_restored_files() {
+  [ ! -f "$records/$1.restored" ] ||
+    match_lines "$records/$1.restored" | filter_files ! -cnewer ".tiller-artifacts/$job_key/$1.restored"
+}
+
 prepare_restoration() {
-  rm -f -- "$records/$id.retired"
   missing_files=$(list_missing_files "$records/$id")
   [ -n "$missing_files" ] || return 0
   printf '%s\n' "$missing_files" | make_parents_writable "$volume" >/dev/null
-  cp -- "$records/$id" "$records/$id.files"
+  printf '%s\n' "$missing_files" >"$records/$id.pending"
+  filter_restored_files "$id" <"$records/$id" | cat - "$records/$id.pending" >"$records/$id.restored.files"
 }
 
 # Excludes the job's other tasks that share a host volume, whichever artifacts they have.
@@ -168,11 +199,12 @@ lock_records() {
 }
 
 delete_outdated_files() {
+  is_volume_targeted || return 0
   if [ -f "$records/$id" ]; then
     prepare_restoration
     return
   fi
-  files=$(list_files)
+  files=$(list_members | convert_member_names)
   [ -n "$files" ] || return 0
   mkdir -p -- "$records"
   lock_records
@@ -183,10 +215,7 @@ delete_outdated_files() {
     list_legacy_files | sort -u | move_files_to_backup
   fi
   for obsolete_id in $obsolete_ids; do
-    if [ -f "$records/$obsolete_id.retired" ]; then
-      list_common_files | remove_unchanged_files
-      continue
-    elif [ "${obsolete_id%.*}" = "${id%.*}" ]; then
+    if [ "${obsolete_id%.*}" = "${id%.*}" ]; then
       # The predecessor's other files go too, unless the task has changed them.
       make_parents_writable "$volume" <"$records/$obsolete_id" >/dev/null
       remove_unchanged_files <"$records/$obsolete_id"
@@ -210,7 +239,9 @@ remove_unchanged_files() {
   touch -- "$volume/$old_record.changed"
   match_lines "$volume/$old_record.changed" -v |
     if [ "$(stat -c %y -- "$volume/$old_record")" = "$(stat -c %z -- "$volume/$old_record")" ]; then
-      filter_files ! -cnewer "$old_record" | delete_files
+      candidates=$(cat)
+      printf '%s\n' "$candidates" | filter_files ! -cnewer "$old_record" | delete_files
+      printf '%s\n' "$candidates" | filter_restored_files "$obsolete_id" | delete_files
     else
       # A change of the owner or a copy has set every ctime. The mtime misses a rename, hence the backup.
       filter_files ! -newer "$old_record" | move_files_to_backup
@@ -224,8 +255,7 @@ list_common_files() {
 write_pending_record() {
   [ -f "$records/$id.files" ] || return 0
   list_missing_files "$records/$id.files" >"$records/$id.pending"
-  list_identical_files | match_lines - -v "$records/$id.files" | filter_files >"$records/changed.files"
-  mv -- "$records/changed.files" "$records/$id.changed"
+  list_identical_files | match_lines - -v "$records/$id.files" | filter_files >"$records/$id.changed"
 }
 
 prepare_volume() {
@@ -234,13 +264,14 @@ prepare_volume() {
     [ ! -f "$record" ] || filter_files <"$record" | delete_files
   done
   [ ! -d "$records" ] || rm -f -- "$records"/*.pending "$records"/*.files
-  obsolete_ids=$(list_obsolete_records)
+  return_displaced_files
+  obsolete_ids=$(list_obsolete_records "$@")
   checks_unrecorded_files=false
   if may_have_unrecorded_files; then checks_unrecorded_files=true; fi
   visit_artifacts delete_outdated_files "$@"
   visit_artifacts write_pending_record "$@"
   set -- "$records"/*.pending
-  [ ! -f "$1" ] || sync -- "$@" "$records"/*.changed "$records"
+  [ ! -f "$1" ] || sync -- "$@" "$records"
 }
 
 # Prints the names of the members that occur more than once, and whose file does not exist.
@@ -276,34 +307,29 @@ unpack_artifact() {
   }
 }
 
-retire_records() {
-  [ -w "$records" ] || return 0
-  for obsolete_id in $(list_obsolete_records); do
-    [ -f "$records/$obsolete_id.retired" ] || : >"$records/$obsolete_id.retired"
-  done
-  # This also makes the deletion of a pending list durable, before the task writes to those names.
-  sync -- "$records"
-}
-
 # The time of a record is that at which its files were complete, and equals its ctime.
 commit_volume() {
+  [ -w "$records" ] || return 0
+  obsolete_ids=$(list_obsolete_records "$@")
   set -- "$records"/*.files
-  if [ ! -f "$1" ]; then
-    retire_records
-    return
+  if [ -f "$1" ]; then
+    rm -f -- "$records/displaced.list"
+    sync --file-system -- "$records"
+    for record; do
+      touch -- "$record"
+      mv -- "$record" "${record%.files}"
+      touch -- "${record%.files}"
+    done
   fi
-  sync --file-system -- "$records"
-  for record; do
-    touch -- "$record"
-    mv -- "$record" "${record%.files}"
-    touch -- "${record%.files}"
-  done
-  for obsolete_id in $(list_obsolete_records); do
-    cat -- "$records/$obsolete_id" >>"$records/former.changed"
+  # Once a task has started without an artifact, its files are the task's.
+  for obsolete_id in $obsolete_ids; do
+    record=$records/$obsolete_id
+    cat -- "$record" >>"$records/former.changed"
     filter_files <"$records/former.changed" | LC_ALL=C sort -u -o "$records/former.changed"
-    rm -f -- "$records/$obsolete_id" "$records/$obsolete_id.changed" "$records/$obsolete_id.retired"
+    rm -f -- "$record" "$record.changed" "$record.restored"
   done
-  rm -- "$records"/*.pending
+  rm -f -- "$records"/*.pending
+  # This also makes the deletion of an earlier pending list durable, before the task uses those names.
   sync -- "$records"
 }
 

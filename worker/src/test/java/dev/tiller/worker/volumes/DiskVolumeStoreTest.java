@@ -66,14 +66,14 @@ class DiskVolumeStoreTest {
   void namedVolumeThatHasExistedIsMissingButANewNameIsNot() throws IOException {
     prepareVolume(false);
     Files.createDirectory(volume.resolve("data"));
-    assertThat(readInventory().getFirst().getIncomplete()).isFalse();
+    assertThat(readInventory().getFirst().getMissingNamesList()).isEmpty();
     launch.getTemplateBuilder().addVolumes(VolumeMount.newBuilder().setName("new"));
     assertThat(prepareVolume(true).getVolumeMissing()).isFalse();
 
     Files.delete(volume.resolve("data"));
 
     assertThat(prepareVolume(true).getDetail()).endsWith("team+db.1.5/data");
-    assertThat(readInventory().getFirst().getIncomplete()).isTrue();
+    assertThat(readInventory().getFirst().getMissingNamesList()).containsExactly("data");
   }
 
   @Test
@@ -83,11 +83,11 @@ class DiskVolumeStoreTest {
     readInventory();
     Files.move(volume.resolve("data"), volume.resolve("data.tmp"));
     assertThat(prepareVolume(true).getVolumeMissing()).isTrue();
-    assertThat(readInventory().getFirst().getIncomplete()).isTrue();
+    assertThat(readInventory().getFirst().getMissingNamesList()).containsExactly("data");
 
     Files.move(volume.resolve("data.tmp"), volume.resolve("data"));
 
-    assertThat(readInventory().getFirst().getIncomplete()).isFalse();
+    assertThat(readInventory().getFirst().getMissingNamesList()).doesNotContain("data");
     assertThat(prepareVolume(true).getVolumeMissing()).isFalse();
   }
 
