@@ -1,7 +1,8 @@
 // Lower bounds of the servers' monotonic clocks, from which a server counts a write's timeout.
 
-const MAX_AGE_MS = 30_000;
-const MIN_RELATIVE_RATE = 0.98;
+const MAX_AGE_MS = 10_000;
+// NTP can slew each of two clocks by 10%, and they drift by 2%.
+const MIN_RELATIVE_RATE = 0.8;
 
 const readingsByClockId = new Map();
 

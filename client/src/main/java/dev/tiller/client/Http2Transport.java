@@ -168,7 +168,7 @@ final class Http2Transport implements Transport {
       headers.add(ApiHeaders.IDEMPOTENCY_KEY, idempotencyKey);
     }
     if (request.write) {
-      String readings = clocks.formatReadings(System.nanoTime());
+      String readings = clocks.formatReadings(System.nanoTime(), listener.getTimeoutMillis());
       if (!readings.isEmpty()) {
         headers.add(ApiHeaders.CLOCK, readings);
       }

@@ -17,10 +17,11 @@ final class ServerClocks {
 
   static final int MAX_CLOCK_COUNT = 16;
 
-  /** Drift makes the bound from an older reading more than 100 ms too low. */
+  /** The bound from an older reading is usually more than 1 s too low. */
   private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  private static final double MIN_RELATIVE_RATE = 0.98;
+  /** NTP can slew each of two clocks by 10%, and they drift by 2%. */
+  private static final double MIN_RELATIVE_RATE = 0.8;
 
   private record Reading(long serverMillis, long receivedNanos) {
     long getLowerBoundMillis(long nowNanos) {
@@ -54,12 +55,20 @@ final class ServerClocks {
     }
   }
 
-  /** Returns the value of Tiller-Clock for a request that is sent now. It is empty if none. */
-  String formatReadings(long nowNanos) {
+  /**
+   * Returns the value of Tiller-Clock for a request that is sent now. It is empty if none. A
+   * reading older than {@code timeoutMillis} is omitted, because its low bound could use up that
+   * timeout.
+   */
+  String formatReadings(long nowNanos, long timeoutMillis) {
+    long maxAgeNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
     removeExpiredReadings(nowNanos);
     var header = new StringJoiner(",");
-    readingsByClockId.forEach(
-        (clockId, reading) -> header.add(clockId + ':' + reading.getLowerBoundMillis(nowNanos)));
+    readingsByClockId.forEach((clockId, reading) -> {
+      if (nowNanos - reading.receivedNanos() <= maxAgeNanos) {
+        header.add(clockId + ':' + reading.getLowerBoundMillis(nowNanos));
+      }
+    });
     return header.toString();
   }
 

@@ -14,8 +14,9 @@ class ServerClocksTest {
     clocks.recordReading("a:100", 0);
     clocks.recordReading("b:7000", SECOND);
 
-    assertThat(clocks.formatReadings(2 * SECOND).split(",", -1)).containsOnly("a:2060", "b:7980");
-    assertThat(clocks.formatReadings(6 * SECOND)).isEqualTo("b:11900");
+    assertThat(clocks.formatReadings(2 * SECOND, 15_000).split(",", -1))
+        .containsOnly("a:1700", "b:7800");
+    assertThat(clocks.formatReadings(6 * SECOND, 15_000)).isEqualTo("b:11000");
   }
 
   @Test
@@ -26,6 +27,14 @@ class ServerClocksTest {
       clocks.recordReading(header, SECOND);
     }
 
-    assertThat(clocks.formatReadings(SECOND)).isEqualTo("a:1080");
+    assertThat(clocks.formatReadings(SECOND, 15_000)).isEqualTo("a:900");
+  }
+
+  @Test
+  void readingThatIsOlderThanTheTimeoutIsOmitted() {
+    clocks.recordReading("a:100", 0);
+
+    assertThat(clocks.formatReadings(SECOND, 999)).isEmpty();
+    assertThat(clocks.formatReadings(SECOND, 1_000)).isEqualTo("a:900");
   }
 }

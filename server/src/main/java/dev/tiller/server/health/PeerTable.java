@@ -194,7 +194,7 @@ public final class PeerTable {
   /**
    * Returns {@code ownMillis}, or the peers' median if a majority of the voters contradicts it. So
    * one wrong wall clock launches no schedule early, and shortens no drain or restart delay. While
-   * no majority answers, a clock that is ahead yields to the last confirmed time and the time
+   * no majority answers, a clock that has stepped yields to the last confirmed time and the time
    * since.
    */
   public long correctWallMillis(long ownMillis, long nowNanos) {
@@ -210,15 +210,17 @@ public final class PeerTable {
       return selectUnconfirmedWallMillis(ownMillis, nowNanos);
     } else {
       long expectedMillis = confirmedWallMillis + (nowNanos - confirmedNanos) / 1_000_000;
-      return ownMillis - expectedMillis > MAX_WALL_CLOCK_SKEW_MILLIS ? expectedMillis : ownMillis;
+      return Math.abs(ownMillis - expectedMillis) > MAX_WALL_CLOCK_SKEW_MILLIS
+          ? expectedMillis
+          : ownMillis;
     }
     confirmedNanos = nowNanos;
     return confirmedWallMillis;
   }
 
   /**
-   * Returns the earliest of the known clocks that is not behind the log. A time that is too early
-   * only delays what is due, whereas one that is too late deletes records.
+   * Returns the earliest of the known clocks that is not behind the log. The log bounds the error
+   * of a time that is too early, whereas nothing bounds that of one that is too late.
    */
   private long selectUnconfirmedWallMillis(long ownMillis, long nowNanos) {
     LongStream peerMillis =
@@ -229,7 +231,7 @@ public final class PeerTable {
         LongStream.concat(LongStream.of(ownMillis), peerMillis)
             .filter(millis -> millis > Math.max(0, loggedWallMillis - MAX_WALL_CLOCK_SKEW_MILLIS))
             .min()
-            .orElse(ownMillis);
+            .orElse(loggedWallMillis);
     return Math.abs(earliestMillis - ownMillis) > MAX_WALL_CLOCK_SKEW_MILLIS
         ? earliestMillis
         : ownMillis;

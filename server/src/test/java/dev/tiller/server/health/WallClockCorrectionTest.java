@@ -47,6 +47,21 @@ class WallClockCorrectionTest {
         .isEqualTo(LATER_WALL_MILLIS + 10_000);
   }
 
+  @Test
+  void clockThatStepsBackIsIgnoredBesideOnePeer() {
+    peers.correctWallMillis(WALL_MILLIS, 0);
+    peers.findPeer(3).status = null;
+
+    assertThat(peers.correctWallMillis(WALL_MILLIS - 70_000, 0)).isEqualTo(WALL_MILLIS);
+  }
+
+  @Test
+  void unconfirmedClockDoesNotPrecedeTheLog() {
+    peers.recordLoggedWallMillis(WALL_MILLIS);
+
+    assertThat(peers.correctWallMillis(WALL_MILLIS - 70_000, SILENCE_NANOS)).isEqualTo(WALL_MILLIS);
+  }
+
   @ParameterizedTest
   @CsvSource({"70000, 0", "-70000, 0", "0, 70000", "0, -70000"})
   void logDecidesBetweenTwoUnconfirmedClocks(long ownStepMillis, long peerStepMillis) {

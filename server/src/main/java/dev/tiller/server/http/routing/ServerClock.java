@@ -14,7 +14,9 @@ import java.util.function.LongSupplier;
  * returns that with its timeout. No wall clock is involved. Thread-safe.
  */
 final class ServerClock {
-  private static final double MIN_RELATIVE_RATE = 0.98;
+  /** NTP can slew each of two clocks by 10%, and they drift by 2%. */
+  private static final double MIN_RELATIVE_RATE = 0.8;
+
   private static final long MAX_TIMEOUT_MILLIS = TimeUnit.DAYS.toMillis(365);
   private static final Splitter READING_SPLITTER = Splitter.on(',').trimResults();
 
@@ -67,7 +69,7 @@ final class ServerClock {
           "Tiller-Timeout-Ms", "must not be negative, found " + timeout);
     }
     long nowMillis = TimeUnit.NANOSECONDS.toMillis(readNanos());
-    // A client whose clock is over 2% faster than this one can extrapolate into the future.
+    // A client whose clock is faster than MIN_RELATIVE_RATE allows can extrapolate into the future.
     long sentMillis = Math.clamp(parseOwnReading(headers), 0, nowMillis);
     long deadlineNanos =
         TimeUnit.MILLISECONDS.toNanos(
