@@ -13,6 +13,7 @@ count, and a hello returns it. No TCP connection that has carried later data sur
 entry. A server that gets a count above its own records damage and exits, because its request ids and random state are outdated too.
 
 The count is of received frames, because a count of time or of sent frames would catch up while the restored machine is disconnected.
+It is kept for each peer, because an independent tester (a model) pointed out that a single count catches up through a peer that is no witness.
 It is signed with a key that only its server has, so a peer's false report stops nobody (P5).
 
 **Not built.**

@@ -31,6 +31,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import java.util.Objects;
 
 /**
  * The transport between servers, on one event loop. A server connects to every address to which it
@@ -335,11 +336,12 @@ public final class PeerMesh implements AutoCloseable {
     }
 
     void sendPing(boolean isLinkIdle) {
+      int peerId = Objects.requireNonNull(peer).getId();
       if (isLinkIdle && isOutbound()) {
         connection.close();
       } else {
         connection.sendMessage(
-            PeerFrame.newBuilder().setSenderCount(frameCounter.signCount()).build());
+            PeerFrame.newBuilder().setSenderCount(frameCounter.signCount(peerId)).build());
       }
     }
 
@@ -351,7 +353,7 @@ public final class PeerMesh implements AutoCloseable {
         acceptHello(frame);
         return;
       }
-      frameCounter.countFrame();
+      frameCounter.countFrame(peer.getId());
       if (frame.hasSenderCount()) {
         lastCountsByPeer.put(connection.getPeer(), frame.getSenderCount());
       }
@@ -396,7 +398,7 @@ public final class PeerMesh implements AutoCloseable {
       // Throws for a malformed address, which could not be dialled.
       var _ = Peers.toMember(sender, false);
       // No connection survives a restore, so this check precedes every other frame.
-      isMemoryRestored |= frameCounter.isRolledBack(frame.getReceiverCount());
+      isMemoryRestored |= frameCounter.isRolledBack(sender.getId(), frame.getReceiverCount());
       if (isMemoryRestored) {
         refuseConnection("this machine was restored with its memory");
         if (receiver != null) {
@@ -404,9 +406,9 @@ public final class PeerMesh implements AutoCloseable {
         }
         return;
       }
-      frameCounter.countFrame();
-      sendPing(false);
+      frameCounter.countFrame(sender.getId());
       peer = sender;
+      sendPing(false);
       link = links.computeIfAbsent(endpoint, Link::new);
       link.attachChannel(this);
     }

@@ -6,17 +6,19 @@ import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 
 /**
- * Counts the frames that this server has received from its peers, in memory that outlives the
+ * Counts the frames that this server has received from each peer, in memory that outlives the
  * process. The count decreases only if the machine is restored from a snapshot with its memory,
  * which also restores the {@link HighWaterMark}. A peer that returns a higher count therefore
  * proves such a restore. Counts are signed, so a peer cannot report one that this counter never
  * had.
  */
 public final class FrameCounter {
-  static final int SIZE_BYTES = 2 * Long.BYTES;
+  /** Peers whose ids are equal modulo this share a count, so one's frames can hide a restore from the other. */
+  private static final int SLOT_COUNT = 256;
+
+  static final int SIZE_BYTES = (1 + SLOT_COUNT) * Long.BYTES;
 
   private static final int KEY_OFFSET = 0;
-  private static final int COUNT_OFFSET = Long.BYTES;
 
   private final ByteBuffer fields;
 
@@ -33,19 +35,19 @@ public final class FrameCounter {
     return new FrameCounter(ByteBuffer.allocate(SIZE_BYTES));
   }
 
-  public synchronized void countFrame() {
-    fields.putLong(COUNT_OFFSET, fields.getLong(COUNT_OFFSET) + 1);
+  public synchronized void countFrame(int peerId) {
+    fields.putLong(computeOffset(peerId), readCount(peerId) + 1);
   }
 
-  public synchronized FrameCount signCount() {
-    long count = fields.getLong(COUNT_OFFSET);
-    return FrameCount.newBuilder().setCount(count).setSignature(computeSignature(count)).build();
+  public synchronized FrameCount signCount(int peerId) {
+    long count = readCount(peerId);
+    return FrameCount.newBuilder().setCount(count).setSignature(computeSignature(peerId, count)).build();
   }
 
   /** Returns whether this counter has signed {@code reported}, and is now lower. */
-  public synchronized boolean isRolledBack(FrameCount reported) {
-    return reported.getCount() > fields.getLong(COUNT_OFFSET)
-        && reported.getSignature() == computeSignature(reported.getCount());
+  public synchronized boolean isRolledBack(int peerId, FrameCount reported) {
+    return reported.getCount() > readCount(peerId)
+        && reported.getSignature() == computeSignature(peerId, reported.getCount());
   }
 
   /** Invalidates all counts that were signed so far. */
@@ -53,7 +55,15 @@ public final class FrameCounter {
     fields.putLong(KEY_OFFSET, new SecureRandom().nextLong() | 1);
   }
 
-  private long computeSignature(long count) {
-    return Hashing.sipHash24(fields.getLong(KEY_OFFSET), 0).hashLong(count).asLong();
+  private long readCount(int peerId) {
+    return fields.getLong(computeOffset(peerId));
+  }
+
+  private static int computeOffset(int peerId) {
+    return (1 + Math.floorMod(peerId, SLOT_COUNT)) * Long.BYTES;
+  }
+
+  private long computeSignature(int peerId, long count) {
+    return Hashing.sipHash24(fields.getLong(KEY_OFFSET), peerId).hashLong(count).asLong();
   }
 }

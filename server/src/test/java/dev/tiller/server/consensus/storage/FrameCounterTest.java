@@ -10,27 +10,31 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class FrameCounterTest {
+  private static final int PEER_ID = 2;
+
   @Test
   void runningCounterDetectsThatItsMemoryWasRestored() {
     ByteBuffer memory = ByteBuffer.allocate(FrameCounter.SIZE_BYTES);
     var counter = new FrameCounter(memory);
-    FrameCount savedCount = counter.signCount();
+    FrameCount savedCount = counter.signCount(PEER_ID);
     byte[] image = memory.array().clone();
-    counter.countFrame();
-    FrameCount laterCount = counter.signCount();
-    assertThat(counter.isRolledBack(laterCount)).isFalse();
+    counter.countFrame(PEER_ID);
+    FrameCount laterCount = counter.signCount(PEER_ID);
+    assertThat(counter.isRolledBack(PEER_ID, laterCount)).isFalse();
 
     memory.put(0, image);
+    // Frames of a peer that is no witness do not hide the restore.
+    counter.countFrame(PEER_ID + 1);
 
-    assertThat(counter.isRolledBack(savedCount)).isFalse();
-    assertThat(counter.isRolledBack(laterCount)).isTrue();
+    assertThat(counter.isRolledBack(PEER_ID, savedCount)).isFalse();
+    assertThat(counter.isRolledBack(PEER_ID, laterCount)).isTrue();
   }
 
   @Test
   void falseReportProvesNothing() {
     FrameCounter counter = FrameCounter.createInHeap();
 
-    assertThat(counter.isRolledBack(counter.signCount().toBuilder().setCount(1).build())).isFalse();
+    assertThat(counter.isRolledBack(PEER_ID, counter.signCount(PEER_ID).toBuilder().setCount(1).build())).isFalse();
   }
 
   @Test
@@ -38,13 +42,13 @@ class FrameCounterTest {
       @TempDir Path dataDirectory, @TempDir Path markDirectory) throws IOException {
     var disk = new LocalDisk(dataDirectory, markDirectory, 1);
     FrameCounter counter = disk.openFrameCounter();
-    counter.countFrame();
-    FrameCount count = counter.signCount();
-    assertThat(disk.openFrameCounter().signCount()).isEqualTo(count);
+    counter.countFrame(PEER_ID);
+    FrameCount count = counter.signCount(PEER_ID);
+    assertThat(disk.openFrameCounter().signCount(PEER_ID)).isEqualTo(count);
 
     disk.deleteVolatileFiles();
 
     assertThat(markDirectory).isEmptyDirectory();
-    assertThat(disk.openFrameCounter().isRolledBack(count)).isFalse();
+    assertThat(disk.openFrameCounter().isRolledBack(PEER_ID, count)).isFalse();
   }
 }
