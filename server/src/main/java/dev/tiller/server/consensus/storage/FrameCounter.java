@@ -13,7 +13,10 @@ import java.security.SecureRandom;
  * had.
  */
 public final class FrameCounter {
-  /** Peers whose ids are equal modulo this share a count, so one's frames can hide a restore from the other. */
+  /**
+   * Peers whose ids are equal modulo this share a count, so one's frames can hide a restore from
+   * the other.
+   */
   private static final int SLOT_COUNT = 256;
 
   static final int SIZE_BYTES = (1 + SLOT_COUNT) * Long.BYTES;
@@ -41,7 +44,10 @@ public final class FrameCounter {
 
   public synchronized FrameCount signCount(int peerId) {
     long count = readCount(peerId);
-    return FrameCount.newBuilder().setCount(count).setSignature(computeSignature(peerId, count)).build();
+    return FrameCount.newBuilder()
+        .setCount(count)
+        .setSignature(computeSignature(peerId, count))
+        .build();
   }
 
   /** Returns whether this counter has signed {@code reported}, and is now lower. */

@@ -34,7 +34,10 @@ class FrameCounterTest {
   void falseReportProvesNothing() {
     FrameCounter counter = FrameCounter.createInHeap();
 
-    assertThat(counter.isRolledBack(PEER_ID, counter.signCount(PEER_ID).toBuilder().setCount(1).build())).isFalse();
+    assertThat(
+            counter.isRolledBack(
+                PEER_ID, counter.signCount(PEER_ID).toBuilder().setCount(1).build()))
+        .isFalse();
   }
 
   @Test
