@@ -112,6 +112,7 @@ public final class SupervisorProcess implements TaskRuntime {
   private static void loadRuntimeFiles() throws IOException {
     var _ = ZoneId.getAvailableZoneIds();
     var _ = TimeZone.getDefault();
+    var _ = Linux.readBootNanos();
     var _ = URI.create("http://localhost").toURL().openConnection(Proxy.NO_PROXY);
     try (var socket = new Socket()) {
       var _ = socket.supportedOptions();

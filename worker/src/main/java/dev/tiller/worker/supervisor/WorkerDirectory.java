@@ -63,8 +63,11 @@ public record WorkerDirectory(Path root) {
   /** Copies and truncates the log, which a supervisor may have open. So it keeps its inode. */
   public void archiveSupervisorLog() throws IOException {
     Path log = getSupervisorLog();
-    Files.copy(log, Path.of(log + ".previous"), StandardCopyOption.REPLACE_EXISTING);
-    Files.write(log, new byte[0]);
+    // A start that fails before the supervisor runs must not replace the last supervisor's log.
+    if (log.toFile().length() > 0) {
+      Files.copy(log, Path.of(log + ".previous"), StandardCopyOption.REPLACE_EXISTING);
+      Files.write(log, new byte[0]);
+    }
   }
 
   /** Reads the file system that holds the directories of tasks. */
