@@ -7,11 +7,15 @@ loopback was unreachable from a task's own network. A volume kept its first user
 
 **Fix.** The bounding set is Docker's. skopeo converts layers to gzip. Larger ids are mapped above 2^31. A resolver at 127.0.0.1 is named by
 the gateway's address. When the main command's user changes, the files of the volume's owner pass to it. An image of another architecture
-fails to start. `StopSignal` is still ignored: servers store SIGTERM for an omitted `stop_signal`, so a worker cannot tell it from an
-explicit one, and I did not change that record.
+fails to start.
+
+`StopSignal` came later, since servers store SIGTERM for an omitted `stop_signal`. A flag of the job now says that it was omitted. The flag lies outside the
+task's template, so the first submission after the upgrade makes a version but replaces no task. A job with its own `command` keeps SIGTERM: the image's
+signal is meant for another program, and scripts rely on the documented default.
 
 **Test.** `ContainerTest.validImageRuns`, `volumeFollowsAChangeOfTheUserButKeepsTheTasksOwnChanges` and
-`imageOfAnotherArchitectureFailsToStart` failed without the fix. `TaskNetworkTest` covers the resolver, and
-`ContainerTest.stopSignalComesFromTheImage` is expected to fail.
+`imageOfAnotherArchitectureFailsToStart` failed without the fix. `TaskNetworkTest` covers the resolver.
+`ContainerTest.stopSignalComesFromTheImage` had been expected to fail; it now runs the image's own command, with and without the flag.
 
 **Cost.** A change of the user walks the whole volume. An image of another architecture is refused even where an emulator could run it.
+The definition of a job with the flag has no `stop_signal`.

@@ -50,7 +50,10 @@ for image; do
     root-directory) options+=(--config.user=app --config.workingdir=/ --config.env=HOME=/tmp) ;;
     large-id) options+=(--config.user=1000650000:70000) ;;
     other-architecture) options+=(--architecture=mips) ;;
-    stop-signal) options+=(--config.stopsignal=SIGQUIT) ;;
+    stop-signal)
+      echo 'for s in TERM WINCH; do trap "echo $s; exit" $s; done; touch ready; while :; do usleep 50000; done' >"$root/run.sh"
+      options+=(--config.stopsignal=SIGWINCH --config.cmd={sh,/run.sh})
+      ;;
     zstd) copy_options=(--dest-compress-format=zstd) ;;
     file-capability) [[ $EUID != 0 ]] || setcap cap_net_bind_service,cap_net_raw+ep "$root/bin/busybox" ;;
     # These behave like the public images of the same names.

@@ -220,18 +220,17 @@ record ContainerTest(User user) {
         .isEqualTo(image + "\n");
   }
 
-  @Test
-  @ExpectedToFail("K34: a stored job does not tell an omitted stop_signal from SIGTERM")
-  void stopSignalComesFromTheImage() throws Exception {
-    String script =
-        "for s in TERM QUIT; do trap \"echo $s; exit\" $s; done; touch ready; while :; do usleep 50000; done";
-    gateway.launchTask(createTask("stop-signal", "sh", "-c", script));
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void stopSignalComesFromTheImage(boolean usesImageSignal) throws Exception {
+    gateway.launchTask(createTask("stop-signal").setUsesImageStopSignal(usesImageSignal));
+    gateway.waitForReport(lastTaskId, TaskReport::getHealthy);
     waitUntil("the handlers", () -> Files.exists(getTaskDirectory().resolve("work/ready")));
 
     gateway.stopTask(lastTaskId);
 
     gateway.waitForEnd(lastTaskId);
-    assertThat(gateway.readStdout(lastTaskId)).isEqualTo("QUIT\n");
+    assertThat(gateway.readStdout(lastTaskId)).isEqualTo(usesImageSignal ? "WINCH\n" : "TERM\n");
   }
 
   @Test

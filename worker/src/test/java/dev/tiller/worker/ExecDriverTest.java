@@ -185,7 +185,7 @@ record ExecDriverTest(User user) {
   @Test
   void signalToTheTasksOwnProcessGroupReachesNothingElse() {
     assertThat(runTask(createTask("sh", "-c", "kill 0")).getDetail())
-        .isEqualTo("killed by signal 15");
+        .isEqualTo("killed by signal 15, or exit code 143");
     assertThat(runTask(createTask("true")).getStopReason()).isEqualTo(StopReason.COMPLETED);
   }
 

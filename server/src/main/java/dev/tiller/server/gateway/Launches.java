@@ -44,6 +44,7 @@ final class Launches {
         .setJobVersion(task.getJobVersion())
         .setJobType(spec.getType())
         .setTemplate(spec.getTask())
+        .setUsesImageStopSignal(spec.getUsesImageStopSignal())
         .setVolumeId(volumeId)
         .setClusterId(volumeId == 0 ? 0 : state.getClusterInfo().getClusterId())
         // Below feature level 3 no creation is recorded, and only the first task may create it.

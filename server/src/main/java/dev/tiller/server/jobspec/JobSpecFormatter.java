@@ -64,7 +64,7 @@ public final class JobSpecFormatter {
         .files(omitEmpty(task.getFilesList().stream().map(JobSpecFormatter::formatFile).toList()))
         .secrets(task.getSecretsCount() == 0 ? null : formatSecrets(task.getSecretsList()))
         .tags(omitEmpty(spec.getTagsList()))
-        .stopSignal(task.getStopSignal())
+        .stopSignal(spec.getUsesImageStopSignal() ? null : task.getStopSignal())
         .stopTimeout(formatDuration(task.getStopTimeoutMs()))
         .healthCheck(task.hasHealthCheck() ? formatHealthCheck(task.getHealthCheck()) : null)
         .timeout(task.getTimeoutMs() == 0 ? null : formatDuration(task.getTimeoutMs()))

@@ -63,6 +63,8 @@ public final class JobSpecParser {
             .setCount(parseCount(type, job.count()))
             .setPriority(parseInteger("priority", job.priority(), 50, 0, 1000))
             .setTask(task)
+            // Only a job with an image can lack a command.
+            .setUsesImageStopSignal(job.stopSignal() == null && task.getCommandCount() == 0)
             .setPlacement(PlacementParser.parsePlacement(job, task))
             .setUpdate(parseUpdate(requireNonNullElse(job.update(), DEFAULT_UPDATE)))
             .setRestart(parseRestart(type, requireNonNullElse(job.restart(), DEFAULT_RESTART)))

@@ -258,6 +258,16 @@ class JobSpecParserTest {
     assertThat(refusedCount).isGreaterThan(500);
   }
 
+  @ParameterizedTest
+  @CsvSource({"'', true", "stop_signal: SIGTERM, false", "command: [run], false"})
+  void onlyAnImagesOwnCommandGetsItsStopSignalByDefault(String field, boolean usesImageSignal) {
+    JobSpec spec = parseFile("{name: job, image: web, " + field + "}");
+
+    assertThat(spec.getUsesImageStopSignal()).isEqualTo(usesImageSignal);
+    assertThat(spec.getTask().getStopSignal()).isEqualTo("SIGTERM");
+    assertThat(JobSpecParser.parseJob("job", JobSpecFormatter.formatJob(spec))).isEqualTo(spec);
+  }
+
   private static JobSpec parseFields(String fields) {
     return parseFile("{name: job, command: [run], " + fields + "}");
   }

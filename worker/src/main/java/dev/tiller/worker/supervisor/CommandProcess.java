@@ -215,6 +215,13 @@ final class CommandProcess {
     signalIfRunning(mainPid, signalName);
   }
 
+  /** Bypasses a container's runc, which keeps SIGWINCH to itself. */
+  void signalProgram(String signalName) {
+    if (!hasProgramExited()) {
+      Linux.sendSignal(programPid, signalName);
+    }
+  }
+
   void killProcesses() {
     signalIfRunning(initPid, "SIGKILL");
   }

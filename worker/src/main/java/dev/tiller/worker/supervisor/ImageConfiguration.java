@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -25,6 +26,7 @@ final class ImageConfiguration {
   private final boolean hasCommand;
   private final boolean hasWorkingDirectory;
   private final JsonNode variables;
+  private final String stopSignal;
 
   ImageConfiguration(Path imageDirectory) {
     JsonNode root = JsonMapper.shared().readTree(imageDirectory.resolve(FILE_NAME));
@@ -32,6 +34,7 @@ final class ImageConfiguration {
     hasCommand = !root.at("/config/Entrypoint").isEmpty() || !root.at("/config/Cmd").isEmpty();
     hasWorkingDirectory = !root.at("/config/WorkingDir").asString("").isEmpty();
     variables = root.at("/config/Env");
+    stopSignal = root.at("/config/StopSignal").asString("");
   }
 
   /** Copies the configuration of the only image of an OCI {@code layout}. */
@@ -56,6 +59,11 @@ final class ImageConfiguration {
           command.getMessagePrefix()
               + "the image has no entrypoint or command, and the job sets no command");
     }
+  }
+
+  /** Returns null unless the image names a valid signal. */
+  @Nullable String findStopSignal() {
+    return Signals.findNumber(stopSignal).isPresent() ? stopSignal : null;
   }
 
   boolean hasWorkingDirectory() {

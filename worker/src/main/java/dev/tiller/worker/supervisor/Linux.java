@@ -16,7 +16,6 @@ import java.lang.foreign.SymbolLookup;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
-import java.util.Map;
 
 /** The calls to glibc on 64-bit Linux that the JDK does not offer. Thread-safe. */
 public final class Linux {
@@ -38,10 +37,6 @@ public final class Linux {
   private static final int F_BAVAIL = 4;
   private static final int F_FILES = 5;
   private static final int F_FAVAIL = 7;
-  private static final Map<String, Integer> SIGNAL_NUMBERS =
-      Map.of(
-          "SIGHUP", 1, "SIGINT", 2, "SIGQUIT", 3, "SIGKILL", SIGKILL, "SIGUSR1", 10, "SIGUSR2", 12,
-          "SIGTERM", 15, "SIGSTOP", 19);
   private static final long NANOS_PER_SECOND = 1_000_000_000;
 
   /** Holds the timer functions before glibc 2.34. A lookup in it also searches libc. */
@@ -130,7 +125,7 @@ public final class Linux {
    * descriptor. A negative {@code pid} names a process group.
    */
   static void sendSignal(long pid, String signalName) {
-    var _ = callFunction(KILL, (int) pid, SIGNAL_NUMBERS.getOrDefault(signalName, SIGKILL));
+    var _ = callFunction(KILL, (int) pid, Signals.findNumber(signalName).orElse(SIGKILL));
   }
 
   /** Returns true until the process is reaped. Needs no file descriptor, and never blocks. */

@@ -58,6 +58,10 @@ final class TaskExecution implements TaskProcess {
   private @Nullable Step signalTarget;
 
   private volatile @Nullable HealthProbe healthProbe;
+
+  /** Replaces the job's stop signal for the main command. */
+  private volatile @Nullable String imageStopSignal;
+
   private volatile boolean killedBySupervisor;
 
   /** Creates the sandboxes. It may still block after the task's end has been reported. */
@@ -97,7 +101,18 @@ final class TaskExecution implements TaskProcess {
   public synchronized void sendStopSignal(StopReason reason) {
     cancellation.complete(true);
     if (signalTarget != null && !signalTarget.process().hasProgramExited()) {
-      signalTarget.process().sendSignal(task.getTemplate().getStopSignal());
+      signalStep(signalTarget);
+    }
+  }
+
+  private void signalStep(Step step) {
+    String imageSignal = imageStopSignal;
+    if (imageSignal != null
+        && step.command().role() == Role.MAIN
+        && step.process().whenStarted().isDone()) {
+      step.process().signalProgram(imageSignal);
+    } else {
+      step.process().sendSignal(task.getTemplate().getStopSignal());
     }
   }
 
@@ -225,6 +240,11 @@ final class TaskExecution implements TaskProcess {
     Callable<Prepared> start =
         () -> {
           var _ = finished.completeOnTimeout(false, SETUP_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+          if (task.launch().getUsesImageStopSignal()) {
+            imageStopSignal =
+                new ImageConfiguration(downloads.getImageDirectory(task.getTemplate().getImage()))
+                    .findStopSignal();
+          }
           return processes.createProcesses(commands, downloads);
         };
     CompletableFuture<Prepared> result = services.startQueue().submitStart(start, cancellation);
@@ -262,7 +282,7 @@ final class TaskExecution implements TaskProcess {
       }
       TaskExit exit = waitForExit(step, sidecars);
       if (exit.reason() != StopReason.COMPLETED) {
-        stopProcesses(List.of(step.process()), task.getTemplate().getStopSignal());
+        stopStep(step);
         return exit;
       }
     }
@@ -275,8 +295,9 @@ final class TaskExecution implements TaskProcess {
     }
     TaskExit exit = waitForExit(main, sidecars);
     runOnLoop(() -> listener.onResult(exit.reason(), exit.exitCode(), exit.detail()));
-    stopProcesses(List.of(main.process()), task.getTemplate().getStopSignal());
-    stopProcesses(sidecars.listProcesses(), "SIGTERM");
+    stopStep(main);
+    sidecars.listProcesses().forEach(process -> process.sendSignal("SIGTERM"));
+    waitForStops(sidecars.listProcesses());
     return exit;
   }
 
@@ -330,9 +351,13 @@ final class TaskExecution implements TaskProcess {
     failure.complete(new TaskExit(StopReason.FAILED, exitCode, detail));
   }
 
+  private void stopStep(Step step) {
+    signalStep(step);
+    waitForStops(List.of(step.process()));
+  }
+
   /** Waits for at most the stop timeout. */
-  private void stopProcesses(List<CommandProcess> stopping, String signal) {
-    stopping.forEach(process -> process.sendSignal(signal));
+  private void waitForStops(List<CommandProcess> stopping) {
     CompletableFuture.allOf(
             stopping.stream().map(CommandProcess::whenExited).toArray(CompletableFuture[]::new))
         .completeOnTimeout(null, task.getTemplate().getStopTimeoutMs(), TimeUnit.MILLISECONDS)

@@ -39,7 +39,8 @@ record TaskExit(StopReason reason, int exitCode, String detail) {
                 ? "the worker's tasks together reached their limit of processes"
                 : "reached its limit of " + task.getProcessRlimit() + " processes";
       } else if (signal > 0 && signal < 32) {
-        detail = "killed by signal " + signal;
+        // A shell and runc report both in the same way.
+        detail = "killed by signal %d, or exit code %d".formatted(signal, exitCode);
       }
       return new TaskExit(StopReason.FAILED, exitCode, prefix + detail);
     }

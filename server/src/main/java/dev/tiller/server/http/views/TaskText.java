@@ -26,7 +26,7 @@ public final class TaskText {
               "exceeded its disk limit of \\d+ MiB, with \\d+ MiB",
               "(?:"
                   + COMMAND
-                  + ": )?(?:exit code \\d+|killed by signal \\d+|exited before the task"
+                  + ": )?(?:exit code \\d+|killed by signal \\d+(?:, or exit code \\d+)?|exited before the task"
                   + "|exceeded its memory limit of \\d+ MiB|reached its limit of \\d+ processes)"));
 
   private static final String DOWNLOAD_PREFIX = "downloading artifact ";
