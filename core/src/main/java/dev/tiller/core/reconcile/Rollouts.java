@@ -306,6 +306,11 @@ final class Rollouts {
       tracked.progressCount = updatedCount;
       tracked.progressTaskId = taskId;
     }
+    if (tracked.table.getCount(SlotFlag.UPDATE_DELAYED) > 0) {
+      // The new task cannot start yet. The end of the delay causes another pass.
+      tracked.progress.reset();
+      return false;
+    }
     long remainingMillis =
         tracked.progress.getRemainingMillis(tip.getNowNanos(), policy.getProgressDeadlineMs());
     if (remainingMillis > 0) {

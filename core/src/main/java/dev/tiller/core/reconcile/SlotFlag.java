@@ -10,6 +10,8 @@ enum SlotFlag {
   LIVE,
   /** The {@code shutdown_delay} of one of its tasks has ended, or its stop is to be expedited. */
   SIGNAL_DUE,
+  /** A task that the rollout replaces is in its {@code shutdown_delay}. */
+  UPDATE_DELAYED,
 
   // Regular slots.
   REGULAR,
