@@ -12,7 +12,7 @@ after each start, and the rollout never ended. A slot now returns once in a roll
 `slotReturnsToTheStableVersionOnlyOnceInARollout` shows it.
 
 **No fix is possible for `attempts: 1`.** A command that starts and fails on a broken worker cannot be told from one that did part
-of its work. A repeat would break the promise that it runs once.
+of its work. A repeat would break the promise that it runs once. `BatchTest.onlyAttemptThatFailsOnABrokenWorkerIsRepeated` is expected to fail.
 
 **Test.** `SystemRolloutTest.badVersionTakesOneSlotAtATime` failed without the fix. It was not run on real processes.
 

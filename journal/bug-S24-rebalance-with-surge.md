@@ -12,6 +12,11 @@ again.
 throughout. A regular slot may stop only while the extra slot runs on the third worker, and can start there only once that has
 stopped. So the job is now `blocked`, restarts nothing, and says to add capacity or set `max_surge: 0`.
 
+A search of all schedules of starts and stops in that cluster confirms it. None moves the task with two healthy tasks and one extra
+slot. A move needs either a moment with one healthy task, or a second extra slot, and `max_surge: 1` forbids both. With
+`max_surge: 2` such a relay would be allowed, but the scheduler does not plan it;
+`RolloutProgressTest.rebalanceWithRoomForOneTaskRelaysTwoExtraSlots` is expected to fail.
+
 **Test.** `RolloutProgressTest.extraSlotLeavesTheOnlyDestinationToTheMovedSlot` and
 `rebalanceWithoutRoomForItsExtraSlotWaitsAndRestartsNothing` failed without the fix. The tester's reproduction expects a move, so
 it still fails, now with exit status 4 and that reason.

@@ -37,13 +37,18 @@ final class FairnessChecker {
 
   private static final class BlockedJob {
     final Job record;
+
+    /** A hold has blocked it, so it keeps its rank, but awaits a planner like a new job. */
+    final boolean awaitsSearch;
+
     int fittingEntryCount;
 
     /** The entries in which it has fitted since a task of a large job was last placed. */
     int bulkIdleEntryCount;
 
-    BlockedJob(Job record) {
+    BlockedJob(Job record, boolean awaitsSearch) {
       this.record = record;
+      this.awaitsSearch = awaitsSearch;
     }
   }
 
@@ -92,16 +97,15 @@ final class FairnessChecker {
     if (write.hasJob() || write.getDeleteJob()) {
       blockedJobs.remove(write.getName());
       Job record = write.getJob();
-      // The reason that is written during a hold comes from no search for workers.
       if (job != null
-          && before.getClusterInfo().getHoldMs() == 0
           && !record.getFailed()
           && record.getWaitingSinceUs() != 0
           && !record.getBlockedReason().isEmpty()
           && !record.getBlockedReason().equals(job.job().getBlockedReason())
           && after.findVisibleJob(job.name()) != null
           && record.getVersion() == job.job().getVersion()) {
-        blockedJobs.put(job.name(), new BlockedJob(record));
+        blockedJobs.put(
+            job.name(), new BlockedJob(record, before.getClusterInfo().getHoldMs() > 0));
       }
     }
   }
@@ -136,7 +140,7 @@ final class FairnessChecker {
           workers.stream().filter(worker -> fitsWorker(after, name, worker)).toList();
       blocked.bulkIdleEntryCount =
           fitting.isEmpty() || entryPlacesBulkTask ? 0 : blocked.bulkIdleEntryCount + 1;
-      if (fitting.isEmpty()) {
+      if (fitting.isEmpty() || blocked.awaitsSearch) {
         blocked.fittingEntryCount = 0;
       } else if (!entryChangesSlots
           || blocked.bulkIdleEntryCount > MAX_BULK_IDLE_ENTRY_COUNT

@@ -18,6 +18,7 @@ import dev.tiller.core.placement.PlannerPool;
 import dev.tiller.core.reconcile.BulkWindow;
 import dev.tiller.core.reconcile.FinishedJobs;
 import dev.tiller.core.reconcile.GuardedReconciler;
+import dev.tiller.core.reconcile.HeldJobs;
 import dev.tiller.core.reconcile.Reconciler;
 import dev.tiller.core.reconcile.RecoveryScan;
 import dev.tiller.core.reconcile.TrackedJobs;
@@ -112,6 +113,7 @@ final class WorkRounds {
   private final TrackedJobs trackedJobs = new TrackedJobs();
   private final BulkWindow bulkWindow;
   private final WorkerWatcher workerWatcher;
+  private final HeldJobs heldJobs;
   private final RecoveryScan recoveryScan;
   private final GuardedReconciler reconciler;
   private final List<BulkSource> bulkSources;
@@ -135,7 +137,8 @@ final class WorkRounds {
     this.placements = new PlacementQueue(tip, queue, work, pool, counters);
     this.bulkWindow = new BulkWindow(tip);
     this.workerWatcher = new WorkerWatcher(tip, queue, trackedJobs, placements);
-    this.recoveryScan = new RecoveryScan(tip, queue);
+    this.heldJobs = new HeldJobs(tip, queue, placements);
+    this.recoveryScan = new RecoveryScan(tip, queue, heldJobs);
     var finishedJobs = new FinishedJobs(tip, queue);
     this.reconciler =
         new GuardedReconciler(
@@ -143,7 +146,14 @@ final class WorkRounds {
             queue,
             steps,
             new Reconciler(
-                tip, queue, placements, trackedJobs, workerWatcher, finishedJobs, bulkWindow));
+                tip,
+                queue,
+                placements,
+                trackedJobs,
+                workerWatcher,
+                finishedJobs,
+                bulkWindow,
+                heldJobs));
     this.placer = new Placer(tip, queue, placements, reconciler, counters);
     this.bulkSources =
         List.of(
@@ -222,6 +232,9 @@ final class WorkRounds {
       handleNewWorkerChanges();
       boolean placed = steps.runStep(StepKind.PLACEMENT, placer::runUnit);
       handleNewWorkerChanges();
+      if (recoveryScan.isQuickScanDone()) {
+        heldJobs.releaseNextJob();
+      }
       boolean acceptsBulk =
           bulkWork < BULK_WORK_PER_ROUND && bulkBytes < BULK_BYTES_PER_ENTRY && bulkWindow.isOpen();
       var entry = tip.isEntryFull() ? null : work.pollEntry(acceptsBulk);

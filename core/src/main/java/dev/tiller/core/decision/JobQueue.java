@@ -68,6 +68,10 @@ public final class JobQueue {
     return sizesByLane.count(lane);
   }
 
+  public boolean isDirty(String jobName) {
+    return positionsByJob.containsKey(jobName);
+  }
+
   public void markDirty(String jobName) {
     markDirty(jobName, Lane.CHANGES);
   }

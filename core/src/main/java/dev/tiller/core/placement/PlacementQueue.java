@@ -126,7 +126,27 @@ public final class PlacementQueue {
     return claimChecks.admitTask(task, waitingJobs.findJob(job.name()), rank, workLimit);
   }
 
-  private long computeRank(JobState job) {
+  /** Returns whether the job has requested workers, and is not yet offered freed capacity. */
+  public boolean isPlanning(String jobName) {
+    WaitingJob job = waitingJobs.findJob(jobName);
+    return job != null
+        && job.getTaskCount() > 0
+        && !job.hasSearchError
+        && (!job.isBlocked() || job.unconfirmedSequence != 0);
+  }
+
+  /** Other jobs wait for this one, so its searches use the leader's planner. Null is no job. */
+  public void setUrgentJob(@Nullable String jobName) {
+    searches.urgentJobName = jobName;
+  }
+
+  /** Returns since when the job has waited for workers, which is from now on if it has not. */
+  public long assignWaitingSinceMicros(String jobName) {
+    return waitingJobs.assignWaitingSinceMicros(jobName);
+  }
+
+  /** See {@link Ranks}. {@code job} must be visible. */
+  public long computeRank(JobState job) {
     JobSpec spec = job.getSpec();
     return Ranks.createRank(
         spec.getPriority(),

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Gives waiting jobs to planners, now or later. It makes every change of a {@link SearchState}. */
 final class Searches {
@@ -27,6 +28,9 @@ final class Searches {
   private final ControllerCounters counters;
   private final NavigableSet<WaitingJob> periodicJobs = new TreeSet<>(DUE_ORDER);
   private final NavigableSet<WaitingJob> otherJobs = new TreeSet<>(DUE_ORDER);
+
+  /** See {@link PlacementQueue#setUrgentJob}. */
+  @Nullable String urgentJobName;
 
   Searches(
       Tip tip,
@@ -84,7 +88,9 @@ final class Searches {
   }
 
   /** No search may be running for the job. */
-  void startSearch(WaitingJob job, boolean background) {
+  void startSearch(WaitingJob job, boolean mayWait) {
+    boolean isUrgent = job.name.equals(urgentJobName);
+    boolean background = mayWait && !isUrgent;
     Evaluation.Builder evaluation =
         job.createEvaluation(tip, faultyWorkers.getSuspectIds())
             .setBackground(background || job.isHuge())
@@ -99,7 +105,7 @@ final class Searches {
     if (answer == null) {
       evaluationId =
           dispatcher.dispatchEvaluation(
-              evaluation, /* prefersLocal= */ hasConflicts && !job.isBulk(), onPlan);
+              evaluation, /* prefersLocal= */ (hasConflicts || isUrgent) && !job.isBulk(), onPlan);
     } else {
       counters.earlyPlans.increment();
       evaluationId = dispatcher.createEvaluationId();

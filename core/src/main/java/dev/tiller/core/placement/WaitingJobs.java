@@ -148,7 +148,7 @@ final class WaitingJobs {
       if (!wasBlockedEarlier) {
         updateIndexes(replacement);
       }
-      searches.startSearch(replacement, /* background= */ wasBlockedEarlier);
+      searches.startSearch(replacement, /* mayWait= */ wasBlockedEarlier);
     }
     return replacement;
   }
@@ -164,12 +164,16 @@ final class WaitingJobs {
   }
 
   private WaitingJob createJob(WorkerRequest request) {
-    long sinceMicros = findWaitingSinceMicros(request.jobName());
+    return new WaitingJob(request, assignWaitingSinceMicros(request.jobName()), tip.getNowNanos());
+  }
+
+  long assignWaitingSinceMicros(String jobName) {
+    long sinceMicros = findWaitingSinceMicros(jobName);
     if (sinceMicros == Ranks.NOT_WAITING) {
-      sinceMicros = chooseWaitingSinceMicros(request.jobName());
+      sinceMicros = chooseWaitingSinceMicros(jobName);
     }
     lastWaitingSinceMicros = Math.max(lastWaitingSinceMicros, sinceMicros);
-    return new WaitingJob(request, sinceMicros, tip.getNowNanos());
+    return sinceMicros;
   }
 
   /** A large job that an earlier leader had not finished placing keeps its turn. */

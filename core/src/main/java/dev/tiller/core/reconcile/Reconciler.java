@@ -74,6 +74,7 @@ public final class Reconciler {
   private final WorkerWatcher workerWatcher;
   private final FinishedJobs finishedJobs;
   private final BulkWindow bulkWindow;
+  private final HeldJobs heldJobs;
   private final Rollouts rollouts;
 
   public Reconciler(
@@ -83,7 +84,9 @@ public final class Reconciler {
       TrackedJobs trackedJobs,
       WorkerWatcher workerWatcher,
       FinishedJobs finishedJobs,
-      BulkWindow bulkWindow) {
+      BulkWindow bulkWindow,
+      HeldJobs heldJobs) {
+    this.heldJobs = heldJobs;
     this.tip = tip;
     this.queue = queue;
     this.placements = placements;
@@ -129,7 +132,7 @@ public final class Reconciler {
     if (goal == null
         || !goal.active()
         || !goal.job().job().getQuarantineReason().isEmpty()
-        || isStartHeld()) {
+        || holdJob(goal)) {
       return null;
     }
     if (SystemVolumes.moveVolumes(tip, goal, () -> workerIds.stream().mapToInt(id -> id))) {
@@ -168,7 +171,7 @@ public final class Reconciler {
       continueLater(goal, tracked.table);
       return;
     }
-    boolean mayStart = goal.active() && !isStartHeld();
+    boolean mayStart = goal.active() && !holdJob(goal);
     int vacancyLimit = SystemVolumes.getVacancyLimit(goal);
     if (mayStart
         && SystemVolumes.moveVolumes(
@@ -298,12 +301,12 @@ public final class Reconciler {
 
   private void requestWorkers(JobGoal goal, TrackedJob tracked) {
     SlotTable table = tracked.table;
-    if (!isStartHeld() && table.getCount(SlotFlag.LOCAL_VACANCY) > 0) {
+    boolean isHeld = holdJob(goal);
+    if (!isHeld && table.getCount(SlotFlag.LOCAL_VACANCY) > 0) {
       announceRequest(goal, table);
     } else {
       placements.setRequest(
-          goal.job().name(),
-          isStartHeld() ? null : WorkerRequests.createRequest(tip, goal, tracked));
+          goal.job().name(), isHeld ? null : WorkerRequests.createRequest(tip, goal, tracked));
     }
   }
 
@@ -462,12 +465,13 @@ public final class Reconciler {
       writeRecord(
           goal.job().name(), record.toBuilder().setBlockedReason(reason).clearWaitingSinceUs());
     } else if (table.countVacancies() > 0
-        && isStartHeld() != record.getBlockedReason().equals(WaitReasons.START_HOLD)
-        // A job that waited for capacity before the hold keeps its rank only with a reason.
-        && (isStartHeld() || record.getWaitingSinceUs() == 0)) {
+        && heldJobs.isClusterHeld()
+        && !record.getBlockedReason().equals(WaitReasons.START_HOLD)) {
       writeRecord(
           goal.job().name(),
-          record.toBuilder().setBlockedReason(isStartHeld() ? WaitReasons.START_HOLD : ""));
+          record.toBuilder()
+              .setBlockedReason(WaitReasons.START_HOLD)
+              .setWaitingSinceUs(placements.assignWaitingSinceMicros(goal.job().name())));
     }
   }
 
@@ -479,16 +483,20 @@ public final class Reconciler {
     return changeCount > MAX_SMALL_CHANGE_COUNT;
   }
 
-  /** At the start of an epoch, tasks of the earlier one may still run unknown to the cluster. */
-  private boolean isStartHeld() {
-    return tip.getState().getClusterInfo().getHoldMs() > 0;
+  /** Returns whether the active job may start no task now. If so, it gets a pass once it may. */
+  private boolean holdJob(JobGoal goal) {
+    boolean isHeld = heldJobs.isJobHeld(goal.job());
+    if (isHeld) {
+      heldJobs.addJob(getJob(goal.job().name()));
+    }
+    return isHeld;
   }
 
   private void continueLater(JobGoal goal, SlotTable table) {
     String name = goal.job().name();
     queue.setLarge(name, true);
     queue.markDirty(name);
-    if (goal.active() && !isStartHeld()) {
+    if (goal.active() && !holdJob(goal)) {
       announceRequest(goal, table);
     } else {
       placements.setRequest(name, null);

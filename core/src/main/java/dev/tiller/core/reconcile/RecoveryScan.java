@@ -25,13 +25,15 @@ public final class RecoveryScan {
 
   private final Tip tip;
   private final JobQueue queue;
+  private final HeldJobs heldJobs;
   private Iterator<JobState> unscannedJobs = Collections.emptyIterator();
   private Iterator<JobState> unvisitedJobs = Collections.emptyIterator();
   private long startNanos;
   private boolean hasSeenBacklog;
   private boolean isYielding;
 
-  public RecoveryScan(Tip tip, JobQueue queue) {
+  public RecoveryScan(Tip tip, JobQueue queue, HeldJobs heldJobs) {
+    this.heldJobs = heldJobs;
     this.tip = tip;
     this.queue = queue;
   }
@@ -43,6 +45,10 @@ public final class RecoveryScan {
     hasSeenBacklog = false;
     unscannedJobs = tip.getState().getJobs().iterator();
     unvisitedJobs = tip.getState().getJobs().iterator();
+  }
+
+  public boolean isQuickScanDone() {
+    return !unscannedJobs.hasNext();
   }
 
   public boolean isDone() {
@@ -84,6 +90,7 @@ public final class RecoveryScan {
 
   private void queueIfUnsettled(JobState job) {
     tip.addWork(WORK_PER_JOB);
+    heldJobs.recoverJob(job);
     Lane lane = findLane(job);
     if (lane != null) {
       queue.markDirty(job.name(), lane);

@@ -23,6 +23,7 @@ import dev.tiller.core.reconcile.FinishedJobs;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BatchTest {
   private final ControllerFixture fixture = new ControllerFixture();
@@ -39,6 +40,18 @@ class BatchTest {
 
   private void endTask(String name, StopReason reason) {
     fixture.reportTask(fixture.getTasks(name).getFirst(), reason);
+  }
+
+  @Test
+  @ExpectedToFail("L25: a command that a broken worker made fail may have done part of its work")
+  void onlyAttemptThatFailsOnABrokenWorkerIsRepeated() {
+    JobSpec.Builder spec = createBatchSpec("job");
+    spec.getRestartBuilder().setMaxAttempts(1);
+    fixture.putJob(spec);
+    endTask("job", StopReason.FAILED);
+    fixture.advanceBy(1_000);
+
+    assertThat(fixture.getTasks("job")).hasSize(1);
   }
 
   @Test

@@ -8,12 +8,16 @@ import dev.tiller.core.model.HistoryPosition;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.ReleaseHold;
+import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.Histories;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EpochTest {
   private final ControllerFixture fixture = new ControllerFixture();
@@ -76,6 +80,33 @@ class EpochTest {
     fixture.advanceBy(1_000);
     assertThat(fixture.getState().getJobs())
         .allMatch(job -> job.job().getBlockedReason().isEmpty());
+  }
+
+  /** The worker has room for three of the jobs. Job 7 has the highest priority. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void jobsStartInTheOrderOfTheirRanksAfterAHold(boolean changesLeader) {
+    recordHistory(fixture, 1);
+    for (int number = 0; number < 10; number++) {
+      fixture.putJob(createSpec("job" + number, 1, 300).setPriority(number == 7 ? 50 : 40));
+    }
+
+    fixture.controller.decideCommand(
+        Command.newBuilder().setReleaseHold(ReleaseHold.getDefaultInstance()).build(),
+        1,
+        fixture.getState().getSequence());
+    if (changesLeader) {
+      fixture.applyOpenEntry();
+      fixture.startTerm();
+    }
+    fixture.advanceBy(1_000);
+
+    assertThat(fixture.findTasks(_ -> true)).hasSize(4).noneMatch(Slots::isStopping);
+    assertThat(Stream.of("job7", "job0", "job1").flatMap(name -> fixture.getTasks(name).stream()))
+        .extracting(Task::getId)
+        .hasSize(3)
+        .isSorted();
+    assertThat(fixture.getJob("job9").job().getBlockedReason()).contains("cpu");
   }
 
   @Test

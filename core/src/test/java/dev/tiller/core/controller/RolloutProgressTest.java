@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rollouts and rebalances that overlap with other changes. */
 class RolloutProgressTest {
@@ -158,6 +159,18 @@ class RolloutProgressTest {
 
     spec.getUpdateBuilder().setMaxSurge(0);
     job.runRelease("v1");
+    assertThat(job.listWorkerIds()).hasSize(2).contains(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      "S24: a rebalance does not pass its extra slot from the destination to the source")
+  void rebalanceWithRoomForOneTaskRelaysTwoExtraSlots() {
+    rebalanceWithSurge(2);
+    spec.getUpdateBuilder().setMaxSurge(2);
+    job.submitRelease("v1");
+
+    assertThat(job.runSeconds(20)).isEqualTo(2);
     assertThat(job.listWorkerIds()).hasSize(2).contains(2);
   }
 
