@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.protocol.enrolment.CertificateClient;
 import dev.tiller.protocol.enrolment.WorkerCredentials;
+import dev.tiller.protocol.tls.Credentials;
 import dev.tiller.protocol.transport.Transport;
 import dev.tiller.worker.agent.Agent;
 import dev.tiller.worker.agent.AgentConfig;
@@ -24,6 +26,7 @@ import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
+import java.security.PublicKey;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -66,7 +69,8 @@ public final class TillerWorker implements AutoCloseable {
     }
     resources.register(lock);
     diskMonitor = new DiskMonitor(directory);
-    settings = MachineDetector.detectSettings(config, HistoryFile.readGateways(directory));
+    ExecSettings detected =
+        MachineDetector.detectSettings(config, HistoryFile.readGateways(directory));
     var transport = new Transport("worker", 1);
     resources.register(transport::close);
     // The history file can be opened only after the enrolment.
@@ -86,6 +90,9 @@ public final class TillerWorker implements AutoCloseable {
             new CertificateClient(transport, servers),
             config.joinToken());
     resources.register(credentials::close);
+    PublicKey caKey =
+        Credentials.readFrom(directory.getTlsDirectory()).caCertificate().getPublicKey();
+    settings = detected.toBuilder().setCaPublicKey(ByteString.copyFrom(caKey.getEncoded())).build();
     if (resetsHistory) {
       HistoryFile.deleteFile(directory);
     }

@@ -88,6 +88,25 @@ final class SupervisorReplacementTest {
   }
 
   @Test
+  void taskOfANewClusterRunsAlthoughOneOfTheFormerClusterHadItsId() throws Exception {
+    gateway.runTask(setLease(createLaunch(1, "echo", "former"), LEASE_MS));
+    String script = "trap 'echo stopped; exit' TERM; echo ready; while :; do sleep .05; done";
+    gateway.launchTask(setLease(createLaunch(2, "sh", "-c", script), LEASE_MS));
+    waitUntil("the handler", () -> gateway.readStdout(2).equals("ready\n"));
+    killAgent();
+    gateway.close();
+    gateway = worker.gateway = new TestGateway();
+    gateway.issueCredentials("w1").writeTo(worker.dataDirectory.resolve("tls"));
+    gateway.launchTask(createLaunch(1, "echo", "new"));
+
+    worker.startAgent(false);
+
+    gateway.waitForEnd(1);
+    assertThat(gateway.readStdout(1)).isEqualTo("new\n");
+    assertThat(gateway.readStdout(2)).isEqualTo("ready\nstopped\n");
+  }
+
+  @Test
   void tasksThatListenOnAFormerAddressAreReplaced() throws Exception {
     InetAddress formerAddress = InetAddress.ofLiteral("127.0.0.1");
     try (var specific = new ServerSocket(0, 10_000, formerAddress);

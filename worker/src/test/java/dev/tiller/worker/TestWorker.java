@@ -32,7 +32,7 @@ final class TestWorker implements AutoCloseable {
 
   private static final String NOBODY_ID = "65534";
 
-  final TestGateway gateway;
+  TestGateway gateway;
   Path dataDirectory;
   final Path tokenFile;
   final Map<String, String> agentEnvironment = new HashMap<>();

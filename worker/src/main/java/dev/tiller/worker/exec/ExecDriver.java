@@ -32,6 +32,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -84,14 +85,17 @@ public final class ExecDriver implements Driver, AutoCloseable {
 
   /**
    * Starts a supervisor if none runs, or if that of another release, Java runtime or data directory
-   * runs no task. Blocks until it answers or the thread is interrupted.
+   * runs no task. That of another cluster is replaced once its tasks have been stopped. Blocks
+   * until it answers or the thread is interrupted.
    */
   public static ExecDriver attachToSupervisor(WorkerDirectory directory, ExecSettings settings)
       throws IOException, InterruptedException {
     ExecDriver driver = openDriver(directory, settings);
     try {
       ProcessHandle supervisor = directory.findSupervisor();
-      if (!driver.needsReplacement(supervisor, directory)) {
+      if (driver.hasServedAnotherCluster()) {
+        driver.stopRetainedTasks();
+      } else if (!driver.needsReplacement(supervisor, directory)) {
         return driver;
       }
       for (RetainedTask task : driver.attachListener(_ -> {})) {
@@ -106,6 +110,31 @@ public final class ExecDriver implements Driver, AutoCloseable {
     }
     driver.close();
     return openDriver(directory, settings);
+  }
+
+  private boolean hasServedAnotherCluster() {
+    return !attached.getCaPublicKey().isEmpty()
+        && !attached.getCaPublicKey().equals(settings.getCaPublicKey());
+  }
+
+  /** Returns once each has its final report, which its lease bounds. */
+  private void stopRetainedTasks() throws IOException {
+    Map<Long, RetainedTask> tasksById = new HashMap<>();
+    for (RetainedTask task : retainedTasks) {
+      tasksById.put(task.launch().getTaskId(), task);
+      stopTask(task.launch().getTaskId(), StopReason.WORKER_STOPPED);
+    }
+    while (tasksById.values().stream()
+        .anyMatch(task -> task.report().getStopReason() == StopReason.NONE)) {
+      SupervisorEvent event = channel.receiveMessage();
+      if (event == null) {
+        throw new IOException("the supervisor exited while it stopped another cluster's tasks");
+      }
+      TaskReport report = event.getReport();
+      tasksById.computeIfPresent(
+          report.getTaskId(), (_, task) -> new RetainedTask(task.launch(), report));
+    }
+    retainedTasks = List.copyOf(tasksById.values());
   }
 
   private boolean needsReplacement(ProcessHandle supervisor, WorkerDirectory directory)

@@ -1,6 +1,7 @@
 package dev.tiller.worker.supervisor;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import dev.tiller.core.model.Capabilities;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.StopReason;
@@ -78,6 +79,7 @@ public final class SupervisorProcess implements TaskRuntime {
   // Confined to the loop.
   private ExecSettings settings = ExecSettings.getDefaultInstance();
   private @Nullable MessageChannel<SupervisorRequest> agent;
+  private ByteString caPublicKey = ByteString.EMPTY;
   private boolean idleAtLastCheck;
 
   private SupervisorProcess(WorkerDirectory directory) {
@@ -271,6 +273,9 @@ public final class SupervisorProcess implements TaskRuntime {
       TaskCgroup.deleteAll(newSettings.getCgroups());
     }
     settings = newSettings;
+    if (caPublicKey.isEmpty()) {
+      caPublicKey = newSettings.getCaPublicKey();
+    }
     services
         .workerAddress()
         .setAddress(
@@ -284,6 +289,7 @@ public final class SupervisorProcess implements TaskRuntime {
             .setProtocolVersion(PROTOCOL_VERSION)
             .setIncarnation(incarnation)
             .setVersion(VERSION)
+            .setCaPublicKey(caPublicKey)
             .addAllFeatures(Capabilities.FEATURES);
     tasks.findLeaseStartNanos().ifPresent(attached::setLeaseStartNanos);
     sendEvent(SupervisorEvent.newBuilder().setAttached(attached));
