@@ -374,8 +374,8 @@ public final class JobCommands {
     }
     tip.commitTransaction(write);
     JobState changed = tip.getState().findVisibleJob(write.getName());
-    if (old != null && old.job().getFinishedAtMs() != 0 && changed != null) {
-      BatchRuns.resumeOrFinish(tip, changed);
+    if (old != null && changed != null) {
+      BatchRuns.resumeOrFinish(tip, old, changed);
     }
     queue.markDirty(write.getName());
     queue.notifyWatchers(write.getName());

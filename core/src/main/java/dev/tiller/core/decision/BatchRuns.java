@@ -56,16 +56,17 @@ public final class BatchRuns {
   }
 
   /**
-   * Follows a change of {@code job}, which was finished before it. If the change leaves no slot to
-   * run, the job finishes again at once, so that no quota counts it. Otherwise it waits for its
-   * dependencies again.
+   * Follows a change from {@code old} to {@code job}, if that was finished or waits for its
+   * dependencies. If no slot is left to run, the job finishes at once, so that it needs neither
+   * quota nor its dependencies. Otherwise it waits for its dependencies again.
    */
-  public static void resumeOrFinish(Tip tip, JobState job) {
+  public static void resumeOrFinish(Tip tip, JobState old, JobState job) {
     JobSpec spec = job.getSpec();
+    boolean isWaiting = spec.getDependsOnCount() > 0 && !job.job().getDependenciesMet();
     if (spec.getType() != JobType.BATCH
         || spec.getCount() == 0
         || job.job().getStopped()
-        || (spec.getDependsOnCount() > 0 && !job.job().getDependenciesMet())) {
+        || (old.job().getFinishedAtMs() == 0 && !isWaiting)) {
       return;
     }
     EndCounts ends = countEnds(job);
@@ -77,6 +78,8 @@ public final class BatchRuns {
       }
     } else if (job.getSummary().getLiveSlotCount() == 0 && deleteSurplusSlots(job, write)) {
       record
+          .setDependenciesMet(spec.getDependsOnCount() > 0)
+          .clearAwaitedChildren()
           .setFinishedAtMs(tip.getWallMillis())
           .setFailed(ends.abandonedCount() > 0)
           .clearBlockedReason();

@@ -199,6 +199,25 @@ class RerunTest {
     assertThat(fixture.getTasks(NAME)).hasSize(1);
   }
 
+  /** N252. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void undoneScaleUpCompletesTheJobWithoutItsDependency(boolean isPurged) {
+    fixture.putJob(createSpec("import", 1, 100).setType(JobType.BATCH));
+    fixture.putJob(spec.setType(JobType.BATCH).addDependsOn("import"));
+    completeTasks("import");
+    completeTasks(NAME);
+    fixture.stopJob("import", isPurged);
+    job.scaleJob(4);
+    assertThat(job.getJob().job().getFailed()).isEqualTo(!isPurged);
+
+    job.scaleJob(3);
+
+    assertThat(job.getJob().job().getFinishedAtMs()).isPositive();
+    assertThat(job.getJob().job().getFailed()).isFalse();
+    assertThat(job.getJob().job().getBlockedReason()).isEmpty();
+  }
+
   /** N214. */
   @Test
   void changeOfTypeEndsARebalance() {
