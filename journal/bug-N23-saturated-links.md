@@ -26,6 +26,8 @@ each successor too. The script of the first tester was lost, and was rebuilt fro
 - The transfer lasts as long again after the last commit, up to 15 s. With at most 1 s, the slowest followers' backlog caused one election in two runs.
 - It also lasts 3 s into the next term, because a successor first replicates what its predecessor was sending.
 - The leader has one large command of a flow in flight, unless the last one committed within 500 ms. Without this and the previous rule, 10 Mbit/s had 13 elections.
+- The transfer excuses only the delay that it would have at 4 Mbit/s. An independent tester of the fix (a model) saw a leader whose uplink alone had 1 Mbit/s
+  stay for 2 to 6 s, and once for 17.5 s, instead of 0.2 to 0.7 s. In three trials each, this rule shortened that from 1.9 to 2.1 s to 1.1 to 1.7 s. The first and last rows below were run again with it.
 
 | Five servers, uplinks limited with `tc`; one run each | Elections before | After |
 |---|---|---|
@@ -41,5 +43,5 @@ which the leader must be replaced.
 delivers whole frames, so only the runs above exercise the counting of bytes.
 
 **Cost.** While commits take over 250 ms, a server forwards only 256 KiB of large commands at a time. During a transfer a silent leader is found
-after 480 ms instead of 160. A leader whose link alone is slow stays for as long as large commands keep it busy, unless it stalls. The effect on the benchmarks was
+after 480 ms instead of 160. A leader whose link alone is slow, but has 4 Mbit/s or more, stays for as long as large commands keep it busy, unless it stalls. The effect on the benchmarks was
 not measured.

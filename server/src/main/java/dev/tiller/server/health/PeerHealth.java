@@ -121,8 +121,10 @@ final class PeerHealth {
   }
 
   /** The peer's own clock ends a transfer, because its reports wait behind the same entries. */
-  boolean isTransferring() {
-    return transfer != null && report.getSentNanos() - transfer.getEndNanos() < 0;
+  boolean isTransferring(long nowNanos) {
+    return transfer != null
+        && report.getSentNanos() - transfer.getEndNanos() < 0
+        && Math.max(roundTripNanos, nowNanos - reportNanos) <= transfer.getMaxDelayNanos();
   }
 
   void recordDisconnection() {

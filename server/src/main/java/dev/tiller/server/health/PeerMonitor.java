@@ -198,7 +198,7 @@ public final class PeerMonitor {
    * A successor must first replicate what its predecessor was sending, and announces none of it.
    */
   private boolean updateSaturation(LogStatus log, @Nullable PeerHealth leader, long nowNanos) {
-    if (leader == null ? nowNanos - ownTransferEndNanos < 0 : leader.isTransferring()) {
+    if (leader == null ? nowNanos - ownTransferEndNanos < 0 : leader.isTransferring(nowNanos)) {
       saturatedTerm = log.term();
       saturationEndNanos = nowNanos + Timeouts.CATCH_UP_NANOS;
       return true;
