@@ -10,4 +10,4 @@ it healthy and exited with 0, and its promotion took the service down.
 
 **Test.** `CanaryTest.canaryThatHasFailedIsPromotedOnlyOnceItIsHealthyAgain` failed without the fix.
 
-**Cost.** A promotion visits the job's slots. A canary on a worker that is down cannot be promoted until it is replaced.
+**Cost.** A promotion visits the job's slots. A service's canary on a worker that is down cannot be promoted until it is replaced.

@@ -5,8 +5,8 @@ promotion, a drain gave it every moved slot.
 
 **Cause.** Without a stable version, empty slots started the current one.
 
-**Fix.** They start the run's newest version that passed its canaries, until the promotion. An automatic revert still needs a stable
-version.
+**Fix.** Until the promotion they start an earlier version, which [N256](bug-N256-failed-version-as-fallback.md) describes. An automatic
+revert still needs a stable version.
 
 **Test.** `CanaryTest.slotsKeepThePreviousVersionAlthoughItsRolloutNeverSucceeded` failed without the fix. `RandomRolloutTest` now
 checks canaries without a stable version too. It found that the first attempt chose the version itself after a retry.

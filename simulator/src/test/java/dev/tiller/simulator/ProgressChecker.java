@@ -355,24 +355,13 @@ final class ProgressChecker {
         : null;
   }
 
-  /**
-   * Returns the stable version, or before a promotion the run's last one that had passed its
-   * canaries.
-   */
+  /** Returns the stable version, or before a promotion the one that stands in for it. */
   private static JobVersion findFallbackVersion(JobState job) {
     JobVersion stable = job.findVersion(job.job().getStableVersion());
     if (stable != null || job.job().getRollout().getPromoted()) {
       return stable;
     }
-    return job.versions().reversed().stream()
-        .filter(version ->
-            version.getRevision()
-                    == JobSpecs.computeRevision(version.getSpec(), job.job().getRunId())
-                && version.getRevision() != job.getCurrentVersion().getRevision()
-                && version.getSpec().getType() != JobType.BATCH
-                && !job.job().getUnpromotedRevisionsList().contains(version.getRevision()))
-        .findFirst()
-        .orElse(null);
+    return job.findRevision(job.job().getRollout().getFallbackRevision());
   }
 
   /** A held version gets no further slot of a system job, even if the stable one cannot fill it. */

@@ -1,5 +1,8 @@
 package dev.tiller.core.decision;
 
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
 import com.google.protobuf.ByteString;
 import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
@@ -10,6 +13,7 @@ import dev.tiller.core.model.JobVersion.CountOrigin;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.Task;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
@@ -56,14 +60,16 @@ public final class JobVersions {
                 .setRunId(tip.getSequence() + tip.getState().getLastTaskId())
                 .setLastChild(old.job().getLastChild())
             : old.job().toBuilder().clearFinishedAtMs().clearFailed().clearQuarantineReason();
+    boolean hasLevel3 = FeatureLevels.hasLevel3(tip.getState());
+    if (newRun && hasLevel3 && old.getSummary().getLiveSlotCount() > 0) {
+      job.setLastStopVersion(old.job().getVersion());
+    }
     job.setVersion(old.job().getVersion() + 1);
     long revision = findRevision(tip.getState(), old, spec, job.getRunId());
     JobVersion previous = newRun ? null : old.findVersion(old.job().getVersion());
     boolean changesDependencies =
         previous != null && !previous.getSpec().getDependsOnList().equals(spec.getDependsOnList());
-    if (changesDependencies
-        && revision == old.getCurrentVersion().getRevision()
-        && FeatureLevels.hasLevel3(tip.getState())) {
+    if (changesDependencies && revision == old.getCurrentVersion().getRevision() && hasLevel3) {
       // The current revision dates from before depends_on counted.
       revision = HashCommon.mix(revision + job.getVersion());
     }
@@ -102,15 +108,54 @@ public final class JobVersions {
           Rollout.newBuilder()
               .setVersion(job.getVersion())
               .setStartSequence(
-                  FeatureLevels.hasLevel3(tip.getState()) && spec.getType() == JobType.SYSTEM
-                      ? tip.getSequence()
-                      : 0)
+                  hasLevel3 && spec.getType() == JobType.SYSTEM ? tip.getSequence() : 0)
               .setPromoted(spec.getUpdate().getCanary() == 0 || previous == null));
+      if (hasLevel3 && previous != null) {
+        Rollout.Builder rollout = job.getRolloutBuilder();
+        rollout.setStableBlocked(isStableBlocked(tip.getState(), old, revision));
+        if (!rollout.getPromoted() && job.getStableVersion() == 0) {
+          rollout.setFallbackRevision(findFallbackRevision(old, revision));
+        }
+      }
     }
-    if (FeatureLevels.hasLevel3(tip.getState()) && old.isVisible() && !sameRevision) {
+    if (hasLevel3 && old.isVisible() && !sameRevision) {
       job.clearUnpromotedRevisions().addAllUnpromotedRevisions(listUnpromotedRevisions(old));
     }
     return appendVersion(tip, old, write.setJob(job), spec, revision);
+  }
+
+  /** See {@code Rollout.stable_blocked}. {@code revision} is that of the new rollout. */
+  private static boolean isStableBlocked(ClusterState state, JobState job, long revision) {
+    Job record = job.job();
+    return record.getWaitingSinceUs() != 0
+        && state.getClusterInfo().getHoldMs() == 0
+        && (isStable(job, revision)
+            || isStable(job, job.getCurrentVersion().getRevision())
+            || record.getRollout().getStableBlocked());
+  }
+
+  /**
+   * Returns the promoted revision other than {@code revision} that has the most healthy tasks, or
+   * else the fallback of the previous rollout. It visits every slot.
+   */
+  private static long findFallbackRevision(JobState job, long revision) {
+    Multiset<Long> healthyRevisions = LinkedHashMultiset.create();
+    job.slots()
+        .forEach(slot -> {
+          Task task = slot.getTask();
+          if (task.getHealthy() && task.getJobVersion() >= job.job().getLastStopVersion()) {
+            healthyRevisions.add(task.getRevision());
+          }
+        });
+    List<Long> unpromotedRevisions = listUnpromotedRevisions(job);
+    return Multisets.copyHighestCountFirst(healthyRevisions).elementSet().stream()
+        .filter(candidate -> candidate != revision && !unpromotedRevisions.contains(candidate))
+        .filter(candidate -> {
+          JobVersion version = job.findRevision(candidate);
+          return version != null && version.getSpec().getType() != JobType.BATCH;
+        })
+        .findFirst()
+        .orElse(job.job().getRollout().getFallbackRevision());
   }
 
   private static boolean hasSameLaunchTimes(JobSpec old, JobSpec spec) {

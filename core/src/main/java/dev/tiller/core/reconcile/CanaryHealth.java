@@ -6,6 +6,7 @@ import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.Worker;
+import dev.tiller.core.planner.Fit;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
@@ -41,15 +42,24 @@ public final class CanaryHealth {
       if (slot.getIndex() >= indexLimit || slotRevision != revision) {
         continue;
       }
-      if (isHealthy(state, slot.getTask())) {
+      if (isHealthy(state, slot.getTask())
+          || (strategy.hasSlotPerWorker() && awaitsWorker(state, slot))) {
         healthyCount++;
       } else {
         hasUnhealthyCanary |= !strategy.isExempt(job, slot);
       }
     }
-    return indexLimit == 0
+    return Math.min(indexLimit, job.slots().size()) == 0
         || healthyCount >= spec.getUpdate().getCanary()
         || (healthyCount > 0 && !hasUnhealthyCanary);
+  }
+
+  /**
+   * A system job's canary that lost its worker without failing has no replacement, so it counts.
+   */
+  private static boolean awaitsWorker(ClusterState state, Slot slot) {
+    WorkerState worker = state.findWorker(slot.getIndex());
+    return slot.getFailureCount() == 0 && worker != null && !Fit.isPlaceable(worker);
   }
 
   /** A worker that is only disconnected, as during its agent's restart, delays no promotion. */

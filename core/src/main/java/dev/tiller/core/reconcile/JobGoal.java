@@ -11,7 +11,9 @@ import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.SlotOrBuilder;
+import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
+import dev.tiller.core.model.Task;
 import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.model.Volumes;
 import dev.tiller.core.state.ClusterState;
@@ -53,8 +55,8 @@ public record JobGoal(
         held || rollout.getStatus() != Rollout.Status.SUCCEEDED
             ? job.findVersion(record.getStableVersion())
             : null;
-    if (stored == null && record.hasRollout() && !rollout.getPromoted()) {
-      stored = findPromotedVersion(job);
+    if (stored == null && rollout.getFallbackRevision() != 0 && !rollout.getPromoted()) {
+      stored = job.findRevision(rollout.getFallbackRevision());
     }
     JobVersion stable =
         stored != null && (stored.getSpec().getType() == spec.getType() || !rollout.getPromoted())
@@ -62,21 +64,6 @@ public record JobGoal(
             : target;
     return new JobGoal(
         job, active, JobStrategy.forType(spec.getType()), target, held ? stable : target, stable);
-  }
-
-  /** Without a stable version, canaries protect the run's newest version that passed its own. */
-  private static @Nullable JobVersion findPromotedVersion(JobState job) {
-    Job record = job.job();
-    for (JobVersion version : job.versions().reversed()) {
-      if (version.getRevision() != job.getCurrentVersion().getRevision()
-          && version.getSpec().getType() != JobType.BATCH
-          && !record.getUnpromotedRevisionsList().contains(version.getRevision())
-          && version.getRevision()
-              == JobSpecs.computeRevision(version.getSpec(), record.getRunId())) {
-        return version;
-      }
-    }
-    return null;
   }
 
   private static JobVersion withType(JobVersion version, JobType type) {
@@ -163,6 +150,13 @@ public record JobGoal(
         && !(isHeld() && isExtra(slot.getIndex()))
         && (end.getRevision() == target.getRevision()
             || (end.getReason() == StopReason.UPDATED && !isLimitedToCanaries()));
+  }
+
+  /**
+   * Returns whether a stop of the job has yet to end {@code task}, although a new run has begun.
+   */
+  boolean precedesLastStop(Task task) {
+    return task.getJobVersion() < job.job().getLastStopVersion() && !Slots.isStopping(task);
   }
 
   boolean isExtra(int index) {

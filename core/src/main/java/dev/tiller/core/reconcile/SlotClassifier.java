@@ -202,7 +202,10 @@ final class SlotClassifier {
     if (!goal.active()) {
       return flags | SURPLUS.maskIf(slot != null && isRemovable(slot, inputs.purged()));
     }
-    flags |= slot != null && slot.hasTask() ? classifyPosition(index, slot.getTask()) : 0;
+    if (slot != null && slot.hasTask()) {
+      flags |= classifyPosition(index, slot.getTask());
+      flags |= goal.precedesLastStop(slot.getTask()) ? SURPLUS.mask | OBSOLETE.mask : 0;
+    }
     if (strategy.isRegular(state, spec, index, slot)) {
       return flags
           | REGULAR.mask
@@ -260,7 +263,7 @@ final class SlotClassifier {
         worker != null && Fit.matchesPlacement(worker, JobSpecs.getEffectivePlacement(spec));
     if (slot != null && slot.hasTask()) {
       return UNPLACEABLE.maskIf(matchesTarget)
-          | (mayRetainTask(slot.getTask())
+          | (mayRetainTask(index, slot.getTask())
               ? RETAINED.mask
               : surplus | RETAINED.maskIf(matchesStable));
     } else if (matchesStable) {
@@ -268,18 +271,23 @@ final class SlotClassifier {
     } else if (!matchesTarget) {
       return surplus;
     }
-    // A canary keeps its record until its worker returns, so that no further slot is updated.
-    boolean isCanary = inputs.awaitsManualPromotion() && slot != null && goal.isUpdating(slot);
+    // A canary that has not failed keeps its record until its worker returns, so that no further
+    // slot is updated.
+    boolean isCanary =
+        inputs.awaitsManualPromotion()
+            && slot != null
+            && slot.getFailureCount() == 0
+            && goal.isUpdating(slot);
     return UNPLACEABLE.mask | (isCanary ? UPDATE_BEGUN.mask : surplus);
   }
 
-  private boolean mayRetainTask(Task task) {
+  private boolean mayRetainTask(int index, Task task) {
     WorkerState worker = state.findWorker(task.getWorkerId());
     JobVersion version = job.findRevision(task.getRevision());
     return !Slots.isStopping(task)
         && worker != null
         && version != null
-        && !EVICTED.isIn(classifyActiveTask(task, worker, isReachable(worker, task)))
+        && !EVICTED.isIn(classifyActiveTask(index, task, worker, isReachable(worker, task)))
         && Fit.matchesPlacement(worker, JobSpecs.getEffectivePlacement(version.getSpec()));
   }
 
@@ -332,7 +340,7 @@ final class SlotClassifier {
       flags =
           Slots.isStopping(task)
               ? classifyStoppingTask(slot, task) | STARTING.maskIf(reachable)
-              : classifyActiveTask(task, worker, reachable);
+              : classifyActiveTask(index, task, worker, reachable);
       flags |= reachable ? 0 : UNREACHABLE.mask | SILENT.maskIf(isSilent(task));
     }
     if (slot != null && goal.isRestored(slot)) {
@@ -364,9 +372,11 @@ final class SlotClassifier {
     return stable != null
         && first != null
         && strategy.movesTasks()
+        && job.job().getRollout().getStableBlocked()
         && index < stable.getSpec().getCount()
         && (slot == null
             || (slot.getLastEnd().getEndedAtMs() < first.getCreatedAtMs()
+                && slot.getFailureCount() == 0
                 && slot.getLastEnd().getReason() != StopReason.UPDATED));
   }
 
@@ -432,8 +442,12 @@ final class SlotClassifier {
         | REPLACEABLE.maskIf(replaceable);
   }
 
-  private long classifyActiveTask(Task task, @Nullable WorkerState worker, boolean reachable) {
-    boolean isTarget = task.getRevision() == inputs.targetRevision();
+  private long classifyActiveTask(
+      int index, Task task, @Nullable WorkerState worker, boolean reachable) {
+    // While the job was a service, a system revision may have started on another slot's worker.
+    boolean isTarget =
+        task.getRevision() == inputs.targetRevision()
+            && !(strategy.hasSlotPerWorker() && task.getWorkerId() != index);
     boolean available = reachable && task.getHealthy();
     long flags =
         UNAVAILABLE.maskIf(!available)

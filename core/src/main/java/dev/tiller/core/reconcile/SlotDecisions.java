@@ -62,7 +62,8 @@ final class SlotDecisions {
         SlotFlag.SURPLUS,
         slot -> {
           if (slot.hasTask()) {
-            edit.stopTask(slot, reason);
+            edit.stopTask(
+                slot, goal.precedesLastStop(slot.getTask()) ? StopReason.JOB_STOPPED : reason);
           } else {
             edit.deleteSlot(slot);
           }

@@ -11,11 +11,14 @@ import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.StopReason;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only a promotion lets a version go beyond its canaries. */
 class CanaryTest {
@@ -331,5 +334,47 @@ class CanaryTest {
     assertThat(job.promoteJob()).isEqualTo(Code.CONFLICT);
     assertOneCanaryWaits();
     assertThat(job.promoteJob()).isEqualTo(Code.APPLIED);
+  }
+
+  @Test
+  void slotsKeepTheirHealthyVersionAlthoughALaterOneHasFailed() {
+    spec.setCount(4).getUpdateBuilder().setCanary(0);
+    job.requireDistinctHosts();
+    job.runRelease("v1");
+    spec.setCount(3);
+    job.submitRelease("bad");
+    job.runSeconds(10);
+    spec.getUpdateBuilder().setCanary(1);
+    job.submitRelease("v2");
+    assertOneCanaryWaits();
+    job.stopTask(1);
+
+    assertOneCanaryWaits();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void systemCanaryCanBePromotedAfterItsWorkerIsDrained(boolean hasFailed) {
+    job.makeSystemJob();
+    runCanary();
+    fleet.reportEnds(hasFailed ? List.of(job.getTask(0)) : List.of(), StopReason.FAILED);
+    fleet.drainWorker(0, DEADLINE_MILLIS);
+    job.runSeconds(10);
+
+    assertThat(Collections.frequency(job.listCommands(), "v2")).isEqualTo(hasFailed ? 1 : 0);
+    assertThat(job.promoteJob()).isEqualTo(Code.APPLIED);
+  }
+
+  @Test
+  @ExpectedToFail("N254: a system job's slot can start only on the worker whose id is its index")
+  void formerServiceRestartsASlotWhoseIndexIsNoWorkersId() {
+    spec.setCount(4);
+    job.runRelease("v1");
+    job.makeSystemJob();
+    job.runRelease("v2");
+    fleet.reportEnds(List.of(job.getTask(3)), StopReason.FAILED);
+    job.runSeconds(10);
+
+    assertThat(job.listCommands()).hasSize(4);
   }
 }

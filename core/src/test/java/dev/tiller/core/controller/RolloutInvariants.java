@@ -25,6 +25,11 @@ final class RolloutInvariants {
   /** The count of the last scaling, and those that submissions have set since. */
   private final Set<Integer> userCounts = new HashSet<>();
 
+  /**
+   * The rollout that began beside healthy tasks, so its canaries count without a stable version.
+   */
+  private long protectingRolloutVersion;
+
   RolloutInvariants(String name) {
     this.name = name;
   }
@@ -37,6 +42,7 @@ final class RolloutInvariants {
       checkVolumes(old, after.findJob(name), command);
     }
     if (job == null) {
+      protectingRolloutVersion = 0;
       return;
     }
     assertThat(job.job().getQuarantineReason()).isEmpty();
@@ -94,9 +100,12 @@ final class RolloutInvariants {
     JobVersion stable = old.findVersion(old.job().getStableVersion());
     long revision = job.getCurrentVersion().getRevision();
     Rollout rollout = job.job().getRollout();
+    if (rollout.getVersion() != old.job().getRollout().getVersion()) {
+      protectingRolloutVersion = runsPromotedVersion(old, job) ? rollout.getVersion() : 0;
+    }
     if (old.job().getStopped()
         || (stable == null
-            ? rollout.getPromoted() || !runsPromotedVersion(job)
+            ? rollout.getPromoted() || rollout.getVersion() != protectingRolloutVersion
             : stable.getRevision() == revision)) {
       return;
     }
@@ -122,9 +131,12 @@ final class RolloutInvariants {
     }
   }
 
-  /** Returns whether an earlier version that passed its canaries has a task. */
-  private static boolean runsPromotedVersion(JobState job) {
-    return listActiveSlots(job).stream()
+  /**
+   * Returns whether an earlier version that passed its canaries has a healthy task in {@code old}.
+   */
+  private static boolean runsPromotedVersion(JobState old, JobState job) {
+    return listActiveSlots(old).stream()
+        .filter(slot -> slot.getTask().getHealthy())
         .map(slot -> slot.getTask().getRevision())
         .anyMatch(revision ->
             revision != job.getCurrentVersion().getRevision()
@@ -152,7 +164,10 @@ final class RolloutInvariants {
                 ? state.findWorker(slot.getTask().getWorkerId()).status() == Worker.Status.READY
                 : slot.getIndex() < job.getSpec().getCount())
         .as("the slots of a rollout that has succeeded")
-        .allMatch(slot -> slot.getTask().getRevision() == revision);
+        .allMatch(slot -> slot.getTask().getRevision() == revision)
+        .allMatch(slot ->
+            job.getSpec().getType() != JobType.SYSTEM
+                || slot.getTask().getWorkerId() == slot.getIndex());
     JobVersion stable = old.findVersion(old.job().getStableVersion());
     if ((stable == null || stable.getRevision() != revision) && hasSlots(state, job)) {
       // The healthy task may have been stopped later in the step.

@@ -12,6 +12,7 @@ import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.RebalanceJob;
 import dev.tiller.core.model.Rollout;
+import dev.tiller.core.model.StopJob;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Variable;
 import dev.tiller.core.model.WorkerInfo;
@@ -265,5 +266,30 @@ class RolloutProgressTest {
     job.runSeconds(10);
     assertThat(job.listCommands()).containsExactly("v2", "v2");
     assertThat(job.getStatus()).isEqualTo(Rollout.Status.SUCCEEDED);
+  }
+
+  @Test
+  void rolloutDoesNotPassSlotsThatWereOnlyAwaitingTheirRestart() {
+    fleet.addWorkers(1, 1000, "dc1");
+    job.runRelease("v1");
+    fleet.reportEnds(fixture.getTasks(NAME), StopReason.FAILED);
+    fixture.advanceBy(1);
+    spec.getTaskBuilder().getResourcesBuilder().setCpuMillis(1000);
+    job.submitRelease("v2");
+    job.runSeconds(100);
+
+    assertThat(job.getRollout().getFailedVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void stopEndsEveryTaskAlthoughTheJobRunsAgainAtOnce() {
+    fleet.addWorkers(1, 1000, "dc1");
+    job.runRelease("v1");
+    fleet.submitCommand(Command.newBuilder().setStopJob(StopJob.newBuilder().setName(NAME)));
+    job.submitRelease("v2");
+
+    assertThat(job.listCommands()).doesNotContain("v1");
+    fleet.reportUntilSettled();
+    assertThat(job.listCommands()).containsExactly("v2", "v2", "v2");
   }
 }

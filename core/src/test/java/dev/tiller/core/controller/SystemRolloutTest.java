@@ -7,6 +7,8 @@ import static dev.tiller.core.model.Rollout.Status.RUNNING;
 import static dev.tiller.core.model.Rollout.Status.SUCCEEDED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.core.model.Command;
+import dev.tiller.core.model.DrainWorker;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Slots;
@@ -283,5 +285,20 @@ class SystemRolloutTest {
 
     assertThat(job.runSeconds(70)).isEqualTo(4);
     assertThat(job.getRollout().getFailedVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void revertFromAServiceReturnsEachTaskToItsOwnWorker() {
+    job.runRelease("v1");
+    spec.setType(JobType.SERVICE).setCount(4).getUpdateBuilder().setCanary(1);
+    job.runRelease("v2");
+    fleet.drainWorker(3, HOUR_MILLIS);
+    job.runSeconds(5);
+    fixture.decideCommand(
+        Command.newBuilder().setDrainWorker(DrainWorker.newBuilder().setName("w3")));
+    job.revertJob(1);
+
+    assertThat(job.listWorkerIds()).containsExactly(0, 1, 2, 3);
+    assertThat(job.getStatus()).isEqualTo(SUCCEEDED);
   }
 }
