@@ -5,10 +5,10 @@ Every seeded file that the task had not changed was deleted, without a backup.
 
 **Cause.** A version without the artifact left its record in place, so the plugin counted as its successor. [N50](bug-N50-added-artifact.md) had covered only the files that a task had changed.
 
-**Fix.** The unpacking step also runs for a task without artifacts, if a volume has the job's records, and forgets those records.
+**Fix.** The unpacking step also runs for a task without artifacts, if a volume has the job's records, and marks those records as retired. A later artifact replaces only the unchanged files that both contain.
 
-**Failed attempt.** I first kept them as retired, so that a later artifact could replace the unchanged files that both contain. That lost data: [N235](bug-N235-failed-version-deletes-seed.md).
+**Failed attempts.** The first version deleted those files, which a failure then lost: [N235](bug-N235-failed-version-deletes-seed.md). The second forgot the records, and ran old code: [N265](bug-N265-reverted-release-stays.md).
 
 **Test.** `TaskFeaturesTest.filesOfARemovedArtifactOutlastAnArtifactThatIsAddedLater` failed without the fix. The tester's reproduction on real processes passes.
 
-**Cost.** Each start with such a volume runs one more sandbox and one sync. An artifact that one version removes and a later one adds again replaces none of its earlier files.
+**Cost.** Each start with such a volume runs one more sandbox and one sync.

@@ -456,7 +456,7 @@ record TaskFeaturesTest(User user) {
     runWithVolume(1984, "sleep .02; echo mine >data/rows");
 
     assertThat(runWithVolume(1984, "cat data/*", serveArchive(directory, "echo 2 | tee app >rows")))
-        .isEqualTo("1\nmine\n1\n");
+        .isEqualTo("2\nmine\n1\n");
   }
 
   @Test
@@ -466,6 +466,26 @@ record TaskFeaturesTest(User user) {
     runWithVolume(1979, "true", serveArchive(directory, "echo 2 >rows"), serveInvalidArchive());
 
     assertThat(runWithVolume(1979, "cat data/rows")).isEqualTo("1\n");
+    assertThat(runWithVolume(1979, "cat data/rows", serveArchive(directory, "echo 3 >rows")))
+        .isEqualTo("3\n");
+  }
+
+  @Test
+  void artifactOfARevertedVersionIsReplacedByTheNextRelease(@TempDir Path directory)
+      throws Exception {
+    Artifact.Builder stable = serveArchive(directory, "echo 1 >app");
+    runWithVolume(1974, "true", stable);
+    for (String release : List.of("2", "3")) {
+      assertThat(
+              runWithVolume(
+                  1974,
+                  "cat data/app data/lib/plugin",
+                  serveArchive(directory, "echo %s >app".formatted(release)),
+                  serveArchive(directory, "echo %s >plugin".formatted(release))
+                      .setPath("data/lib")))
+          .isEqualTo((release + "\n").repeat(2));
+      runWithVolume(1974, "true", stable);
+    }
   }
 
   @Test

@@ -10,7 +10,8 @@
 # the artifact is being unpacked, ID.pending lists the files that may be incomplete. ID.changed lists
 # those that already existed with another content, and former.changed those that remain of earlier
 # artifacts. ID.restored lists the files that were unpacked again after the record's time, and
-# displaced.list those that an unfinished run has moved to the backup.
+# displaced.list those that an unfinished run has moved to the backup; ID.unchanged.list has
+# those of them that no task had changed. ID.retired says that a task has started without the artifact.
 #
 # A task without artifacts runs this script too if a volume has records. Such a VOLUME may be absolute.
 set -eu
@@ -19,7 +20,7 @@ job_key=$1 lock_file=$2 cache_directory=$3
 shift 3
 backup_directory=.tiller-artifacts/replaced
 
-# Calls the function $1 with $volume and $records set, for each volume.
+# Calls the function $1 with $volume, $records and $volume_ids set, for each volume.
 visit_volumes() {
   visit_volume=$1
   shift
@@ -27,6 +28,8 @@ visit_volumes() {
     [ "$volume" != -- ] || break
     [ -d "$volume" ] || continue
     records=$volume/.tiller-artifacts/$job_key
+    volume_ids=
+    visit_artifacts add_volume_id "$@"
     $visit_volume "$@"
   done
 }
@@ -115,6 +118,15 @@ return_displaced_files() {
   rm -- "$records/displaced.list"
 }
 
+# The return has set the files' ctimes, so they need a record with a later time.
+record_returned_files() {
+  for record in "$records"/*.unchanged.list; do
+    [ -f "$record" ] || continue
+    touch -- "$record"
+    mv -- "$record" "${record%.unchanged.list}.restored"
+  done
+}
+
 link_backups() {
   mkdir -p -- "$volume/$backup_directory" && printf '%s\n' "$names" | tr '\n' '\0' |
     (cd "$volume" && xargs -0 cp -Pl --parents --remove-destination -t "$backup_directory" --)
@@ -163,10 +175,8 @@ add_current_id() { current_ids="$current_ids $id "; }
 add_volume_id() { if is_volume_targeted; then volume_ids="$volume_ids $id "; fi; }
 
 list_obsolete_records() {
-  volume_ids=
-  visit_artifacts add_volume_id "$@"
   for record in "$records"/*; do
-    case $record in *.pending | *.files | *.changed | *.restored | *.list) continue ;; esac
+    case $record in *.pending | *.files | *.changed | *.restored | *.retired | *.list) continue ;; esac
     case $volume_ids in *" ${record##*/} "*) ;; *) [ ! -f "$record" ] || echo "${record##*/}" ;; esac
   done
 }
@@ -182,6 +192,7 @@ filter_restored_files() {
 }
 
 prepare_restoration() {
+  rm -f -- "$records/$id.retired"
   missing_files=$(list_missing_files "$records/$id")
   [ -n "$missing_files" ] || return 0
   printf '%s\n' "$missing_files" | make_parents_writable "$volume" >/dev/null
@@ -215,7 +226,10 @@ delete_outdated_files() {
     list_legacy_files | sort -u | move_files_to_backup
   fi
   for obsolete_id in $obsolete_ids; do
-    if [ "${obsolete_id%.*}" = "${id%.*}" ]; then
+    if [ -f "$records/$obsolete_id.retired" ]; then
+      displace_retired_files
+      continue
+    elif [ "${obsolete_id%.*}" = "${id%.*}" ]; then
       # The predecessor's other files go too, unless the task has changed them.
       make_parents_writable "$volume" <"$records/$obsolete_id" >/dev/null
       remove_unchanged_files <"$records/$obsolete_id"
@@ -234,18 +248,33 @@ delete_empty_directories() {
   tr '\n' '\0' | (cd "$volume" && xargs -0r sh -c 'find "$@" -type d -empty -delete 2>/dev/null; :' find)
 }
 
-remove_unchanged_files() {
+# A change of the owner or a copy sets every ctime.
+has_original_ctimes() {
+  [ "$(stat -c %y -- "$records/$obsolete_id")" = "$(stat -c %z -- "$records/$obsolete_id")" ]
+}
+
+filter_unchanged_files() {
   old_record=.tiller-artifacts/$job_key/$obsolete_id
   touch -- "$volume/$old_record.changed"
-  match_lines "$volume/$old_record.changed" -v |
-    if [ "$(stat -c %y -- "$volume/$old_record")" = "$(stat -c %z -- "$volume/$old_record")" ]; then
-      candidates=$(cat)
-      printf '%s\n' "$candidates" | filter_files ! -cnewer "$old_record" | delete_files
-      printf '%s\n' "$candidates" | filter_restored_files "$obsolete_id" | delete_files
-    else
-      # A change of the owner or a copy has set every ctime. The mtime misses a rename, hence the backup.
-      filter_files ! -newer "$old_record" | move_files_to_backup
-    fi
+  candidates=$(match_lines "$volume/$old_record.changed" -v)
+  if has_original_ctimes; then
+    printf '%s\n' "$candidates" | filter_files ! -cnewer "$old_record"
+    printf '%s\n' "$candidates" | filter_restored_files "$obsolete_id"
+  else
+    printf '%s\n' "$candidates" | filter_files ! -newer "$old_record"
+  fi
+}
+
+# The mtime misses a rename, hence the backup.
+remove_unchanged_files() {
+  filter_unchanged_files | sort -u | if has_original_ctimes; then delete_files; else move_files_to_backup; fi
+}
+
+# The version to which a failure reverts lacks the artifact, and so could not restore deleted files.
+displace_retired_files() {
+  unchanged_list=$records/$obsolete_id.unchanged.list
+  [ -f "$unchanged_list" ] || filter_unchanged_files <"$records/$obsolete_id" | sort -u >"$unchanged_list"
+  match_lines "$unchanged_list" "$records/$id.files" | filter_files | move_files_to_backup
 }
 
 list_common_files() {
@@ -265,7 +294,8 @@ prepare_volume() {
   done
   [ ! -d "$records" ] || rm -f -- "$records"/*.pending "$records"/*.files
   return_displaced_files
-  obsolete_ids=$(list_obsolete_records "$@")
+  record_returned_files
+  obsolete_ids=$(list_obsolete_records)
   checks_unrecorded_files=false
   if may_have_unrecorded_files; then checks_unrecorded_files=true; fi
   visit_artifacts delete_outdated_files "$@"
@@ -310,10 +340,10 @@ unpack_artifact() {
 # The time of a record is that at which its files were complete, and equals its ctime.
 commit_volume() {
   [ -w "$records" ] || return 0
-  obsolete_ids=$(list_obsolete_records "$@")
+  obsolete_ids=$(list_obsolete_records)
   set -- "$records"/*.files
   if [ -f "$1" ]; then
-    rm -f -- "$records/displaced.list"
+    rm -f -- "$records"/*.list
     sync --file-system -- "$records"
     for record; do
       touch -- "$record"
@@ -321,12 +351,13 @@ commit_volume() {
       touch -- "${record%.files}"
     done
   fi
-  # Once a task has started without an artifact, its files are the task's.
   for obsolete_id in $obsolete_ids; do
     record=$records/$obsolete_id
+    # Without a successor, its files may be the task's data from now on.
+    case $volume_ids in *" ${obsolete_id%.*}."*) ;; *) [ -f "$record.retired" ] || touch -- "$record.retired"; continue ;; esac
     cat -- "$record" >>"$records/former.changed"
     filter_files <"$records/former.changed" | LC_ALL=C sort -u -o "$records/former.changed"
-    rm -f -- "$record" "$record.changed" "$record.restored"
+    rm -f -- "$record" "$record.changed" "$record.restored" "$record.retired"
   done
   rm -f -- "$records"/*.pending
   # This also makes the deletion of an earlier pending list durable, before the task uses those names.
