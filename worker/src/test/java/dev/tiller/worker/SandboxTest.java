@@ -1,5 +1,6 @@
 package dev.tiller.worker;
 
+import dev.tiller.core.model.TaskReport;
 import static dev.tiller.worker.Launches.createLaunch;
 import static dev.tiller.worker.TestGateway.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -238,14 +239,46 @@ record SandboxTest(User user) {
     assertThat(gateway.runTask(launch).getDetail()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "tools"})
+  void replacedHiddenPathsAreHiddenAgain(String image) throws Exception {
+    runOnMachine("cd 'read only'; touch 'hidden file'; rm -rf 'hidden directory'");
+    String view = image.isEmpty() ? "'" + workerDirectory + "/read only'" : "maps";
+
+    runAfterChange(
+        image,
+        "cd 'read only'; echo secret >new; mv new 'hidden file'; mkdir 'hidden directory';"
+            + " touch 'hidden directory/file'; echo visible >sibling",
+        ("for d in maps %s; do while [ -s \"$d/hidden file\" ] || [ -e \"$d/hidden directory/file\" ];"
+                + " do sleep .05; done; done; cat maps/sibling")
+            .formatted(view));
+
+    assertThat(gateway.readStdout(lastTaskId)).isEqualTo("visible\n");
+  }
+
   @Test
   @ExpectedToFail("L19: the kernel detaches the mounts on a file that is replaced")
   void hiddenFileStaysHiddenWhenItIsReplaced() throws Exception {
     runOnMachine("touch 'read only/hidden file'");
+    String script = "until [ -e go ]; do sleep .05; done; cat 'maps/hidden file'; touch done";
+    gateway.launchTask(Launches.setLease(addHostVolume(createTask("", script)), 300_000));
+    gateway.waitForReport(lastTaskId, TaskReport::getHealthy);
+    Path workDirectory = worker.dataDirectory.resolve("tasks/" + lastTaskId + "/work");
 
-    runAfterChange(
-        "", "cd 'read only'; echo secret >new; mv new 'hidden file'", "cat 'maps/hidden file'");
+    // The task reads before the supervisor's next poll.
+    ProcessHandle supervisor = worker.getSupervisor();
+    TestWorker.sendSignal("STOP", supervisor);
+    try {
+      Path status = Path.of("/proc/" + supervisor.pid() + "/status");
+      waitUntil("the pause", () -> Files.readString(status).contains("State:\tT"));
+      runOnMachine("cd 'read only'; echo secret >new; mv new 'hidden file'");
+      Files.createFile(workDirectory.resolve("go"));
+      waitUntil("the read", () -> Files.exists(workDirectory.resolve("done")));
+    } finally {
+      TestWorker.sendSignal("CONT", supervisor);
+    }
 
+    gateway.waitForEnd(lastTaskId);
     assertThat(gateway.readStdout(lastTaskId)).isEmpty();
   }
 

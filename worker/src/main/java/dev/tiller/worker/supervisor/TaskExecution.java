@@ -319,6 +319,7 @@ final class TaskExecution implements TaskProcess {
     }
     signalTarget = step.command().role() == Role.SIDECAR ? null : step;
     step.process().allowStart();
+    services.hiddenPaths().addCommand(task, step);
   }
 
   /** Returns early if another part of the task fails first. */

@@ -14,6 +14,7 @@ record TaskServices(
     Executor fileWriteExecutor,
     StartQueue startQueue,
     HostVolumeProbes hostVolumeProbes,
+    HiddenPathMonitor hiddenPaths,
     WorkerAddress workerAddress,
     ProcessBudget processBudget,
     TaskDirectoryCollector collector,
@@ -26,6 +27,8 @@ record TaskServices(
   static TaskServices create(Executor loop, WorkerDirectory directory) {
     Executor blockingExecutor =
         Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("task-io").factory());
+    var hiddenPaths = new HiddenPathMonitor();
+    hiddenPaths.startPolling();
     return new TaskServices(
         loop,
         blockingExecutor,
@@ -33,6 +36,7 @@ record TaskServices(
             FILE_WRITER_COUNT, Thread.ofPlatform().daemon().name("file-writer").factory()),
         new StartQueue(),
         new HostVolumeProbes(blockingExecutor),
+        hiddenPaths,
         new WorkerAddress(),
         new ProcessBudget(),
         new TaskDirectoryCollector(directory),

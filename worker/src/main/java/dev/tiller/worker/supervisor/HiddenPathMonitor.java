@@ -1,0 +1,131 @@
+package dev.tiller.worker.supervisor;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tiller.core.model.TaskPaths;
+import dev.tiller.worker.supervisor.TaskProcesses.Step;
+import dev.tiller.worker.supervisor.TaskVolumes.Volume;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Covers a hidden path again in each running command, after the machine has replaced or created it.
+ * The kernel detaches the mounts on a path that is deleted in another namespace. Thread-safe.
+ */
+final class HiddenPathMonitor {
+  private static final Logger logger = LoggerFactory.getLogger(HiddenPathMonitor.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+  /** {@code versionsByPath} has the hidden paths' attributes at their last check. */
+  private record Command(TaskContext task, Step step, Map<String, Object> versionsByPath) {}
+
+  private final Queue<Command> commands = new ConcurrentLinkedQueue<>();
+
+  void startPolling() {
+    Thread.ofPlatform().daemon().name("hidden-paths").start(this::pollPaths);
+  }
+
+  /** The command is forgotten once it has exited. */
+  void addCommand(TaskContext task, Step step) {
+    commands.add(new Command(task, step, new HashMap<>()));
+  }
+
+  private void pollPaths() {
+    while (true) {
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+      commands.removeIf(command -> command.step().process().whenExited().isDone());
+      Map<String, Object> versionsByPath = new HashMap<>();
+      for (Command command : commands) {
+        if (command.step().process().whenStarted().getNow(false)) {
+          checkCommand(command, versionsByPath);
+        }
+      }
+    }
+  }
+
+  private static void checkCommand(Command command, Map<String, Object> versionsByPath) {
+    List<String> paths = command.task().settings().getHiddenPathsList();
+    // The owned paths come last. They are many, and the agent lists them only at its start.
+    int count = paths.size() - command.task().settings().getOwnedPathsCount();
+    for (String path : paths.subList(0, count)) {
+      Object version = versionsByPath.computeIfAbsent(path, HiddenPathMonitor::readVersion);
+      if (version.equals(command.versionsByPath().get(path))) {
+        continue;
+      }
+      try {
+        coverPath(command, HostPaths.resolveLinks(Path.of(path)));
+        command.versionsByPath().put(path, version);
+      } catch (IOException | RuntimeException e) {
+        // Another value makes the next poll retry, and marks the failure as logged.
+        if (!Boolean.FALSE.equals(command.versionsByPath().put(path, false))) {
+          logger.warn("cannot hide {} from task {}: {}", path, command.task().getId(), e.toString());
+        }
+      }
+    }
+  }
+
+  /** A file system may reuse the number of a deleted inode. */
+  private static Object readVersion(String path) {
+    try {
+      return Files.readAttributes(Path.of(path), "unix:dev,ino,ctime");
+    } catch (IOException _) {
+      return Map.of();
+    }
+  }
+
+  private static void coverPath(Command command, Path hidden) throws IOException {
+    CommandProcess process = command.step().process();
+    boolean isContainer = !command.step().command().image().isEmpty();
+    String pid = Long.toString(isContainer ? process.getProgramPid() : process.getInitPid());
+    for (Path target : listTargets(command, hidden, isContainer)) {
+      Path view = Path.of("/proc", pid, "root", target.toString());
+      if (process.hasProgramExited()
+          || !Files.exists(hidden)
+          || !Files.exists(view)
+          || !Files.isSameFile(view, hidden)) {
+        continue;
+      }
+      // Without --internal-only, mount would run a helper from the command's file system.
+      List<String> mount = new ArrayList<>(List.of("mount", "--namespace", pid, "--internal-only"));
+      Collections.addAll(mount, "--no-mtab", "--no-canonicalize");
+      mount.addAll(
+          Files.isDirectory(hidden)
+              ? List.of("--types=tmpfs", "--options=ro,mode=755", "tiller")
+              : List.of("--bind", "/dev/null"));
+      mount.add(target.toString());
+      Programs.runProgram(mount);
+    }
+  }
+
+  /** Returns the paths at which the command may see {@code hidden}. */
+  private static List<Path> listTargets(Command command, Path hidden, boolean isContainer)
+      throws IOException {
+    Path workDirectory =
+        isContainer
+            ? Path.of(TaskPaths.CONTAINER_TASK_DIRECTORY)
+            : command.task().getWorkDirectory();
+    List<Path> targets = new ArrayList<>();
+    boolean seesMachinePath = !isContainer;
+    for (Volume volume : TaskVolumes.listVolumes(command.task(), command.step().command())) {
+      Path mountPoint = workDirectory.resolve(volume.path());
+      seesMachinePath &= !hidden.startsWith(mountPoint);
+      if (hidden.startsWith(volume.source()) && !hidden.equals(volume.source())) {
+        targets.add(mountPoint.resolve(volume.source().relativize(hidden)));
+      }
+    }
+    if (seesMachinePath) {
+      targets.add(hidden);
+    }
+    return targets;
+  }
+}
