@@ -10,7 +10,7 @@ worker's tasks create their user namespaces under three quarters of `ulimit -u`,
 
 Several tasks together could still reach `pid_max` or an enclosing `pids.max`: under `pids.max=1500`, three leaking tasks ended the supervisor.
 So the tasks' `pids` cgroups now share a parent with three quarters of those limits, and without cgroups `RLIMIT_NPROC` has that value. A check
-that fails while other tasks fill the parent counts as not started.
+that fails for a refused fork while other tasks fill the parent counts as not started; see [N266](bug-N266-check-near-process-limit.md).
 
 **Test.** `SupervisorLimitsTest.taskOfAnOrdinaryUserGetsOnlyHalfOfTheWorkersProcessLimit` and `tasksTogetherLeaveProcessesForTheWorker` failed
 without their fixes. The tester's reproduction and a script with the three tasks pass on real processes, with cgroup version 1. For version 2,

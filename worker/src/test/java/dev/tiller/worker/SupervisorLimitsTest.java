@@ -1,5 +1,6 @@
 package dev.tiller.worker;
 
+import dev.tiller.core.model.StopReason;
 import static dev.tiller.worker.Launches.createLaunch;
 import static dev.tiller.worker.TestGateway.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -93,16 +94,8 @@ final class SupervisorLimitsTest {
   @EnumSource(User.class)
   void tasksTogetherLeaveProcessesForTheWorker(User user) throws Exception {
     Path cgroup = createPidsCgroup(800);
-    String script =
-        "$| = 1; for (1 .. 500) { $pid = fork; sleep if defined $pid && !$pid } print 'done'; sleep";
     try (var worker = new TestWorker(user, directory, false)) {
-      worker.getAgent().destroyForcibly().waitFor();
-      worker.killSupervisor();
-      Files.setAttribute(cgroup.resolve("cgroup.procs"), "unix:uid", user == User.ROOT ? 0 : 65534);
-      worker.agentWrapper.addAll(
-          List.of("sh", "-c", "echo $$ >$0/cgroup.procs && exec \"$@\"", "" + cgroup));
-      worker.startAgent(false);
-      worker.recordSupervisor();
+      restartInCgroup(worker, user, cgroup);
 
       TaskLaunch.Builder checked = createLaunch(3, "sleep", "1000");
       checked
@@ -116,11 +109,7 @@ final class SupervisorLimitsTest {
       worker.gateway.launchTask(checked);
       TaskReport healthy = worker.gateway.waitForReport(3, TaskReport::getHealthy);
 
-      for (long taskId : List.of(1L, 2L)) {
-        worker.gateway.launchTask(createLaunch(taskId, "perl", "-e", script));
-        worker.gateway.waitForReport(taskId, TaskReport::getHealthy);
-        waitUntil("the forks", () -> worker.gateway.readStdout(taskId).equals("done"));
-      }
+      launchForkingTasks(worker.gateway, 500);
 
       assertThat(Integer.parseInt(Files.readString(cgroup.resolve("pids.current")).strip()))
           .isBetween(550, 790);
@@ -129,10 +118,58 @@ final class SupervisorLimitsTest {
         assertThat(worker.gateway.waitForReport(3, _ -> true)).isEqualTo(healthy);
       }
     } finally {
+      deleteCgroup(cgroup);
+    }
+  }
+
+  /** The two other tasks hold 582 of 600 processes, and no fork is refused. */
+  @Test
+  void checkFailsAlthoughOtherTasksAreNearTheLimitOfProcesses() throws Exception {
+    Path cgroup = createPidsCgroup(800);
+    try (var worker = new TestWorker(User.ROOT, directory, false)) {
+      restartInCgroup(worker, User.ROOT, cgroup);
+      launchForkingTasks(worker.gateway, 290);
+      TaskLaunch.Builder checked = createLaunch(3, "sleep", "1000");
+      checked
+          .getTemplateBuilder()
+          .getHealthCheckBuilder()
+          .setKind(HealthCheck.Kind.COMMAND)
+          .addCommand("false")
+          .setIntervalMs(100)
+          .setTimeoutMs(120_000)
+          .setFailureThreshold(1);
+
+      assertThat(worker.gateway.runTask(checked).getStopReason()).isEqualTo(StopReason.UNHEALTHY);
+    } finally {
+      deleteCgroup(cgroup);
+    }
+  }
+
+  /** Returns once each of two tasks has tried {@code forkCount} forks. */
+  private static void launchForkingTasks(TestGateway gateway, int forkCount) {
+    String script =
+        "$| = 1; for (1 .. shift) { $pid = fork; sleep if defined $pid && !$pid } print 'done'; sleep";
+    for (long taskId : List.of(1L, 2L)) {
+      gateway.launchTask(createLaunch(taskId, "perl", "-e", script, "" + forkCount));
+      gateway.waitForReport(taskId, TaskReport::getHealthy);
+      waitUntil("the forks", () -> gateway.readStdout(taskId).equals("done"));
+    }
+  }
+
+  private static void restartInCgroup(TestWorker worker, User user, Path cgroup) throws Exception {
+      worker.getAgent().destroyForcibly().waitFor();
+      worker.killSupervisor();
+      Files.setAttribute(cgroup.resolve("cgroup.procs"), "unix:uid", user == User.ROOT ? 0 : 65534);
+      worker.agentWrapper.addAll(
+          List.of("sh", "-c", "echo $$ >$0/cgroup.procs && exec \"$@\"", "" + cgroup));
+      worker.startAgent(false);
+      worker.recordSupervisor();
+  }
+
+  private static void deleteCgroup(Path cgroup) {
       waitUntil(
           "the cgroup's deletion",
           () -> TestWorker.runCommand(List.of("find", "" + cgroup, "-type", "d", "-delete")) == 0);
-    }
   }
 
   /** Returns a new child of the tests' own cgroup. */

@@ -150,6 +150,7 @@ final class HealthProbe {
   }
 
   private @Nullable String checkCommand() throws IOException, InterruptedException {
+    long refusedForkCount = entrance.cgroup().countRefusedForks();
     EnteredCommand command = startCommand();
     // A read of a pipe would block this virtual thread's carrier, so the output is polled.
     byte[] head = new byte[0];
@@ -174,7 +175,8 @@ final class HealthProbe {
     }
     if (command.getExitCode() == 0) {
       return null;
-    } else if (entrance.cgroup().isStarvedByOtherTasks(task.getProcessRlimit())) {
+    } else if (entrance.cgroup().countRefusedForks() > refusedForkCount
+ && entrance.cgroup().isStarvedByOtherTasks(task.getProcessRlimit())) {
       throw new NotStartedException(
           new IOException("the worker's tasks together are at their limit of processes"));
     }

@@ -146,6 +146,17 @@ public final class TaskCgroup {
     return pidsDirectory != null && readCounter(pidsDirectory.resolve("pids.events"), "max ") > 0;
   }
 
+  /**
+   * Increases with each fork of the task that a limit refuses. From Linux 6.11, version 2 counts
+   * that only in the cgroup that has the limit, so the parent's refusals are included.
+   */
+  long countRefusedForks() {
+    long count = pidsDirectory == null ? 0 : readCounter(pidsDirectory.resolve("pids.events"), "max ");
+    return version == 2 && parentDirectory != null
+        ? count + readCounter(parentDirectory.resolve("pids.events.local"), "max ")
+        : count;
+  }
+
   /** Returns whether the task has never had {@code count} processes, if the kernel records that. */
   boolean hasStayedBelow(int count) {
     long peak = pidsDirectory == null ? 0 : readCounter(pidsDirectory.resolve("pids.peak"), "");
