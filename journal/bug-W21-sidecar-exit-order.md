@@ -17,7 +17,9 @@ Wrong results in 100 tasks on real processes, on a busy machine, without and wit
 | The sidecar exits with 1, then the main command with 0 | 56, 33 | 3, 0 |
 
 **Open.** The last two rows remain inexact when one exit causes the other at once. An exact order needs an event from before the pipes
-close, such as a `ptrace` stop, which would change how tasks run. No test fails every time for this.
+close, such as a `ptrace` stop, which would route every signal through the supervisor and lock out debuggers. Even that would miss a program that closes
+its output before it exits, as those of coreutils do. Sampling whether the sidecar has begun to exit cannot tell the last two rows apart: in both, each process has
+by the time that the supervisor looks. `ContainerTest.sidecarWhoseFailureEndsTheMainCommandsInputFailsTheTask` prolongs the sidecar's exit, and is expected to fail.
 
 **Test.** `TaskEndTest.sidecarThatExitsWithTheMainCommandDoesNotFailTheTask` and `orderOfExitsDecidesAlthoughTheSupervisorSeesThemTogether`
 failed without the fix. The tester's reproduction on real processes passes.

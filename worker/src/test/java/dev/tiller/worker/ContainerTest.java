@@ -38,6 +38,8 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -471,6 +473,48 @@ record ContainerTest(User user) {
     gateway.stopTask(lastTaskId);
     gateway.waitForEnd(lastTaskId);
     assertThat(getTaskDirectory().resolve("work/late")).doesNotExist();
+  }
+
+  @Test
+  @ExpectedToFail("W21: the kernel reports an exit only after it has closed the process's pipes")
+  void sidecarWhoseFailureEndsTheMainCommandsInputFailsTheTask() throws Exception {
+    assumeTrue(user == User.ROOT);
+    String script = "exec 3>/task/pipe; read _ </task/trigger; exit 1";
+    TaskLaunch.Builder launch = createLaunch(++lastTaskId, "cat", "pipe");
+    launch
+        .getTemplateBuilder()
+        .setStopTimeoutMs(300_000)
+        .addInitCommands(createAuxiliaryCommand("create", "mkfifo -m 666 pipe trigger"))
+        .addSidecars(createAuxiliaryCommand("source", script).setImage(getImage("tools")));
+    gateway.launchTask(launch);
+    gateway.waitForReport(lastTaskId, TaskReport::getHealthy);
+    Callable<Optional<ProcessHandle>> findSidecar =
+        () ->
+            worker
+                .getSupervisor()
+                .descendants()
+                .filter(process -> process.info().commandLine().orElse("").endsWith(script))
+                .findAny();
+    waitUntil("the sidecar", () -> findSidecar.call().isPresent());
+    // A zombie in the sidecar's PID namespace prolongs its exit, which otherwise takes
+    // microseconds.
+    Process zombieParent =
+        new ProcessBuilder(
+                "nsenter",
+                "--pid",
+                "--no-fork",
+                "--target=" + findSidecar.call().orElseThrow().pid(),
+                "perl",
+                "-e",
+                "fork or exit; $| = 1; print qq(forked\\n); <STDIN>; wait")
+            .start();
+    try (var _ = zombieParent.getOutputStream()) {
+      assertThat(zombieParent.inputReader(UTF_8).readLine()).isEqualTo("forked");
+      Files.writeString(getTaskDirectory().resolve("work/trigger"), "\n");
+      gateway.waitForReport(lastTaskId, report -> !report.getHealthy());
+    }
+
+    assertThat(gateway.waitForEnd(lastTaskId).getDetail()).isEqualTo("sidecar source: exit code 1");
   }
 
   /** A full disk would fail a check that did. */

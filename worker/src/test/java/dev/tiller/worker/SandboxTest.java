@@ -1,6 +1,5 @@
 package dev.tiller.worker;
 
-import dev.tiller.core.model.TaskReport;
 import static dev.tiller.worker.Launches.createLaunch;
 import static dev.tiller.worker.TestGateway.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tiller.core.model.InlineFile;
+import dev.tiller.core.model.TaskReport;
 import dev.tiller.core.model.VolumeMount;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.TestWorker.User;

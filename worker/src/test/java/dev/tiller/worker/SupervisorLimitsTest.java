@@ -1,12 +1,12 @@
 package dev.tiller.worker;
 
-import dev.tiller.core.model.StopReason;
 import static dev.tiller.worker.Launches.createLaunch;
 import static dev.tiller.worker.TestGateway.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tiller.core.model.HealthCheck;
+import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskReport;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.TestWorker.User;
@@ -157,19 +157,19 @@ final class SupervisorLimitsTest {
   }
 
   private static void restartInCgroup(TestWorker worker, User user, Path cgroup) throws Exception {
-      worker.getAgent().destroyForcibly().waitFor();
-      worker.killSupervisor();
-      Files.setAttribute(cgroup.resolve("cgroup.procs"), "unix:uid", user == User.ROOT ? 0 : 65534);
-      worker.agentWrapper.addAll(
-          List.of("sh", "-c", "echo $$ >$0/cgroup.procs && exec \"$@\"", "" + cgroup));
-      worker.startAgent(false);
-      worker.recordSupervisor();
+    worker.getAgent().destroyForcibly().waitFor();
+    worker.killSupervisor();
+    Files.setAttribute(cgroup.resolve("cgroup.procs"), "unix:uid", user == User.ROOT ? 0 : 65534);
+    worker.agentWrapper.addAll(
+        List.of("sh", "-c", "echo $$ >$0/cgroup.procs && exec \"$@\"", "" + cgroup));
+    worker.startAgent(false);
+    worker.recordSupervisor();
   }
 
   private static void deleteCgroup(Path cgroup) {
-      waitUntil(
-          "the cgroup's deletion",
-          () -> TestWorker.runCommand(List.of("find", "" + cgroup, "-type", "d", "-delete")) == 0);
+    waitUntil(
+        "the cgroup's deletion",
+        () -> TestWorker.runCommand(List.of("find", "" + cgroup, "-type", "d", "-delete")) == 0);
   }
 
   /** Returns a new child of the tests' own cgroup. */

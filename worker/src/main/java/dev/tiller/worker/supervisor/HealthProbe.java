@@ -176,7 +176,7 @@ final class HealthProbe {
     if (command.getExitCode() == 0) {
       return null;
     } else if (entrance.cgroup().countRefusedForks() > refusedForkCount
- && entrance.cgroup().isStarvedByOtherTasks(task.getProcessRlimit())) {
+        && entrance.cgroup().isStarvedByOtherTasks(task.getProcessRlimit())) {
       throw new NotStartedException(
           new IOException("the worker's tasks together are at their limit of processes"));
     }

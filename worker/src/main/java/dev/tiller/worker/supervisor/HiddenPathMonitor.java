@@ -68,7 +68,8 @@ final class HiddenPathMonitor {
       } catch (IOException | RuntimeException e) {
         // Another value makes the next poll retry, and marks the failure as logged.
         if (!Boolean.FALSE.equals(command.versionsByPath().put(path, false))) {
-          logger.warn("cannot hide {} from task {}: {}", path, command.task().getId(), e.toString());
+          logger.warn(
+              "cannot hide {} from task {}: {}", path, command.task().getId(), e.toString());
         }
       }
     }

@@ -151,7 +151,8 @@ public final class TaskCgroup {
    * that only in the cgroup that has the limit, so the parent's refusals are included.
    */
   long countRefusedForks() {
-    long count = pidsDirectory == null ? 0 : readCounter(pidsDirectory.resolve("pids.events"), "max ");
+    long count =
+        pidsDirectory == null ? 0 : readCounter(pidsDirectory.resolve("pids.events"), "max ");
     return version == 2 && parentDirectory != null
         ? count + readCounter(parentDirectory.resolve("pids.events.local"), "max ")
         : count;
