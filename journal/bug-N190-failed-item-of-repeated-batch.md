@@ -6,7 +6,7 @@
 
 **Cause.** An item that fails before it is submitted had no record under its key.
 
-**Fix.** If a later item names the same job, the failed item's key is used up first. A repeat of that item gets 409.
+**Fix.** The failed item's key is used up before the next item of its job. At first only such items were recorded, which left [N221](bug-N221-refused-batch-item-applies.md). A repeat of that item gets 409.
 
 **Test.** `RegistryOutageApiTest.repeatedBatchDoesNotApplyAFailedItemAfterALaterOneOfItsJob`.
 

@@ -286,6 +286,30 @@ class RegistryOutageApiTest {
   }
 
   @Test
+  void refusedItemIsNotAppliedByASlowerAttemptOfItsBatch() throws Exception {
+    String batch = "{\"jobs\": [%s]}".formatted(defineJob("hedged", "1", "a"));
+    var slowDelivery = new CompletableFuture<Boolean>();
+    manifestDelivery = slowDelivery;
+    var slowAttempt =
+        CompletableFuture.supplyAsync(
+            () -> api.sendRequest("POST", "/v1/batch/submit", batch, "Idempotency-Key", "hedged"));
+    assertThat(manifestRequests.tryAcquire(30, TimeUnit.SECONDS)).isTrue();
+    ApiFixture.awaitValue(slowDelivery::getNumberOfDependents, count -> count > 0);
+    manifestDelivery = CompletableFuture.completedFuture(true);
+    manifestStatus = 404;
+    ApiFixture.awaitValue(
+        () ->
+            api.sendTo(2, api.adminToken, "POST", "/v1/batch/submit", batch, "Idempotency-Key", "hedged"),
+        response -> parseBody(response).at("/results/0/problem").isObject());
+    manifestStatus = 200;
+
+    slowDelivery.complete(true);
+    slowAttempt.join();
+
+    assertThat(api.sendRequest("GET", "/v1/jobs/hedged", null).statusCode()).isEqualTo(404);
+  }
+
+  @Test
   void batchRepeatsItsResultsAndAnUnavailableRegistryFailsOnlyItsItems() {
     String first = "{\"jobs\": [%s]}".formatted(defineJob("item", "1", "a"));
     String expected =

@@ -10,7 +10,6 @@ import dev.tiller.server.jobspec.Fields;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -91,13 +90,11 @@ final class BatchSubmission {
                 name, change, failure == null ? null : ProblemException.describeFailure(failure)));
   }
 
-  /** A repeat of the batch must not apply a failed item after a later one of the same job. */
+  /** No other attempt of the batch may apply an item that this one reports as refused. */
   private CompletableFuture<?> recordFailure(int index, Throwable failure) {
-    String name = items.get(index).name();
-    return items.stream().skip(index + 1).anyMatch(later -> Objects.equals(later.name(), name))
-            && !failsRequest(ProblemException.describeFailure(failure))
-        ? exchange.skipItem(index + 1)
-        : CompletableFuture.completedFuture(true);
+    return failsRequest(ProblemException.describeFailure(failure))
+        ? CompletableFuture.completedFuture(true)
+        : exchange.skipItem(index + 1);
   }
 
   /** A 503 with a field says that the item's registry is unavailable. */

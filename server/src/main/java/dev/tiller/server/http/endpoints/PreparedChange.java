@@ -32,7 +32,7 @@ record PreparedChange(
       if (result.getCode() == CommandResult.Code.BATCH_BEGUN) {
         throw new ProblemException(
             409,
-            "the item failed in an earlier attempt with this Idempotency-Key, and a later item of its job may have applied");
+            "the item failed in another attempt with this Idempotency-Key; submit it with a new key");
       }
       return Results.renderJobChange(command.build(), result).withWarnings(warnings);
     });

@@ -423,7 +423,19 @@ public final class Exchange {
 
   /** Uses the key of a batch's item without a change. A repeat of it gets BATCH_BEGUN. */
   public CompletableFuture<?> skipItem(int itemNumber) {
-    return submitItem(createUnauditedCommand(), itemNumber);
+    if (!Objects.requireNonNull(write).hasKeyOrPredecessor()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return submitItem(createUnauditedCommand(), itemNumber)
+        .thenAccept(result -> {
+          if (result.getCode() != CommandResult.Code.BATCH_BEGUN) {
+            throw new ProblemException(
+                503,
+                "another attempt with this Idempotency-Key has applied item %d; repeat the request"
+                    .formatted(itemNumber),
+                /* outcomeUnknown= */ true);
+          }
+        });
   }
 
   /** Throws if the client may have given up, so that the request could undo its later changes. */
