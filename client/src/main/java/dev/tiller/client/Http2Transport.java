@@ -54,6 +54,9 @@ final class Http2Transport implements Transport {
   private static final int CONNECT_TIMEOUT_MILLIS = 5000;
   private static final int RECEIVE_WINDOW_BYTES = 16 << 20;
 
+  /** Sending a larger body twice costs more than a request for the server's clock. */
+  private static final int MAX_UNDATED_BODY_BYTES = 16 << 10;
+
   /** Netty visits every open stream each time that a connection crosses a water mark. */
   private static final WriteBufferWaterMark WRITE_WATER_MARK =
       new WriteBufferWaterMark(4 << 20, 16 << 20);
@@ -133,11 +136,13 @@ final class Http2Transport implements Transport {
       Channel stream = opened.getNow();
       handler.stream = stream;
       stream.closeFuture().addListener(_ -> parent.releaseStream());
-      byte[] body = handler.request.body;
+      handler.asksForClock = needsClockFirst(handler);
+      ApiRequest<?> request = handler.asksForClock ? ReadinessProber.PROBE : handler.request;
+      byte[] body = request.body;
       stream
           .write(
               new DefaultHttp2HeadersFrame(
-                  createHeaders(handler.request, handler.idempotencyKey, handler.listener),
+                  createHeaders(request, handler.idempotencyKey, handler.listener),
                   body == null))
           .addListener(written -> {
             if (!written.isSuccess()) {
@@ -150,6 +155,15 @@ final class Http2Transport implements Transport {
       }
       stream.flush();
     });
+  }
+
+  private boolean needsClockFirst(StreamHandler handler) {
+    byte[] body = handler.request.body;
+    return handler.request.write
+        && handler.resendCount == 0
+        && body != null
+        && body.length > MAX_UNDATED_BODY_BYTES
+        && clocks.formatReadings(System.nanoTime(), handler.listener.getTimeoutMillis()).isEmpty();
   }
 
   private Http2Headers createHeaders(
@@ -355,6 +369,9 @@ final class Http2Transport implements Transport {
     private @Nullable Http2Headers headers;
     private boolean finished;
 
+    /** Whether the stream carries a probe in place of {@link #request}, which follows it. */
+    private boolean asksForClock;
+
     StreamHandler(
         ApiRequest<?> request,
         @Nullable String idempotencyKey,
@@ -386,8 +403,9 @@ final class Http2Transport implements Transport {
         finished = true;
         handlersByListener.remove(listener, this);
         // Such a refusal has the missing reading. A load balancer may select another server next.
-        if (reply.status() == ServerClocks.MISSING_READING_STATUS
-            && resendCount < ServerClocks.MAX_CLOCK_COUNT) {
+        if (asksForClock
+            || (reply.status() == ServerClocks.MISSING_READING_STATUS
+                && resendCount < ServerClocks.MAX_CLOCK_COUNT)) {
           submitHandler(new StreamHandler(request, idempotencyKey, listener, resendCount + 1));
         } else {
           listener.onReply(reply);
@@ -412,7 +430,7 @@ final class Http2Transport implements Transport {
       if (!finished) {
         finished = true;
         handlersByListener.remove(listener, this);
-        eventLoop.execute(() -> listener.onFailure(cause, sent));
+        eventLoop.execute(() -> listener.onFailure(cause, sent && !asksForClock));
       }
     }
   }

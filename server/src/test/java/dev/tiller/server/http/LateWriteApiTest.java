@@ -15,6 +15,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -71,6 +72,39 @@ class LateWriteApiTest {
     scaleToOne(heldHeaders);
 
     assertThat(getVersion()).isEqualTo(expectedVersion);
+  }
+
+  @Test
+  void largeFirstWriteIsUploadedOnce() {
+    var uploadCount = new AtomicInteger();
+    Vertx vertx = Vertx.vertx();
+    try {
+      int port =
+          vertx
+              .createHttpServer()
+              .requestHandler(request -> {
+                boolean isWrite = request.path().startsWith("/v1/");
+                uploadCount.addAndGet(isWrite ? 1 : 0);
+                request
+                    .end()
+                    .onSuccess(_ ->
+                        request
+                            .response()
+                            .setStatusCode(isWrite && !request.headers().contains("Tiller-Clock") ? 428 : 200)
+                            .putHeader("Tiller-Clock", "mock:1")
+                            .end("{\"outcome\": \"created\"}"));
+              })
+              .listen(0, "127.0.0.1")
+              .await()
+              .actualPort();
+      try (var client = new TillerClient(ClientConfig.of("http://127.0.0.1:" + port, "token", null))) {
+        client.execute(Api.putSecret("large", "x".repeat(20_000)));
+      }
+    } finally {
+      vertx.close().await();
+    }
+
+    assertThat(uploadCount).hasValue(1);
   }
 
   @Test
