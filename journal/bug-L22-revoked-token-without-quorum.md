@@ -19,7 +19,7 @@ hears peers that know better. A removed server knows that it will never learn mo
 | It knows of its removal | It accepts no token |
 | It hears no such peer | After 5 minutes `/metrics` omits the series of jobs and namespaces, for every token |
 
-**Tests.** `RevokedTokenTest`, in the simulator.
+**Tests.** `RevokedTokenTest`, in the simulator, and `PartitionedTokenTest.serverThatHearsOnlyAFollowerRefusesARevokedToken` on real sockets.
 
 **Cost.** A message of 66 bytes for each token, every 5 s, from each peer to a server that is behind. A long outage has no metrics of jobs, which would not change during it.
 

@@ -15,11 +15,43 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PartitionedTokenTest {
+  @Test
+  void serverThatHearsOnlyAFollowerRefusesARevokedToken(@TempDir Path directory) throws Exception {
+    try (var cluster = TestCluster.start(directory, 3);
+        var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      String token = cluster.execute(Api.createToken("reader", TokenRole.READ, null)).secret();
+      ConditionFactory waiter = await().atMost(TestCluster.TIMEOUT);
+      int leaderId =
+          waiter.until(() -> cluster.getServer(1).getNode().getStatus().leaderId(), id -> id != 0);
+      int followerId = leaderId % 3 + 1;
+      String url = ServerAddresses.formatHttpUrl(cluster.getMember(followerId));
+      HttpRequest request =
+          HttpRequest.newBuilder(URI.create(url + "/v1/token"))
+              .header("Authorization", "Bearer " + token)
+              .timeout(TestCluster.TIMEOUT)
+              .build();
+      Callable<Integer> readStatus =
+          () -> http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
+      waiter.until(readStatus, status -> status == 200);
+      cluster.getFaults().cutLinks(List.of(followerId), List.of(leaderId));
+      // After an election, the server can get the revocation from the log instead.
+      waiter.until(
+          cluster.getServer(followerId).getNode()::getStatus,
+          status -> !status.isServing() || status.leaderId() != leaderId);
+
+      cluster.execute(Api.revokeToken("reader"));
+
+      waiter.until(readStatus, status -> status != 200);
+    }
+  }
+
   @Test
   @ExpectedToFail("L22: a server that hears no peer cannot tell a revoked token from a valid one")
   void partitionedServerRefusesATokenThatTheMajorityRevoked(@TempDir Path directory)

@@ -82,5 +82,9 @@ class RevokedTokenTest extends DirectedTest {
     cluster.runFor(5 * SECOND);
 
     assertThat(leader.getNode().findLocalToken("kept")).isNull();
+    leader.crashProcess(true);
+    leader.start();
+    cluster.runFor(5 * SECOND);
+    assertThat(leader.getNode().findLocalToken("kept")).isNull();
   }
 }

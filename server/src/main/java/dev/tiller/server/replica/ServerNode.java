@@ -311,7 +311,7 @@ public final class ServerNode implements ReplicatedLog.Listener {
     NodeStatus status = getStatus();
     ClusterState state = getLocalState();
     if (!status.isServing()
-        && ((status.hasCaughtUp() && !status.isMember(context.serverId()))
+        && ((!status.servers().isEmpty() && !status.isMember(context.serverId()))
             || revocationRelay.isRevokedAfter(state, hash))) {
       return null;
     }
