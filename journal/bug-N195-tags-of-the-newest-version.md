@@ -10,4 +10,4 @@
 
 **Test.** `StateViewsApiTest.taskKeepsItsTagsUntilACanarysVersionReplacesIt`.
 
-**Cost.** During a rollout, a change of `tags` reaches only the new tasks.
+**Cost.** At first a change of `tags` alone no longer reached the old tasks: [N251](bug-N251-tags-alone-during-rollout.md).

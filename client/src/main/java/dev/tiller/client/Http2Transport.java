@@ -142,8 +142,7 @@ final class Http2Transport implements Transport {
       stream
           .write(
               new DefaultHttp2HeadersFrame(
-                  createHeaders(request, handler.idempotencyKey, handler.listener),
-                  body == null))
+                  createHeaders(request, handler.idempotencyKey, handler.listener), body == null))
           .addListener(written -> {
             if (!written.isSuccess()) {
               handler.failRequest(written.cause(), true);

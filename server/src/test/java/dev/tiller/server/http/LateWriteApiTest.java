@@ -90,14 +90,16 @@ class LateWriteApiTest {
                     .onSuccess(_ ->
                         request
                             .response()
-                            .setStatusCode(isWrite && !request.headers().contains("Tiller-Clock") ? 428 : 200)
+                            .setStatusCode(
+                                isWrite && !request.headers().contains("Tiller-Clock") ? 428 : 200)
                             .putHeader("Tiller-Clock", "mock:1")
                             .end("{\"outcome\": \"created\"}"));
               })
               .listen(0, "127.0.0.1")
               .await()
               .actualPort();
-      try (var client = new TillerClient(ClientConfig.of("http://127.0.0.1:" + port, "token", null))) {
+      try (var client =
+          new TillerClient(ClientConfig.of("http://127.0.0.1:" + port, "token", null))) {
         client.execute(Api.putSecret("large", "x".repeat(20_000)));
       }
     } finally {

@@ -299,7 +299,8 @@ class RegistryOutageApiTest {
     manifestStatus = 404;
     ApiFixture.awaitValue(
         () ->
-            api.sendTo(2, api.adminToken, "POST", "/v1/batch/submit", batch, "Idempotency-Key", "hedged"),
+            api.sendTo(
+                2, api.adminToken, "POST", "/v1/batch/submit", batch, "Idempotency-Key", "hedged"),
         response -> parseBody(response).at("/results/0/problem").isObject());
     manifestStatus = 200;
 

@@ -123,6 +123,10 @@ class StateViewsApiTest {
           .extracting(JsonNode::toString)
           .containsExactly("[\"" + tag + "\"]");
     }
+    putJob("retagged", fields.formatted("4m", "new\", \"public"));
+    assertThat(readJson("/v1/jobs/retagged/addresses?tag=public").findValues("tags"))
+        .extracting(JsonNode::toString)
+        .containsExactlyInAnyOrder("[\"old\",\"public\"]", "[\"new\",\"public\"]");
   }
 
   @Test
@@ -134,6 +138,10 @@ class StateViewsApiTest {
 
     putJob("reused", "\"count\": 0");
 
+    assertThat(listTasks("reused")).isEmpty();
+    for (int priority = 1; priority <= 20; priority++) {
+      putJob("reused", "\"count\": 0, \"priority\": " + priority);
+    }
     assertThat(listTasks("reused")).isEmpty();
   }
 

@@ -17,6 +17,7 @@ import dev.tiller.core.model.Command;
 import dev.tiller.core.model.LostTask;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.StopTask;
+import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
@@ -153,6 +154,7 @@ public final class TaskEndpoints {
                   state,
                   job,
                   selectWorkers(state, job, worker),
+                  includePurged,
                   task ->
                       inScope.test(task.jobName())
                           && exchange
@@ -194,6 +196,7 @@ public final class TaskEndpoints {
                       job,
                       selectWorkers(
                           state, job, known == null ? null : state.findWorker(known.worker())),
+                      /* includePurged= */ true,
                       task ->
                           task.getId() == taskId
                               && exchange.getScope().isTaskPermitted(state, task.jobName(), taskId))
@@ -314,6 +317,12 @@ public final class TaskEndpoints {
             Boolean.toString(chunk.getComplete())));
   }
 
+  /** Returns whether the task ended before the job's current run, in no version that it retains. */
+  private static boolean endedBeforeHistory(JobState job, EncodedEntry entry, TaskEnd end) {
+    return entry.getSequence() + end.getTaskId() <= job.job().getRunId()
+        && job.findRevision(end.getRevision()) == null;
+  }
+
   /** Returns the workers whose lost tasks a read includes. A read of one job visits few records. */
   private static List<WorkerState> selectWorkers(
       ClusterState state, @Nullable JobState onlyJob, @Nullable WorkerState onlyWorker) {
@@ -331,6 +340,7 @@ public final class TaskEndpoints {
       ClusterState state,
       @Nullable JobState onlyJob,
       List<WorkerState> workers,
+      boolean includePurged,
       Predicate<TaskEntry> filter) {
     Iterable<JobState> jobs = onlyJob == null ? state.getJobs() : List.of(onlyJob);
     List<EncodedEntry> entries = node.getChangeLog().listEntries();
@@ -350,9 +360,14 @@ public final class TaskEndpoints {
             .<TaskEntry.Ended>mapMulti((entry, action) ->
                 entry.forEachEndedTask(
                     onlyJob == null ? null : onlyJob.name(),
-                    (jobName, ended) ->
+                    (jobName, ended) -> {
+                      if (includePurged
+                          || onlyJob == null
+                          || !endedBeforeHistory(onlyJob, entry, ended.getEnd())) {
                         action.accept(
-                            new TaskEntry.Ended(jobName, ended.getSlotIndex(), ended.getEnd(), 0))))
+                            new TaskEntry.Ended(jobName, ended.getSlotIndex(), ended.getEnd(), 0));
+                      }
+                    }))
             .filter(task -> !lostTasksById.containsKey(task.getId()));
     return Stream.concat(
         Streams.stream(jobs).mapMulti(TaskEntry::forEachOfJob).filter(filter),

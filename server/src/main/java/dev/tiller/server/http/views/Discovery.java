@@ -10,8 +10,10 @@ import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Which tasks of one state may receive traffic, and where. Not thread-safe. */
@@ -70,14 +72,32 @@ public final class Discovery {
         getTags(task));
   }
 
-  /** Returns the tags of the newest version that would not replace {@code task}. */
+  /**
+   * Returns the tags of the newest version that would not replace {@code task}, with each later
+   * change of tags that replaced no tasks.
+   */
   public List<String> getTags(TaskEntry.Live task) {
     JobState job = state.findVisibleJob(task.jobName());
     if (job == null) {
       return List.of();
     }
     JobVersion version = job.findRevision(task.task().getRevision());
-    return (version == null ? job.getSpec() : version.getSpec()).getTagsList();
+    if (version == null || version.getVersion() == job.job().getVersion()) {
+      return job.getSpec().getTagsList();
+    }
+    Set<String> tags = new LinkedHashSet<>(version.getSpec().getTagsList());
+    for (int index = 1; index < job.versions().size(); index++) {
+      JobVersion before = job.versions().get(index - 1);
+      JobVersion after = job.versions().get(index);
+      if (after.getVersion() > version.getVersion()
+          && after.getRevision() == before.getRevision()) {
+        List<String> oldTags = before.getSpec().getTagsList();
+        List<String> newTags = after.getSpec().getTagsList();
+        tags.removeIf(tag -> oldTags.contains(tag) && !newTags.contains(tag));
+        newTags.stream().filter(tag -> !oldTags.contains(tag)).forEach(tags::add);
+      }
+    }
+    return tags.stream().sorted().toList();
   }
 
   private boolean isMajoritySilent() {
