@@ -235,14 +235,14 @@ public final class JobVersions {
    * unless {@code spec} is part of that.
    */
   public static JobSpec withCurrentRestart(JobState job, JobSpec spec) {
-    JobSpec current = job.getSpec();
     JobVersion stable = job.findVersion(job.job().getStableVersion());
-    boolean cancelsRestart =
+    // A restart_id is the number of the version that began the restart.
+    JobSpec source =
         stable != null
-            && hasSameTasks(spec, stable.getSpec())
-            && (spec.getRestartId() != current.getRestartId()
-                || spec.getType() != current.getType());
-    JobSpec source = stable != null && cancelsRestart ? stable.getSpec() : current;
+                && hasSameTasks(spec, stable.getSpec())
+                && spec.getRestartId() <= stable.getVersion()
+            ? stable.getSpec()
+            : job.getSpec();
     return spec.toBuilder().setRestartId(source.getRestartId()).build();
   }
 

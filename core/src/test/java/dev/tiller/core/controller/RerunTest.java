@@ -102,6 +102,19 @@ class RerunTest {
     assertThat(fixture.getTasks(NAME)).containsAll(otherTasks);
   }
 
+  /** N259. */
+  @Test
+  void revertToAnUnfinishedRestartKeepsIt() {
+    job.runRelease("v1");
+    long lastTaskId = fixture.getState().getLastTaskId();
+    restartJob(NAME);
+    restartJob(NAME);
+
+    job.revertJob(2);
+
+    assertThat(fixture.getTasks(NAME)).hasSize(3).allMatch(task -> task.getId() > lastTaskId);
+  }
+
   @Test
   void revertAcrossARestartDoesNotPromoteTheCurrentCanary() {
     spec.getUpdateBuilder().setCanary(1).setAutoPromote(true);
