@@ -27,7 +27,7 @@ each successor too. The script of the first tester was lost, and was rebuilt fro
 - It also lasts 3 s into the next term, because a successor first replicates what its predecessor was sending.
 - The leader has one large command of a flow in flight, unless the last one committed within 500 ms. Without this and the previous rule, 10 Mbit/s had 13 elections.
 - The transfer excuses only the delay that it would have at 4 Mbit/s. An independent tester of the fix (a model) saw a leader whose uplink alone had 1 Mbit/s
-  stay for 2 to 6 s, and once for 17.5 s, instead of 0.2 to 0.7 s. In three trials each, this rule shortened that from 1.9 to 2.1 s to 1.1 to 1.7 s. The first and last rows below were run again with it.
+  stay for 2 to 6 s, and once for 17.5 s, instead of 0.2 to 0.7 s. In three trials each, this rule shortened that from 1.9 to 2.1 s to 1.1 to 1.7 s. With it, each row below was run once more, and none had an election.
 
 | Five servers, uplinks limited with `tc`; one run each | Elections before | After |
 |---|---|---|
@@ -36,10 +36,10 @@ each successor too. The script of the first tester was lost, and was rebuilt fro
 | The shipped client, 1,000 jobs of 50 kB, 50 Mbit/s | 3 | 0 |
 | The same at 10 Mbit/s | Not run | 0 |
 
-No task with a lease of 10 s stopped in the runs after the fix. In the three elections that remain, a majority's requests had waited for 2 s, after
+No task with a lease of 10 s stopped in the runs after the fix. In the three elections of the table, a majority's requests had waited for 2 s, after
 which the leader must be replaced.
 
-**Tests.** `LargeCommandTest` shows the first fix, and `SaturatedLinkTest.largeJobsOnSlowLinksCauseNoElection` the second. The simulator
+**Tests.** `LargeCommandTest` shows the first fix, and `SaturatedLinkTest.largeJobsOnSlowLinksCauseNoElection` the second. `LargeTransferTest` shows the bound. The simulator
 delivers whole frames, so only the runs above exercise the counting of bytes.
 
 **Cost.** While commits take over 250 ms, a server forwards only 256 KiB of large commands at a time. During a transfer a silent leader is found

@@ -35,9 +35,6 @@ final class Network {
   /** The rate at which each server sends to all its peers together, or 0 for no limit. */
   long uplinkBitsPerSecond;
 
-  /** If not 0, the only server to which that limit applies. */
-  int limitedSourceId;
-
   private final Map<Integer, Long> uplinkIdleNanos = new HashMap<>();
   private final EventQueue events;
   private final long latencyNanos;
@@ -98,7 +95,7 @@ final class Network {
 
   /** Sends {@code frame} as a datagram, once the uplink of {@code sourceId} has transmitted it. */
   void sendFrame(int sourceId, int targetId, MessageLite frame, Runnable delivery) {
-    if (uplinkBitsPerSecond == 0 || (limitedSourceId != 0 && limitedSourceId != sourceId)) {
+    if (uplinkBitsPerSecond == 0) {
       sendDatagram(sourceId, targetId, delivery);
       return;
     }

@@ -38,20 +38,6 @@ class SaturatedLinkTest {
   }
 
   @Test
-  void leaderWhoseUplinkIsFarTooSlowForItsTransferIsReplacedWithinASecond() {
-    Cluster cluster = startCluster(1, 0);
-    Server leader = cluster.findLeader();
-    cluster.network.limitedSourceId = leader.hostId;
-    cluster.network.uplinkBitsPerSecond = 1_000_000;
-    cluster.clients.sendWrite(createLargeWrite(cluster, 0, 80_000), leader);
-
-    cluster.runUntil(
-        "another server leads",
-        SECOND,
-        () -> cluster.findLeader() != null && cluster.findLeader().id != leader.id);
-  }
-
-  @Test
   void smallJobsOnSlowLinksCauseNoElection() {
     assertThat(countElections(1, SLOW_BITS_PER_SECOND, 100)).isZero();
   }
@@ -81,16 +67,12 @@ class SaturatedLinkTest {
   private static void submitJobs(Cluster cluster, int commandBytes) {
     for (int index = 0; index < 40; index++) {
       Server server = cluster.servers.get(index % 5);
-      cluster.clients.sendWrite(createLargeWrite(cluster, index, commandBytes), server);
+      // The arguments differ, because equal content is stored once.
+      String argument = Character.toString('a' + index).repeat(commandBytes / 2);
+      var spec = Jobs.createService("job-" + index, 0);
+      spec.getTaskBuilder().addCommand("a" + argument).addCommand("b" + argument);
+      cluster.clients.sendWrite(cluster.clients.createWrite(Jobs.putJob(spec)), server);
       cluster.runFor(SECOND / 10);
     }
-  }
-
-  private static Clients.Write createLargeWrite(Cluster cluster, int index, int commandBytes) {
-    // The arguments differ, because equal content is stored once.
-    String argument = Character.toString('a' + index).repeat(commandBytes / 2);
-    var spec = Jobs.createService("job-" + index, 0);
-    spec.getTaskBuilder().addCommand("a" + argument).addCommand("b" + argument);
-    return cluster.clients.createWrite(Jobs.putJob(spec));
   }
 }
