@@ -110,7 +110,8 @@ final class SupervisorLauncher {
     var builder =
         new ProcessBuilder(command)
             .directory(directory.root().toFile())
-            .redirectInput(new File("/dev/null"))
+            // See MachineMounts.
+            .redirectInput(new File("/proc/self/mountinfo"))
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
     // The agent's environment may hold tokens.

@@ -112,7 +112,7 @@ final class MountTable {
         .replaceAll(match -> "\\\\%03o".formatted((int) match.group().charAt(0)));
   }
 
-  private static String unescapeField(String field) {
+  static String unescapeField(String field) {
     return ESCAPE
         .matcher(field)
         .replaceAll(match ->

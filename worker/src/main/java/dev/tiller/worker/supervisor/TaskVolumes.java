@@ -85,10 +85,14 @@ final class TaskVolumes {
     for (VolumeMount mount : task.getTemplate().getVolumesList()) {
       if (mount.hasName()) {
         Path volume = getSlotVolume(task, mount);
+        MachineMounts.checkVisible(volume);
         if (!Files.exists(volume)) {
           main.getHostIds().changeOwner(task.settings(), Directories.createPublic(volume));
         }
         VolumeOwnership.updateOwner(task, main, volume);
+      } else if (task.settings().containsHostVolumes(mount.getHostVolume())) {
+        MachineMounts.checkVisible(
+            Path.of(task.settings().getHostVolumesOrThrow(mount.getHostVolume()).getPath()));
       }
     }
   }
