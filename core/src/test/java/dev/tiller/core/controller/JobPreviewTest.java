@@ -8,10 +8,13 @@ import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.state.ClusterState;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JobPreviewTest {
   private final Fleet fleet = new Fleet();
@@ -57,6 +60,28 @@ class JobPreviewTest {
     assertThat(fixture.getTasks("other"))
         .filteredOn(task -> task.getId() <= lastTaskId)
         .hasSize(10 - preemptedCount);
+  }
+
+  @Test
+  @ExpectedToFail("N215: a victim's replacement takes freed capacity, and is preempted too")
+  void rolloutThatEnlargesTasksPreemptsAsManyAsItsPreview() {
+    fleet.addWorkers(1, 4000, "dc1");
+    JobSpec.Builder spec = createSpec("web", 30, 100);
+    spec.getUpdateBuilder().setMaxParallel(1);
+    fleet.runJob(spec);
+    fleet.runJob(createSpec("other", 10, 100).setPriority(10));
+    spec.getTaskBuilder().getResourcesBuilder().setCpuMillis(110);
+    JobPreview preview = JobPreview.previewJob(fixture.getState(), spec.build(), 1);
+
+    fixture.putJob(spec);
+    Set<Long> victimIds = new HashSet<>();
+    do {
+      fixture
+          .findTasks(task -> task.getStopReason() == StopReason.PREEMPTED)
+          .forEach(task -> victimIds.add(task.getId()));
+    } while (fleet.reportChanges());
+
+    assertThat(victimIds).hasSize(preview.preemptedCount());
   }
 
   /** N139. */
