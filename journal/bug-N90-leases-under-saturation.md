@@ -26,6 +26,8 @@ So the simulated fleet does starve, as [before](starved-leases.md), but the serv
 2. While its batches are stalled, a gateway sends one with recent renewals each second, up to 16 in flight. It drops a renewal that has waited for 2.5 s, and tells its worker.
    With those round trips, all workers had renewed 500 to 830 ms after the first commit before, and within 205 ms after, in 24 runs each.
 
+With both fixes, one further run with the fleet at nice -10 stopped no task. The machine's load differed between the runs, so that proves little.
+
 **Tests.** `StarvedServersTest`, and `GatewayTest.recentRenewalPassesStalledBatchesWithoutAnOldOne`.
 
 **Still open.** If every new leader needs over 2 s for its first decision, each is still replaced as stalled, and leases lapse. The first two such leaders cannot be told from a faulty minority,

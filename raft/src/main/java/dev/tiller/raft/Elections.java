@@ -128,9 +128,12 @@ final class Elections {
 
   /**
    * Like {@link #observeTerm}, for a term in which nobody campaigns. The election timer continues,
-   * or a server that restarts again and again would prevent every election.
+   * or a server that restarts again and again would prevent every election. One that the new term
+   * has voided is repeated without a timeout.
    */
   void observeTermWithoutCandidate(long term) {
+    boolean voidsElection =
+        term > node.getTerm() && follower == null && node.getHardState().hasVotedFor();
     if (leader == null && term > node.getTerm()) {
       follower = null;
       campaign = null;
@@ -138,6 +141,9 @@ final class Elections {
       node.enterTerm(term);
     } else {
       observeTerm(term);
+    }
+    if (voidsElection) {
+      timer.expectFailedElection();
     }
   }
 

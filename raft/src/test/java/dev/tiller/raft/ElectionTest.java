@@ -3,6 +3,9 @@ package dev.tiller.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.raft.Operation.Outcome;
+import dev.tiller.raft.model.Peer;
+import dev.tiller.raft.model.RaftMessage;
+import dev.tiller.raft.model.RecoveryQuery;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -32,6 +35,36 @@ class ElectionTest {
 
     assertThat(cluster.runUntil("a leader", () -> cluster.findLeader() != null)).isLessThan(200);
     assertThat(cluster.getServer(3).leadingTerm).isEqualTo(term + 1);
+  }
+
+  @Test
+  void electionThatARecoveringServerVoidsIsRepeatedWithoutATimeout() {
+    TestCluster cluster = TestCluster.startCluster(3);
+    Peer recovering = cluster.getServer(1).peer;
+    long electionTerm = cluster.getServer(1).leadingTerm + 1;
+    long requiredTerm = electionTerm + 1;
+    cluster.getServer(1).kill();
+    cluster.runUntil(
+        "both survivors have voted",
+        () ->
+            cluster.listServers(2, 3).stream()
+                .allMatch(server -> server.getStatus().term() == electionTerm));
+
+    for (TestServer server : cluster.listServers(2, 3)) {
+      cluster.deliverMessage(
+          RaftMessage.newBuilder()
+              .setFrom(recovering)
+              .setTo(server.peer)
+              .setRecoveryQuery(
+                  RecoveryQuery.newBuilder().setBootId(77).setRequiredTerm(requiredTerm))
+              .build());
+    }
+
+    long elapsedMillis =
+        cluster.runUntil(
+            "a later leader",
+            () -> cluster.findLeader() != null && cluster.findLeader().leadingTerm > requiredTerm);
+    assertThat(elapsedMillis).isLessThan(300);
   }
 
   @Test
