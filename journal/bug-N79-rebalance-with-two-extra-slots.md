@@ -9,6 +9,9 @@ repeated search took the room of a stopping extra slot as lost.
 **Fix.** Extra slots leave room for every move under way. A moved slot of a blocked job tries the destinations first. A search waits
 until former extra slots have exited.
 
+At first that wait could queue the job again at once, so the leader repeated its pass until the slot had exited. Seed 5929 of
+`RandomRolloutTest` never settled, and is now always run.
+
 **Test.** `RolloutProgressTest.rebalanceWithTwoExtraSlotsEndsBalanced` failed without the fix, as did 17 of the 200 seeds of the new
 `RandomRebalanceTest`. With the fix, 3,000 seeds pass.
 

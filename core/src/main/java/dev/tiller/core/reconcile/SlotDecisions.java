@@ -144,14 +144,14 @@ final class SlotDecisions {
     if (placeableCount > 0 || movingCount > 0) {
       return;
     }
-    if (destinations.hasRemainingMoves(tip, goal)) {
+    if (hasChangingExtraSlot()) {
+      // It may hold a destination's room, which a new search would take as lost.
+      queue.markDirtyAfter(goal.job().name(), MoveDestinations.POLL_INTERVAL_MILLIS);
+      return;
+    } else if (destinations.hasRemainingMoves(tip, goal)) {
       queue.markDirtyAfter(goal.job().name(), MoveDestinations.POLL_INTERVAL_MILLIS);
     } else {
       queue.markDirty(goal.job().name());
-    }
-    if (hasChangingExtraSlot()) {
-      // It may hold a destination's room, which a new search would take as lost.
-      return;
     }
     int extraIndex =
         table

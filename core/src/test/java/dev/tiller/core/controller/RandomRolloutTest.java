@@ -58,7 +58,8 @@ class RandomRolloutTest {
   private SplittableRandom random;
 
   static IntStream listSeeds() {
-    return IntStream.range(0, Integer.getInteger("rollout.seeds", 200));
+    // In seed 5929, a rebalance without remaining moves waits for a stopping extra slot.
+    return IntStream.concat(IntStream.range(0, Integer.getInteger("rollout.seeds", 200)), IntStream.of(5929));
   }
 
   @ParameterizedTest(name = "seed={0}")
