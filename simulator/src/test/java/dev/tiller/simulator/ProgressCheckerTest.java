@@ -133,8 +133,12 @@ class ProgressCheckerTest extends DirectedTest {
     runJob(spec);
     Run outdated = cluster.tasks.findRun(getTask(2).getId());
 
-    execute(Jobs.putJob(setCommand(spec, "v2").setCount(2)));
-    cluster.runUntil("slot=1 has version=2", 10 * SECOND, () -> getTask(1).getJobVersion() == 2);
+    // An old task stays in an extra slot only once v2 has been tried, so the scale-down follows
+    // that.
+    execute(Jobs.putJob(setCommand(spec, "v2")));
+    cluster.runUntil("slot=0 has version=2", 10 * SECOND, () -> getTask(0).getJobVersion() == 2);
+    execute(Jobs.scaleJob("service", 2));
+    cluster.runUntil("slot=1 has version=3", 10 * SECOND, () -> getTask(1).getJobVersion() == 3);
     // The drain keeps slot 2 as an extra slot beyond the end of the rollout.
     String workerName = cluster.getState().findWorker(getTask(0).getWorkerId()).info().getName();
     execute(Jobs.drainWorker(workerName, true, 3_600_000));

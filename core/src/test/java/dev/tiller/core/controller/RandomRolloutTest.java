@@ -59,7 +59,8 @@ class RandomRolloutTest {
 
   static IntStream listSeeds() {
     // In seed 5929, a rebalance without remaining moves waits for a stopping extra slot.
-    return IntStream.concat(IntStream.range(0, Integer.getInteger("rollout.seeds", 200)), IntStream.of(5929));
+    return IntStream.concat(
+        IntStream.range(0, Integer.getInteger("rollout.seeds", 200)), IntStream.of(5929));
   }
 
   @ParameterizedTest(name = "seed={0}")
