@@ -471,6 +471,42 @@ record TaskFeaturesTest(User user) {
   }
 
   @Test
+  void unchangedArtifactIsNotTheSuccessorOfARevertedOne(@TempDir Path directory) throws Exception {
+    Artifact.Builder base = serveArchive(directory, "touch base");
+    runWithVolume(1973, "true", base, serveArchive(directory, "echo 1 >app"));
+    runWithVolume(1973, "true", base);
+
+    assertThat(runWithVolume(1973, "cat data/app", base, serveArchive(directory, "echo 2 >app")))
+        .isEqualTo("2\n");
+  }
+
+  @Test
+  void revertRestoresFilesThatTheFailedVersionMadeDirectories(@TempDir Path directory)
+      throws Exception {
+    Artifact.Builder first = serveArchive(directory, "echo 1 >conf");
+    runWithVolume(1972, "true", first);
+    runWithVolume(
+        1972,
+        "true",
+        serveArchive(directory, "mkdir conf; touch conf/main"),
+        serveInvalidArchive());
+
+    assertThat(runWithVolume(1972, "cat data/conf", first)).isEqualTo("1\n");
+  }
+
+  @Test
+  void updatedArtifactIsNotTheSuccessorOfARemovedSeed(@TempDir Path directory) throws Exception {
+    runWithVolume(
+        1971,
+        "true",
+        serveArchive(directory, "touch rows"),
+        serveArchive(directory, "touch app lib-1"));
+
+    assertThat(runWithVolume(1971, "ls data", serveArchive(directory, "touch app lib-2")))
+        .isEqualTo("app\nlib-2\nrows\n");
+  }
+
+  @Test
   void artifactOfARevertedVersionIsReplacedByTheNextRelease(@TempDir Path directory)
       throws Exception {
     Artifact.Builder stable = serveArchive(directory, "echo 1 >app");

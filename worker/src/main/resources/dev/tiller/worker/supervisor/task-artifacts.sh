@@ -209,6 +209,20 @@ lock_records() {
   fi
 }
 
+# If a target loses more artifacts than it gains, one was removed, and only a common file tells which.
+is_predecessor() {
+  [ "${obsolete_id%.*}" = "${id%.*}" ] || return 1
+  removed_count=0
+  for other_id in $obsolete_ids $volume_ids; do
+    [ "${other_id%.*}" = "${id%.*}" ] || continue
+    case $volume_ids in
+      *" $other_id "*) [ -f "$records/$other_id" ] || removed_count=$((removed_count - 1)) ;;
+      *) [ -f "$records/$other_id.retired" ] || removed_count=$((removed_count + 1)) ;;
+    esac
+  done
+  [ $removed_count -le 0 ] || [ -n "$(list_common_files)" ]
+}
+
 delete_outdated_files() {
   is_volume_targeted || return 0
   if [ -f "$records/$id" ]; then
@@ -229,7 +243,7 @@ delete_outdated_files() {
     if [ -f "$records/$obsolete_id.retired" ]; then
       displace_retired_files
       continue
-    elif [ "${obsolete_id%.*}" = "${id%.*}" ]; then
+    elif is_predecessor; then
       # The predecessor's other files go too, unless the task has changed them.
       make_parents_writable "$volume" <"$records/$obsolete_id" >/dev/null
       remove_unchanged_files <"$records/$obsolete_id"
@@ -287,11 +301,19 @@ write_pending_record() {
   list_identical_files | match_lines - -v "$records/$id.files" | filter_files >"$records/$id.changed"
 }
 
+delete_incomplete_files() {
+  set -- "$records"/*.pending
+  [ -f "$1" ] || return 0
+  cat -- "$@" | filter_files | delete_files
+  # The unfinished run may have made a directory of an earlier artifact's file.
+  for record in "$records"/*; do
+    case $record in *.pending | *.files | *.changed) ;; *) delete_empty_directories <"$record" ;; esac
+  done
+}
+
 prepare_volume() {
   lock_records
-  for record in "$records"/*.pending; do
-    [ ! -f "$record" ] || filter_files <"$record" | delete_files
-  done
+  delete_incomplete_files
   [ ! -d "$records" ] || rm -f -- "$records"/*.pending "$records"/*.files
   return_displaced_files
   record_returned_files
@@ -341,11 +363,13 @@ unpack_artifact() {
 commit_volume() {
   [ -w "$records" ] || return 0
   obsolete_ids=$(list_obsolete_records)
+  new_ids=
   set -- "$records"/*.files
   if [ -f "$1" ]; then
     rm -f -- "$records"/*.list
     sync --file-system -- "$records"
     for record; do
+      case $record in *.restored.files) ;; *) new_ids="$new_ids ${record##*/}" ;; esac
       touch -- "$record"
       mv -- "$record" "${record%.files}"
       touch -- "${record%.files}"
@@ -354,7 +378,7 @@ commit_volume() {
   for obsolete_id in $obsolete_ids; do
     record=$records/$obsolete_id
     # Without a successor, its files may be the task's data from now on.
-    case $volume_ids in *" ${obsolete_id%.*}."*) ;; *) [ -f "$record.retired" ] || touch -- "$record.retired"; continue ;; esac
+    case $new_ids in *" ${obsolete_id%.*}."*) ;; *) [ -f "$record.retired" ] || touch -- "$record.retired"; continue ;; esac
     cat -- "$record" >>"$records/former.changed"
     filter_files <"$records/former.changed" | LC_ALL=C sort -u -o "$records/former.changed"
     rm -f -- "$record" "$record.changed" "$record.restored" "$record.retired"
