@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SaturatedLinkTest {
   private static final long SLOW_BITS_PER_SECOND = 20_000_000;
@@ -45,6 +46,28 @@ class SaturatedLinkTest {
   @Test
   void largeJobsOnFastLinksCauseNoElection() {
     assertThat(countElections(1, 1_000_000_000, LARGE_COMMAND_BYTES)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "N271: renewals wait behind large commands, and healthy leaders are replaced",
+      withExceptions = Violation.class)
+  void shortestLeaseOutlastsLargeJobsOnSlowLinks() {
+    // About two of three histories lose a lease, and a seed's history changes with the code.
+    for (long seed = 1; seed <= 12; seed++) {
+      var cluster = new Cluster(Cluster.Options.createDefault(seed, 5, 40));
+      cluster.start();
+      cluster.runFor(6 * SECOND);
+      var spec = DirectedTest.setLease(Jobs.createService("service", 40), 5_000);
+      var _ = cluster.clients.submitCommand(Jobs.putJob(spec));
+      cluster.runFor(3 * SECOND);
+      assertThat(cluster.tasks.getRunning("service")).hasSize(40);
+      cluster.tasks.mustKeepLease = _ -> true;
+      cluster.network.uplinkBitsPerSecond = 8_000_000;
+
+      submitJobs(cluster, LARGE_COMMAND_BYTES);
+      cluster.runFor(10 * SECOND);
+    }
   }
 
   private static long countElections(long seed, long uplinkBitsPerSecond, int commandBytes) {
