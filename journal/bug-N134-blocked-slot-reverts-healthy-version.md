@@ -11,3 +11,6 @@ task since before the rollout. A slot that the new version adds, or whose task i
 **Test.** `RolloutProgressTest.rolloutPassesOnlyASlotThatDidNotFitBefore` failed without the fix.
 
 **Cost.** None.
+
+**Still open** for a version with higher requirements, since the fix of [N283](bug-N283-oversized-version-after-drain.md).
+`RolloutProgressTest.largerVersionPassesASlotThatFitsWithNeitherVersion` is expected to fail.

@@ -6,7 +6,7 @@ slots.
 **Cause.** The fix of N134 passed every slot that was empty before the rollout, whatever the reason.
 
 **Fix.** The rollout stores whether the stable version was blocked when it began, from feature level 3. Only then does it pass empty
-slots, and never one whose last task failed.
+slots. [N281](bug-N281-blocked-slot-after-failure.md) and [N283](bug-N283-oversized-version-after-drain.md) changed the other conditions.
 
 **Test.** `RolloutProgressTest.rolloutDoesNotPassSlotsThatWereOnlyAwaitingTheirRestart` failed without the fix.
 

@@ -2,6 +2,8 @@ package dev.tiller.core.planner;
 
 import dev.tiller.core.model.Constraint;
 import dev.tiller.core.model.Hold;
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.Placement;
 import dev.tiller.core.model.Resources;
 import dev.tiller.core.model.Slot;
@@ -108,6 +110,19 @@ public final class Fit {
     return free.cpuMillis() >= demand.cpuMillis()
         && free.memoryMib() >= demand.memoryMib()
         && free.portCount() >= demand.portCount();
+  }
+
+  /** Returns true only if a task of {@code spec} fits wherever one of {@code reference} does. */
+  public static boolean coversRequirements(JobSpec reference, JobSpec spec) {
+    Resources referenceResources = reference.getTask().getResources();
+    Resources resources = spec.getTask().getResources();
+    Placement referencePlacement = JobSpecs.getEffectivePlacement(reference);
+    Placement placement = JobSpecs.getEffectivePlacement(spec);
+    return coversDemand(getDemand(referenceResources), getDemand(resources))
+        && referenceResources.getStaticPortsList().containsAll(resources.getStaticPortsList())
+        && referencePlacement.getDatacentersList().equals(placement.getDatacentersList())
+        && referencePlacement.getConstraintsList().containsAll(placement.getConstraintsList())
+        && reference.getTask().getVolumesList().containsAll(spec.getTask().getVolumesList());
   }
 
   /** Returns how many tasks of {@code demand} fit in {@code free}. */

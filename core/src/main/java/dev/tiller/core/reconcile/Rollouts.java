@@ -5,6 +5,7 @@ import dev.tiller.core.decision.JobQueue;
 import dev.tiller.core.decision.JobVersions;
 import dev.tiller.core.decision.Tip;
 import dev.tiller.core.model.Job;
+import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Rollout.Status;
@@ -136,10 +137,18 @@ final class Rollouts {
 
   /** A slot that fitted nowhere before the rollout, and still does not, says nothing about it. */
   private static boolean isFinished(JobState job, SlotTable table) {
-    int ignoredCount =
-        job.job().getBlockedReason().isEmpty() ? 0 : table.getCount(SlotFlag.PRIOR_VACANCY);
+    int vacancyCount = table.getCount(SlotFlag.PRIOR_VACANCY);
+    int ignoredCount = vacancyCount > 0 && isStableBlockedToo(job) ? vacancyCount : 0;
     return !table.hasAny(UNFINISHED_FLAGS & ~SlotFlag.AWAITED.mask)
         && table.getCount(SlotFlag.AWAITED) == ignoredCount;
+  }
+
+  /** Returns whether the job is blocked, and would be with the stable version's tasks as well. */
+  private static boolean isStableBlockedToo(JobState job) {
+    JobVersion stable = job.findVersion(job.job().getStableVersion());
+    return !job.job().getBlockedReason().isEmpty()
+        && stable != null
+        && Fit.coversRequirements(stable.getSpec(), job.getSpec());
   }
 
   /** Returns whether the workers of all remaining slots take no task, whatever its version. */

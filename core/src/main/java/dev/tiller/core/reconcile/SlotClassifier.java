@@ -376,7 +376,6 @@ final class SlotClassifier {
         && index < stable.getSpec().getCount()
         && (slot == null
             || (slot.getLastEnd().getEndedAtMs() < first.getCreatedAtMs()
-                && slot.getFailureCount() == 0
                 && slot.getLastEnd().getReason() != StopReason.UPDATED));
   }
 

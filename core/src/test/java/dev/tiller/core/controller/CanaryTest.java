@@ -313,6 +313,24 @@ class CanaryTest {
   }
 
   @Test
+  @ExpectedToFail("N282: only tasks that are healthy at the submission give a fallback revision")
+  void slotsKeepThePreviousVersionAlthoughItsTasksWereRestartingAtTheSubmission() {
+    spec.setCount(4);
+    job.requireDistinctHosts();
+    job.runRelease("v1");
+    fleet.reportEnds(fixture.getTasks(NAME), StopReason.FAILED);
+    fixture.advanceBy(1_000);
+    assertThat(job.listCommands()).containsExactly("v1", "v1", "v1");
+    assertThat(fleet.getHealthyIndexes(NAME)).isEmpty();
+    spec.setCount(3);
+    job.submitRelease("v2");
+    assertOneCanaryWaits();
+    job.stopTask(job.listCommands().indexOf("v1"));
+
+    assertOneCanaryWaits();
+  }
+
+  @Test
   void canaryReplacesAPinnedTaskThatFailsBeforeItsFirstReport() {
     spec.setCount(1);
     job.addVolume();

@@ -7,6 +7,7 @@ import static dev.tiller.core.controller.RolloutFixture.NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.core.model.Command;
+import dev.tiller.core.model.DrainWorker;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Namespace;
@@ -279,6 +280,59 @@ class RolloutProgressTest {
     job.runSeconds(100);
 
     assertThat(job.getRollout().getFailedVersion()).isEqualTo(2);
+  }
+
+  @Test
+  void rolloutPassesABlockedSlotWhoseLastTaskFailed() {
+    fleet.addWorkers(3, 1000, "dc1");
+    job.requireDistinctHosts();
+    spec.getUpdateBuilder().setMaxParallel(2);
+    job.runRelease("v1");
+    int workerId = job.getTask(0).getWorkerId();
+    fleet.reportEnds(List.of(job.getTask(0)), StopReason.FAILED);
+    fleet.drainWorker(workerId, DEADLINE_MILLIS);
+    job.runSeconds(5);
+    job.submitRelease("v2");
+    job.runSeconds(100);
+
+    assertThat(job.listCommands()).containsExactly("v2", "v2");
+    assertThat(job.getStatus()).isEqualTo(Rollout.Status.SUCCEEDED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"700, false", "1000, false", "100, true"})
+  void versionThatFitsOnceFailsAlthoughItWasSubmittedDuringADrain(
+      int cpuMillis, boolean requiresDistinctHosts) {
+    fleet.addWorkers(1, 1000, "dc1");
+    job.runRelease("v1");
+    fleet.drainWorker(0, 1_000);
+    job.runSeconds(5);
+    spec.getTaskBuilder().getResourcesBuilder().setCpuMillis(cpuMillis);
+    if (requiresDistinctHosts) {
+      job.requireDistinctHosts();
+    }
+    job.submitRelease("v2");
+    fixture.decideCommand(
+        Command.newBuilder().setDrainWorker(DrainWorker.newBuilder().setName("w0")));
+    job.runSeconds(100);
+
+    assertThat(job.getRollout().getFailedVersion()).isEqualTo(2);
+    assertThat(job.getJob().getSpec().getTask().getCommand(0)).isEqualTo("v1");
+  }
+
+  @Test
+  @ExpectedToFail("N134: a version with larger tasks passes no slot that was blocked before")
+  void largerVersionPassesASlotThatFitsWithNeitherVersion() {
+    fleet.addWorkers(2, 1000, "dc1");
+    job.requireDistinctHosts();
+    spec.setCount(2).getUpdateBuilder().setMaxParallel(2);
+    job.runRelease("v1");
+    job.scaleJob(3);
+    spec.setCount(3).getTaskBuilder().getResourcesBuilder().setCpuMillis(200);
+    job.submitRelease("v2");
+    job.runSeconds(100);
+
+    assertThat(job.listCommands()).containsExactly("v2", "v2");
   }
 
   @Test
