@@ -384,6 +384,31 @@ class CanaryTest {
   }
 
   @Test
+  @ExpectedToFail("N286: a system job without slots counts as having healthy canaries")
+  void failedSystemCanaryIsNotPromotedAfterAllWorkersAreDrained() {
+    job.makeSystemJob();
+    runCanary();
+    fleet.reportEnds(List.of(job.getTask(0)), StopReason.FAILED);
+    List.of(2, 1, 0).forEach(workerId -> fleet.drainWorker(workerId, 1_000));
+    job.runSeconds(10);
+
+    assertThat(job.promoteJob()).isEqualTo(Code.CONFLICT);
+  }
+
+  @Test
+  @ExpectedToFail("N288: without a stable version, a rollout is promoted once no old task runs")
+  void canaryIsNotPromotedWhenAllOldTasksExitOnce() {
+    spec.setCount(4);
+    job.requireDistinctHosts();
+    job.runRelease("v1");
+    spec.setCount(3);
+    job.submitRelease("v2");
+    fleet.reportEnds(fixture.getTasks(NAME), StopReason.FAILED);
+
+    assertOneCanaryWaits();
+  }
+
+  @Test
   @ExpectedToFail("N254: a system job's slot can start only on the worker whose id is its index")
   void formerServiceRestartsASlotWhoseIndexIsNoWorkersId() {
     spec.setCount(4);
