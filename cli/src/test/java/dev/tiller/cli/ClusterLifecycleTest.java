@@ -54,6 +54,23 @@ class ClusterLifecycleTest {
     }
   }
 
+  /** An election on a busy machine leaves the outcome of the attempt that it interrupts unknown. */
+  private void assertAdditionOfAnAbsentServerFails() throws Exception {
+    String message = "tiller: serverId=4 did not catch up; start it, with the same address, before adding it";
+    long term = cli.readJson("cluster", "status").get("term").asLong();
+
+    Cli.Result result = cli.runCommand("cluster", "add-server", "--id=4", getAddress(4));
+
+    var status = cli.readJson("cluster", "status");
+    assertThat(status.get("servers")).hasSize(3);
+    if (status.get("term").asLong() == term) {
+      assertThat(result.exitCode()).isEqualTo(ExitCodes.FAILURE);
+      assertThat(result.stderr()).isEqualTo(message + "\n");
+    } else {
+      assertThat(result.exitCode()).isIn(ExitCodes.FAILURE, ExitCodes.OUTCOME_UNKNOWN);
+    }
+  }
+
   @Test
   void writesSurviveMembershipChangesAndRecovery() throws Exception {
     createCluster("init", "--max-lease=2h", getAddress(1), getAddress(2), getAddress(3));
@@ -64,11 +81,7 @@ class ClusterLifecycleTest {
     cli.runSuccessfully(
         "cluster", "init-server", "--id=4", "--cluster-dir", clusterDirectory, getAddress(4));
     assertThat(clusterDirectory.resolve("server-4/server.yaml")).content().contains("2h");
-    Cli.Result early = cli.runCommand("cluster", "add-server", "--id=4", getAddress(4));
-    assertThat(early.exitCode()).isEqualTo(ExitCodes.FAILURE);
-    assertThat(early.stderr())
-        .isEqualTo(
-            "tiller: serverId=4 did not catch up; start it, with the same address, before adding it\n");
+    assertAdditionOfAnAbsentServerFails();
     startServers(4);
     cli.runSuccessfully("cluster", "add-server", "--id=4", getAddress(4));
     waitUntilServing(1, 2, 3, 4);

@@ -233,7 +233,19 @@ class CommandRoundsTest {
   }
 
   @Test
+  void largeCommandsAreDecidedSinglyUntilOneHasCommittedQuickly() {
+    uncommittedSequence = 0;
+    List<Long> heavyIds = submitLargeSecrets();
+
+    awaitCode(submitJobs("light", 2_000, 0).getLast(), 0);
+
+    assertThat(countCodes(heavyIds, Code.APPLIED)).isOne();
+  }
+
+  @Test
   void largeCommandsWaitForTheLogAndSmallOnesDoNot() {
+    awaitCode(submitLargeSecrets().getLast(), 0);
+    runRound(0);
     uncommittedSequence = 0;
     List<Long> heavyIds = submitLargeSecrets();
     List<Long> lightIds = submitJobs("light", 2_000, 0);
