@@ -507,6 +507,15 @@ record TaskFeaturesTest(User user) {
   }
 
   @Test
+  void revertOfAChangedPathRestoresTheEarlierFiles(@TempDir Path directory) throws Exception {
+    Artifact.Builder first = serveArchive(directory, "echo 1 >run").setPath("data/app");
+    runWithVolume(1970, "true", first);
+    runWithVolume(1970, "true", serveArchive(directory, "mkdir app; echo 2 >app/run"));
+
+    assertThat(runWithVolume(1970, "cat data/app/run", first)).isEqualTo("1\n");
+  }
+
+  @Test
   void artifactOfARevertedVersionIsReplacedByTheNextRelease(@TempDir Path directory)
       throws Exception {
     Artifact.Builder stable = serveArchive(directory, "echo 1 >app");

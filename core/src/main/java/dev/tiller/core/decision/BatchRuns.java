@@ -64,7 +64,6 @@ public final class BatchRuns {
     JobSpec spec = job.getSpec();
     boolean isWaiting = spec.getDependsOnCount() > 0 && !job.job().getDependenciesMet();
     if (spec.getType() != JobType.BATCH
-        || spec.getCount() == 0
         || job.job().getStopped()
         || (old.job().getFinishedAtMs() == 0 && !isWaiting)) {
       return;
@@ -72,7 +71,8 @@ public final class BatchRuns {
     EndCounts ends = countEnds(job);
     Job.Builder record = job.job().toBuilder();
     JobWrite.Builder write = JobWrite.newBuilder().setName(job.name());
-    if (ends.completedCount() + ends.abandonedCount() < spec.getCount()) {
+    // A job without slots never finishes.
+    if (spec.getCount() == 0 || ends.completedCount() + ends.abandonedCount() < spec.getCount()) {
       if (record.getDependenciesMet()) {
         tip.commitTransaction(write.setJob(record.clearDependenciesMet()));
       }

@@ -212,6 +212,22 @@ class RerunTest {
     assertThat(fixture.getTasks(NAME)).hasSize(1);
   }
 
+  @Test
+  void jobThatIsScaledThroughZeroWaitsForItsDependencies() {
+    fixture.putJob(createSpec("import", 1, 100).setType(JobType.BATCH));
+    fixture.putJob(spec.setType(JobType.BATCH).addDependsOn("import"));
+    completeTasks("import");
+    completeTasks(NAME);
+    restartJob("import");
+
+    job.scaleJob(0);
+    job.scaleJob(4);
+    assertThat(fixture.getTasks(NAME)).isEmpty();
+
+    completeTasks("import");
+    assertThat(fixture.getTasks(NAME)).hasSize(1);
+  }
+
   /** N252. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})

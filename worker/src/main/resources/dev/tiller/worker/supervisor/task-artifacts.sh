@@ -359,6 +359,15 @@ unpack_artifact() {
   }
 }
 
+# Succeeds if a newly unpacked artifact has the target of the obsolete one, or one of its files.
+has_successor() {
+  for new_id in $new_ids; do
+    [ "${new_id%.*}" != "${obsolete_id%.*}" ] || return 0
+    [ -z "$(match_lines "$records/$new_id" "$records/$obsolete_id")" ] || return 0
+  done
+  return 1
+}
+
 # The time of a record is that at which its files were complete, and equals its ctime.
 commit_volume() {
   [ -w "$records" ] || return 0
@@ -369,7 +378,7 @@ commit_volume() {
     rm -f -- "$records"/*.list
     sync --file-system -- "$records"
     for record; do
-      case $record in *.restored.files) ;; *) new_ids="$new_ids ${record##*/}" ;; esac
+      case $record in *.restored.files) ;; *) new_ids="$new_ids $(basename -- "$record" .files)" ;; esac
       touch -- "$record"
       mv -- "$record" "${record%.files}"
       touch -- "${record%.files}"
@@ -378,7 +387,10 @@ commit_volume() {
   for obsolete_id in $obsolete_ids; do
     record=$records/$obsolete_id
     # Without a successor, its files may be the task's data from now on.
-    case $new_ids in *" ${obsolete_id%.*}."*) ;; *) [ -f "$record.retired" ] || touch -- "$record.retired"; continue ;; esac
+    if ! has_successor; then
+      [ -f "$record.retired" ] || touch -- "$record.retired"
+      continue
+    fi
     cat -- "$record" >>"$records/former.changed"
     filter_files <"$records/former.changed" | LC_ALL=C sort -u -o "$records/former.changed"
     rm -f -- "$record" "$record.changed" "$record.restored" "$record.retired"
