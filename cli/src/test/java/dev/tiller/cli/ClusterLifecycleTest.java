@@ -56,7 +56,8 @@ class ClusterLifecycleTest {
 
   /** An election on a busy machine leaves the outcome of the attempt that it interrupts unknown. */
   private void assertAdditionOfAnAbsentServerFails() throws Exception {
-    String message = "tiller: serverId=4 did not catch up; start it, with the same address, before adding it";
+    String message =
+        "tiller: serverId=4 did not catch up; start it, with the same address, before adding it";
     long term = cli.readJson("cluster", "status").get("term").asLong();
 
     Cli.Result result = cli.runCommand("cluster", "add-server", "--id=4", getAddress(4));
