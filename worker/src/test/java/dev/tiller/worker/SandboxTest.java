@@ -256,6 +256,38 @@ record SandboxTest(User user) {
     assertThat(gateway.readStdout(lastTaskId)).isEqualTo("visible\n");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "tools"})
+  void fileReplacedDuringAnInitCommandIsHiddenFromTheMainCommand(String image) throws Exception {
+    runOnMachine("cd 'read only'; touch 'hidden file'; echo visible >sibling");
+    // The init command sees the last two changes hidden by different polls, so a whole poll has
+    // followed the first change before the main command starts.
+    String createDirectory = "rm -rf 'hidden directory'; mkdir new; touch new/file; mv new 'hidden directory'";
+    List<String> changes =
+        List.of("echo secret >new; mv new 'hidden file'", createDirectory, createDirectory);
+    String initScript =
+        "for n in 1 2 3; do touch started; while [ -e started ] || [ -s 'maps/hidden file' ]"
+            + " || [ -e 'maps/hidden directory/file' ]; do sleep .05; done; done";
+    TaskLaunch.Builder launch =
+        addHostVolume(createTask(image, "cat 'maps/hidden file' maps/sibling"));
+    launch
+        .getTemplateBuilder()
+        .addInitCommands(
+            Launches.createAuxiliaryCommand("wait", initScript)
+                .setImage(launch.getTemplate().getImage()));
+    gateway.launchTask(launch);
+
+    Path startedFile = worker.dataDirectory.resolve("tasks/" + lastTaskId + "/work/started");
+    for (String change : changes) {
+      waitUntil("the init command's next iteration", () -> Files.exists(startedFile));
+      runOnMachine("cd 'read only'; " + change);
+      Files.delete(startedFile);
+    }
+
+    gateway.waitForEnd(lastTaskId);
+    assertThat(gateway.readStdout(lastTaskId)).isEqualTo("visible\n");
+  }
+
   @Test
   @ExpectedToFail("L19: the kernel detaches the mounts on a file that is replaced")
   void hiddenFileStaysHiddenWhenItIsReplaced() throws Exception {

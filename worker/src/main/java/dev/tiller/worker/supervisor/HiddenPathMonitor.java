@@ -19,7 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Covers a hidden path again in each running command, after the machine has replaced or created it.
+ * Covers a hidden path again in each waiting or running command, after the machine has replaced or created it.
  * The kernel detaches the mounts on a path that is deleted in another namespace. Thread-safe.
  */
 final class HiddenPathMonitor {
@@ -27,7 +27,11 @@ final class HiddenPathMonitor {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
   /** {@code versionsByPath} has the hidden paths' attributes at their last check. */
-  private record Command(TaskContext task, Step step, Map<String, Object> versionsByPath) {}
+  private record Command(TaskContext task, Step step, boolean isWaiting, Map<String, Object> versionsByPath) {
+    boolean isObsolete() {
+      return step.process().whenExited().isDone() || (isWaiting && step.process().isStartAllowed());
+    }
+  }
 
   private final Queue<Command> commands = new ConcurrentLinkedQueue<>();
 
@@ -37,16 +41,21 @@ final class HiddenPathMonitor {
 
   /** The command is forgotten once it has exited. */
   void addCommand(TaskContext task, Step step) {
-    commands.add(new Command(task, step, new HashMap<>()));
+    commands.add(new Command(task, step, /* isWaiting= */ false, new HashMap<>()));
+  }
+
+  /** Monitors the sandbox of {@code step} until its start is allowed. */
+  void addWaitingCommand(TaskContext task, Step step) {
+    commands.add(new Command(task, step, /* isWaiting= */ true, new HashMap<>()));
   }
 
   private void pollPaths() {
     while (true) {
       Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
-      commands.removeIf(command -> command.step().process().whenExited().isDone());
+      commands.removeIf(Command::isObsolete);
       Map<String, Object> versionsByPath = new HashMap<>();
       for (Command command : commands) {
-        if (command.step().process().whenStarted().getNow(false)) {
+        if (command.isWaiting() || command.step().process().whenStarted().getNow(false)) {
           checkCommand(command, versionsByPath);
         }
       }
@@ -87,7 +96,7 @@ final class HiddenPathMonitor {
   private static void coverPath(Command command, Path hidden) throws IOException {
     CommandProcess process = command.step().process();
     boolean isContainer = !command.step().command().image().isEmpty();
-    String pid = Long.toString(isContainer ? process.getProgramPid() : process.getInitPid());
+    String pid = Long.toString(isContainer && !command.isWaiting() ? process.getProgramPid() : process.getInitPid());
     for (Path target : listTargets(command, hidden, isContainer)) {
       Path view = Path.of("/proc", pid, "root", target.toString());
       if (process.hasProgramExited()
@@ -121,7 +130,12 @@ final class HiddenPathMonitor {
       Path mountPoint = workDirectory.resolve(volume.path());
       seesMachinePath &= !hidden.startsWith(mountPoint);
       if (hidden.startsWith(volume.source()) && !hidden.equals(volume.source())) {
-        targets.add(mountPoint.resolve(volume.source().relativize(hidden)));
+        // Which staged mount holds the volume is decided by coverPath, which compares the files.
+        List<Path> mountPoints =
+            isContainer && command.isWaiting()
+                ? ContainerSandbox.listStagedMounts(command.task(), command.step().command())
+                : List.of(mountPoint);
+        mountPoints.forEach(path -> targets.add(path.resolve(volume.source().relativize(hidden))));
       }
     }
     if (seesMachinePath) {

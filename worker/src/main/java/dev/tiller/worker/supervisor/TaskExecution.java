@@ -208,6 +208,7 @@ final class TaskExecution implements TaskProcess {
     releaseProcesses(Math.max(0, downloadCount - 1));
     services.hostVolumeProbes().waitForVolumes(task, progress, cancellation);
     Prepared prepared = waitForSetup(commands);
+    prepared.steps().forEach(step -> services.hiddenPaths().addWaitingCommand(task, step));
     memoryMonitor.startPolling(services.blockingExecutor());
     healthProbe = new HealthProbe(task, prepared.entrance(), services);
     fileUpdates.startUpdating(prepared.files());
