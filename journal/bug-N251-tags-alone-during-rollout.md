@@ -10,4 +10,4 @@
 
 **Test.** `StateViewsApiTest.taskKeepsItsTagsUntilACanarysVersionReplacesIt`.
 
-**Cost.** The change is computed from the retained versions. If so many follow during one rollout that the version before it is deleted, old tasks get their own tags again.
+**Cost.** The change is computed from the retained versions. At first it was lost with the version before it: [N284](bug-N284-tags-return-after-scalings.md).

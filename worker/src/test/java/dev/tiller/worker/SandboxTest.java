@@ -262,7 +262,8 @@ record SandboxTest(User user) {
     runOnMachine("cd 'read only'; touch 'hidden file'; echo visible >sibling");
     // The init command sees the last two changes hidden by different polls, so a whole poll has
     // followed the first change before the main command starts.
-    String createDirectory = "rm -rf 'hidden directory'; mkdir new; touch new/file; mv new 'hidden directory'";
+    String createDirectory =
+        "rm -rf 'hidden directory'; mkdir new; touch new/file; mv new 'hidden directory'";
     List<String> changes =
         List.of("echo secret >new; mv new 'hidden file'", createDirectory, createDirectory);
     String initScript =

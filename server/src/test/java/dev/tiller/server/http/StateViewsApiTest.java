@@ -130,6 +130,29 @@ class StateViewsApiTest {
   }
 
   @Test
+  void changeOfTagsAloneOutlastsThePruningOfTheHistory() {
+    String fields =
+        "\"count\": 2, \"lease\": \"%s\", \"tags\": [\"%s\"], \"priority\": %d,"
+            + " \"update\": {\"canary\": 1, \"min_healthy\": \"0s\"}";
+    putJob("pruned", fields.formatted("5m", "public", 1));
+    api.awaitJob("pruned", job -> job.rollout().status() == RolloutStatus.SUCCEEDED);
+    putJob("pruned", fields.formatted("4m", "public", 1));
+    api.awaitJob("pruned", job -> job.rollout().status() == RolloutStatus.AWAITING_PROMOTION);
+
+    for (int priority = 2; priority <= 20; priority++) {
+      String tag = priority < 10 ? "public" : "internal";
+      putJob("pruned", fields.formatted("4m", tag, priority));
+
+      assertThat(readJson("/v1/jobs/pruned/addresses").findValues("tags"))
+          .as("priority=%d", priority)
+          .extracting(JsonNode::toString)
+          .containsExactly("[\"" + tag + "\"]", "[\"" + tag + "\"]");
+    }
+    // The last six, the stable one, and the one before the change of tags.
+    assertThat(readJson("/v1/jobs/pruned/versions").path("items")).hasSize(8);
+  }
+
+  @Test
   void jobListsNoTaskOfAPurgedJobOfItsName() {
     putJob("reused", "\"count\": 1");
     long taskId = awaitValue(() -> listTasks("reused"), tasks -> !tasks.isEmpty()).getFirst().id();

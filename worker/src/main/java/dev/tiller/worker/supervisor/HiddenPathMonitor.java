@@ -19,15 +19,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Covers a hidden path again in each waiting or running command, after the machine has replaced or created it.
- * The kernel detaches the mounts on a path that is deleted in another namespace. Thread-safe.
+ * Covers a hidden path again in each waiting or running command, after the machine has replaced or
+ * created it. The kernel detaches the mounts on a path that is deleted in another namespace.
+ * Thread-safe.
  */
 final class HiddenPathMonitor {
   private static final Logger logger = LoggerFactory.getLogger(HiddenPathMonitor.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
   /** {@code versionsByPath} has the hidden paths' attributes at their last check. */
-  private record Command(TaskContext task, Step step, boolean isWaiting, Map<String, Object> versionsByPath) {
+  private record Command(
+      TaskContext task, Step step, boolean isWaiting, Map<String, Object> versionsByPath) {
     boolean isObsolete() {
       return step.process().whenExited().isDone() || (isWaiting && step.process().isStartAllowed());
     }
@@ -96,7 +98,9 @@ final class HiddenPathMonitor {
   private static void coverPath(Command command, Path hidden) throws IOException {
     CommandProcess process = command.step().process();
     boolean isContainer = !command.step().command().image().isEmpty();
-    String pid = Long.toString(isContainer && !command.isWaiting() ? process.getProgramPid() : process.getInitPid());
+    String pid =
+        Long.toString(
+            isContainer && !command.isWaiting() ? process.getProgramPid() : process.getInitPid());
     for (Path target : listTargets(command, hidden, isContainer)) {
       Path view = Path.of("/proc", pid, "root", target.toString());
       if (process.hasProgramExited()
