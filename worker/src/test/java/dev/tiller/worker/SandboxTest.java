@@ -278,11 +278,8 @@ record SandboxTest(User user) {
                 .setImage(launch.getTemplate().getImage()));
     gateway.launchTask(launch);
 
-    Path startedFile = worker.dataDirectory.resolve("tasks/" + lastTaskId + "/work/started");
     for (String change : changes) {
-      waitUntil("the init command's next iteration", () -> Files.exists(startedFile));
-      runOnMachine("cd 'read only'; " + change);
-      Files.delete(startedFile);
+      runWhileTaskWaits("cd 'read only'; " + change);
     }
 
     gateway.waitForEnd(lastTaskId);
@@ -320,11 +317,16 @@ record SandboxTest(User user) {
       throws Exception {
     String script = "touch started; while [ -e started ]; do sleep 0.05; done; " + taskScript;
     gateway.launchTask(addHostVolume(createTask(image, script)));
+    runWhileTaskWaits(machineScript);
+    gateway.waitForEnd(lastTaskId);
+  }
+
+  /** Waits for the task's file "started", runs {@code machineScript}, and deletes that file. */
+  private static void runWhileTaskWaits(String machineScript) throws Exception {
     Path startedFile = worker.dataDirectory.resolve("tasks/" + lastTaskId + "/work/started");
     waitUntil("the task's start", () -> Files.exists(startedFile));
     runOnMachine(machineScript);
     Files.delete(startedFile);
-    gateway.waitForEnd(lastTaskId);
   }
 
   private static void runOnMachine(String script) throws IOException {
