@@ -9,4 +9,4 @@ task of the healthy first version was replaced by the bad second one.
 
 **Test.** `CanaryTest.slotsKeepTheirHealthyVersionAlthoughALaterOneHasFailed` failed without the fix.
 
-**Cost.** Such a submission visits the job's slots. If no task is healthy then, empty slots start the new version.
+**Cost.** Such a submission visits the job's slots. [N282](bug-N282-canary-while-tasks-restart.md) covers a job that has no healthy task then.

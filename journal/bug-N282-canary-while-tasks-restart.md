@@ -5,4 +5,13 @@ version 1. While it awaited promotion, every old task that ended restarted as ve
 
 **Cause.** The fix of N256 chose `Rollout.fallback_revision` only among the tasks that were healthy at the submission.
 
-**Open.** `CanaryTest.slotsKeepThePreviousVersionAlthoughItsTasksWereRestartingAtTheSubmission` is expected to fail.
+**Fix.** If no task is healthy and the previous rollout had no fallback, the promoted revision with the most active tasks is chosen.
+
+**Test.** `CanaryTest.slotsKeepThePreviousVersionAlthoughItsTasksWereRestartingAtTheSubmission` failed without the fix.
+
+**Cost.** The fallback may be a version that has never been healthy. A job with no task at all at the submission still has none; see
+[N288](bug-N288-canary-promoted-when-old-tasks-exit.md).
+
+**Still open.** `RolloutInvariants.runsPromotedVersion` checks the limit only if an old task was healthy at the submission. Without that
+condition, 3 of the 201 cases of `RandomRolloutTest` exceed it. In one, the inherited `fallback_revision` is the submitted
+revision itself. The other two were not analyzed. This gap has no test of its own.

@@ -13,6 +13,7 @@ import dev.tiller.core.model.JobVersion.CountOrigin;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.FeatureLevels;
@@ -22,6 +23,7 @@ import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the writes that give a job a new version, and bounds its history. */
@@ -136,26 +138,43 @@ public final class JobVersions {
 
   /**
    * Returns the promoted revision other than {@code revision} that has the most healthy tasks, or
-   * else the fallback of the previous rollout. It visits every slot.
+   * else the fallback of the previous rollout, or else the one that has the most active tasks.
    */
   private static long findFallbackRevision(JobState job, long revision) {
-    Multiset<Long> healthyRevisions = LinkedHashMultiset.create();
+    long healthyRevision = findMostCommonRevision(job, revision, Task::getHealthy);
+    if (healthyRevision != 0) {
+      return healthyRevision;
+    }
+    long previousRevision = job.job().getRollout().getFallbackRevision();
+    return previousRevision != 0
+        ? previousRevision
+        : findMostCommonRevision(job, revision, task -> !Slots.isStopping(task));
+  }
+
+  /**
+   * Returns the promoted revision other than {@code revision} that has the most tasks matching
+   * {@code filter}, or 0. It visits every slot.
+   */
+  private static long findMostCommonRevision(JobState job, long revision, Predicate<Task> filter) {
+    Multiset<Long> revisions = LinkedHashMultiset.create();
     job.slots()
         .forEach(slot -> {
           Task task = slot.getTask();
-          if (task.getHealthy() && task.getJobVersion() >= job.job().getLastStopVersion()) {
-            healthyRevisions.add(task.getRevision());
+          if (slot.hasTask()
+              && filter.test(task)
+              && task.getJobVersion() >= job.job().getLastStopVersion()) {
+            revisions.add(task.getRevision());
           }
         });
     List<Long> unpromotedRevisions = listUnpromotedRevisions(job);
-    return Multisets.copyHighestCountFirst(healthyRevisions).elementSet().stream()
+    return Multisets.copyHighestCountFirst(revisions).elementSet().stream()
         .filter(candidate -> candidate != revision && !unpromotedRevisions.contains(candidate))
         .filter(candidate -> {
           JobVersion version = job.findRevision(candidate);
           return version != null && version.getSpec().getType() != JobType.BATCH;
         })
         .findFirst()
-        .orElse(job.job().getRollout().getFallbackRevision());
+        .orElse(0L);
   }
 
   private static boolean hasSameLaunchTimes(JobSpec old, JobSpec spec) {

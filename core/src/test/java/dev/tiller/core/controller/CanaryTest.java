@@ -313,7 +313,6 @@ class CanaryTest {
   }
 
   @Test
-  @ExpectedToFail("N282: only tasks that are healthy at the submission give a fallback revision")
   void slotsKeepThePreviousVersionAlthoughItsTasksWereRestartingAtTheSubmission() {
     spec.setCount(4);
     job.requireDistinctHosts();
