@@ -56,20 +56,22 @@ class ClusterLifecycleTest {
 
   /** An election on a busy machine leaves the outcome of the attempt that it interrupts unknown. */
   private void assertAdditionOfAnAbsentServerFails() throws Exception {
-    String message =
-        "tiller: serverId=4 did not catch up; start it, with the same address, before adding it";
-    long term = cli.readJson("cluster", "status").get("term").asLong();
+    for (int attempt = 0; attempt < 5; attempt++) {
+      long term = cli.readJson("cluster", "status").get("term").asLong();
 
-    Cli.Result result = cli.runCommand("cluster", "add-server", "--id=4", getAddress(4));
+      Cli.Result result = cli.runCommand("cluster", "add-server", "--id=4", getAddress(4));
 
-    var status = cli.readJson("cluster", "status");
-    assertThat(status.get("servers")).hasSize(3);
-    if (status.get("term").asLong() == term) {
-      assertThat(result.exitCode()).isEqualTo(ExitCodes.FAILURE);
-      assertThat(result.stderr()).isEqualTo(message + "\n");
-    } else {
-      assertThat(result.exitCode()).isIn(ExitCodes.FAILURE, ExitCodes.OUTCOME_UNKNOWN);
+      var status = cli.readJson("cluster", "status");
+      assertThat(status.get("servers")).hasSize(3);
+      if (result.exitCode() != ExitCodes.OUTCOME_UNKNOWN || status.get("term").asLong() == term) {
+        assertThat(result.exitCode()).isEqualTo(ExitCodes.FAILURE);
+        assertThat(result.stderr())
+            .isEqualTo(
+                "tiller: serverId=4 did not catch up; start it, with the same address, before adding it\n");
+        return;
+      }
     }
+    throw new AssertionError("an election interrupted each of 5 additions");
   }
 
   @Test
