@@ -6,9 +6,9 @@
 
 **Cause.** Only a failed checksum counted as damage. And a damaged file was copied to `discarded/`, which needs a read and free space.
 
-**Fix.** The error names the file. The tenth failure of one read in a row counts as corruption, and the file is renamed instead of copied.
-An outage of the whole disk sets nothing aside, because the damage must first be written to the metadata.
+**Fix.** The error names the file. After the tenth failure in a row the file is set aside, by a rename instead of a copy.
+The first version did that even to the only copy, which was [N370](bug-N370-transient-read-errors.md).
 
-**Tests.** `LocalDiskTest.readThatKeepsFailingIsCorruption` and `unreadableFileIsSetAside`.
+**Tests.** `UnreadableFileTest.fileThatThePeersCanReplaceIsDiscardedAfterTenFailures` and `LocalDiskTest.unreadableFileIsSetAside`.
 
-**Cost.** The readable entries of that segment are set aside with it. `tiller cluster recover` reads only once, so it fails until the server has run for 10 s.
+**Cost.** The readable entries of that segment are set aside with it. `tiller cluster recover` fails while the directory has an unreadable file.

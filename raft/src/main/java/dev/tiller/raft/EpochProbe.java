@@ -59,9 +59,10 @@ final class EpochProbe {
         && message.getRecoveryQuery().getBootId() == BOOT_ID;
   }
 
-  static RaftMessage.Builder createQuery(Node node, Peer receiver) {
-    return node.createMessage(receiver)
-        .clearEpoch()
+  static RaftMessage.Builder createQuery(Peer sender, Peer receiver) {
+    return RaftMessage.newBuilder()
+        .setFrom(sender)
+        .setTo(receiver)
         .setRecoveryQuery(RecoveryQuery.newBuilder().setBootId(BOOT_ID));
   }
 
@@ -106,7 +107,7 @@ final class EpochProbe {
     nextQueryMillis = node.getMillis() + timing.heartbeatMillis();
     deadlineMillis = Math.min(deadlineMillis, node.getMillis() + timing.getProbeTimeoutMillis());
     for (Peer member : silentMembers) {
-      node.sendMessage(createQuery(node, member));
+      node.sendMessage(createQuery(node.getSelf(), member).setTerm(node.getTerm()));
     }
   }
 

@@ -112,8 +112,8 @@ public final class RaftCore {
   }
 
   /** Returns a query that a server of any epoch answers. Neither of them changes any state. */
-  public RaftMessage createProbe(Peer receiver) {
-    return EpochProbe.createQuery(node, receiver).build();
+  public static RaftMessage createProbe(Peer sender, Peer receiver) {
+    return EpochProbe.createQuery(sender, receiver).build();
   }
 
   /** Reports that {@code write} and all earlier writes are durable. */

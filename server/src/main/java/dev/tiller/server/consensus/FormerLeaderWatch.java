@@ -91,7 +91,7 @@ final class FormerLeaderWatch {
   }
 
   /** A leader sends nothing by itself to a server that it has removed or left out. */
-  void sendProbes(RaftCore core, Peer self) {
+  void sendProbes(Peer self) {
     if (environment.readNanos() - nextProbeNanos < 0) {
       return;
     }
@@ -99,7 +99,7 @@ final class FormerLeaderWatch {
     for (Peer target : targets) {
       if (!target.getAddress().equals(self.getAddress())) {
         environment.sendFrame(
-            target, PeerFrame.newBuilder().setRaft(core.createProbe(target)).build());
+            target, PeerFrame.newBuilder().setRaft(RaftCore.createProbe(self, target)).build());
       }
     }
   }

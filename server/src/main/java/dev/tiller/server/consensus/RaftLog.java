@@ -41,6 +41,7 @@ public final class RaftLog implements ReplicatedLog {
   // Confined to the consensus thread.
   private @Nullable RaftSession session;
   private @Nullable RaftSession endedSession;
+  private final UnreadableFileRecovery unreadableFiles;
   private List<Integer> campaignOrder = List.of();
   private boolean isReopeningDue;
   private long failedNanos;
@@ -55,6 +56,7 @@ public final class RaftLog implements ReplicatedLog {
     actionTask =
         new CoalescedTask(environment.getExecutor(LogThread.CONSENSUS), this::executeActions);
     feed = new ListenerFeed(listener, environment, directory, actionTask::scheduleRun);
+    unreadableFiles = new UnreadableFileRecovery(options, environment);
   }
 
   /**
@@ -131,6 +133,10 @@ public final class RaftLog implements ReplicatedLog {
       executeActions();
     } else if (isReopeningDue && environment.readNanos() - failedNanos >= Timeouts.RETRY_NANOS) {
       isReopeningDue = false;
+      String unreadableFile = unreadableFiles.findFileToDiscard();
+      if (unreadableFile != null) {
+        runOn(LogThread.WRITER, () -> discardFile(unreadableFile));
+      }
       runOn(LogThread.WRITER, this::prepareSession);
     }
   }
@@ -153,6 +159,8 @@ public final class RaftLog implements ReplicatedLog {
     if (session != null) {
       session.handleFrame(sender, frame);
       actionTask.scheduleRun();
+    } else if (frame.hasRaft()) {
+      unreadableFiles.handleMessage(sender, frame.getRaft());
     }
     return null;
   }
@@ -326,6 +334,16 @@ public final class RaftLog implements ReplicatedLog {
         && (stored.getIncarnation() == self.getIncarnation() || areBothLegacy);
   }
 
+  /** The next opening of the directory detects the loss of {@code name} like any other. */
+  private void discardFile(String name) {
+    try {
+      options.disk().discardFile(name);
+      logger.warn("moved the unreadable file {} to discarded/; the peers can replace it", name);
+    } catch (IOException e) {
+      logger.warn("cannot discard the unreadable file {}: {}", name, e.toString());
+    }
+  }
+
   private void prepareSession() {
     try {
       DataDirectory opened = storage == null ? openStorage() : storage;
@@ -339,6 +357,7 @@ public final class RaftLog implements ReplicatedLog {
 
   private void startSession(DataDirectory opened) {
     if (!isClosed) {
+      unreadableFiles.recordSuccess();
       session =
           new RaftSession(
               new SessionContext(
@@ -369,6 +388,7 @@ public final class RaftLog implements ReplicatedLog {
       feed.deliverMembership(options.contacts());
     }
     runOn(LogThread.WRITER, this::closeStorage);
+    unreadableFiles.recordFailure(cause);
     isReopeningDue = !isClosed;
     failedNanos = environment.readNanos();
   }

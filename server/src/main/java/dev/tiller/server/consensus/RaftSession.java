@@ -171,7 +171,7 @@ final class RaftSession {
     long nowNanos = context.readNanos();
     core.advanceTime(nowNanos);
     if (watch.isWatching()) {
-      watch.sendProbes(core, self);
+      watch.sendProbes(self);
     }
     refreshStatus();
     long backlog = Math.max(0, status.commitIndex() - context.feed.getAppliedIndex());

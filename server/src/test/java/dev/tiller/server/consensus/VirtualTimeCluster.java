@@ -3,6 +3,7 @@ package dev.tiller.server.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
+import com.google.common.reflect.Reflection;
 import dev.tiller.core.model.Member;
 import dev.tiller.raft.Operation;
 import dev.tiller.raft.RaftOptions;
@@ -11,9 +12,12 @@ import dev.tiller.raft.model.Peer;
 import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.consensus.model.PeerFrame;
 import dev.tiller.server.consensus.storage.DataDirectory;
+import dev.tiller.server.consensus.storage.Disk;
 import dev.tiller.server.consensus.storage.DiskHook;
 import dev.tiller.server.consensus.storage.LocalDisk;
+import dev.tiller.server.consensus.storage.UnreadableFileException;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,6 +48,10 @@ final class VirtualTimeCluster implements AutoCloseable {
     final Path markDirectory;
     DiskHook diskHook = DiskHook.NONE;
     long inboundBitsPerSecond = Long.MAX_VALUE;
+
+    /** Cannot be opened until it has been moved, or this is null again. */
+    Path unreadableFile;
+
     long receivedChunkBytes;
     String failure = "";
     Epoch sentEpoch = Epoch.getDefaultInstance();
@@ -65,7 +73,7 @@ final class VirtualTimeCluster implements AutoCloseable {
               new RaftLogOptions(
                   getPeer(),
                   Peers.toMembership(listMembers(servers), _ -> 0),
-                  getStorageOptions().disk(),
+                  addReadFault(getStorageOptions().disk()),
                   target -> diskHook.beforeWrite(target),
                   SEGMENT_BYTES,
                   compaction,
@@ -74,6 +82,26 @@ final class VirtualTimeCluster implements AutoCloseable {
               this,
               listener);
       log.start();
+    }
+
+    private Disk addReadFault(Disk disk) {
+      return Reflection.newProxy(
+          Disk.class,
+          (_, method, arguments) -> {
+            if (unreadableFile != null && !Files.exists(unreadableFile)) {
+              unreadableFile = null;
+            }
+            if (method.getName().equals("openFile")
+                && dataDirectory.resolve((String) arguments[0]).equals(unreadableFile)) {
+              throw new UnreadableFileException(
+                  (String) arguments[0], new IOException("Input/output error"));
+            }
+            try {
+              return method.invoke(disk, arguments);
+            } catch (InvocationTargetException e) {
+              throw e.getCause();
+            }
+          });
     }
 
     void stop() {

@@ -37,7 +37,6 @@ public final class LocalDisk implements Disk {
   private final MarkFile markFile;
   private final MarkFile counterFile;
   private final Path tokenFile;
-  private final ReadFailures readFailures = new ReadFailures();
   private boolean hasPreservedFiles;
   private volatile boolean allowsMarkInProcess;
   private volatile @Nullable ByteBuffer markInProcess;
@@ -102,8 +101,7 @@ public final class LocalDisk implements Disk {
 
   @Override
   public File openFile(String name) throws IOException {
-    return new LocalFile(
-        name, FileChannel.open(directory.resolve(name), READ, WRITE), readFailures);
+    return new LocalFile(name, FileChannel.open(directory.resolve(name), READ, WRITE));
   }
 
   @Override
@@ -113,8 +111,7 @@ public final class LocalDisk implements Disk {
         FileChannel.open(
             directory.resolve(name),
             Set.of(CREATE, TRUNCATE_EXISTING, READ, WRITE),
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"))),
-        readFailures);
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"))));
   }
 
   @Override
@@ -201,8 +198,7 @@ public final class LocalDisk implements Disk {
     }
   }
 
-  private record LocalFile(String name, FileChannel channel, ReadFailures failures)
-      implements File {
+  private record LocalFile(String name, FileChannel channel) implements File {
     @Override
     public long getSize() throws IOException {
       return channel.size();
@@ -211,7 +207,6 @@ public final class LocalDisk implements Disk {
     @Override
     public void fillBuffer(long offset, ByteBuffer buffer) throws IOException {
       long endOffset = offset + buffer.remaining();
-      var read = new ReadFailures.Read(name, offset, endOffset);
       try {
         while (buffer.hasRemaining()) {
           if (channel.read(buffer, endOffset - buffer.remaining()) < 0) {
@@ -221,9 +216,8 @@ public final class LocalDisk implements Disk {
       } catch (EOFException | ClosedChannelException e) {
         throw e;
       } catch (IOException e) {
-        throw failures.recordFailure(read, e);
+        throw new UnreadableFileException(name, e);
       }
-      failures.recordSuccess(read);
     }
 
     @Override

@@ -30,16 +30,14 @@ class LocalDiskTest {
   }
 
   @Test
-  void readThatKeepsFailingIsCorruption() throws IOException {
+  void failedReadNamesItsFile() throws IOException {
     Files.createSymbolicLink(dataDirectory.resolve("1.log"), UNREADABLE_FILE);
 
-    for (int attempt = 1; attempt <= 10; attempt++) {
-      try (Disk.File file = disk.openFile("1.log")) {
-        assertThatIOException()
-            .isThrownBy(() -> file.readBytes(0, 1))
-            .isExactlyInstanceOf(attempt < 10 ? IOException.class : CorruptionException.class)
-            .withMessageContaining("cannot read 1.log");
-      }
+    try (Disk.File file = disk.openFile("1.log")) {
+      assertThatIOException()
+          .isThrownBy(() -> file.readBytes(0, 1))
+          .isExactlyInstanceOf(UnreadableFileException.class)
+          .withMessageContaining("cannot read 1.log");
     }
   }
 

@@ -1,0 +1,82 @@
+package dev.tiller.server.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.server.consensus.VirtualTimeCluster.Server;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class UnreadableFileTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest(name = "{1} of {0} servers cannot read their {2}")
+  @CsvSource({"1,1,.log", "1,1,.snapshot", "1,1,metadata", "3,2,.log", "3,3,.log", "5,3,.log"})
+  void fileThatThePeersCannotReplaceIsKeptUntilItIsReadable(
+      int serverCount, int faultyCount, String suffix) throws IOException {
+    try (var cluster = new VirtualTimeCluster(directory, serverCount)) {
+      long value = cluster.commitValue();
+      cluster.stopServers();
+      List<Server> faultyServers = cluster.servers.subList(0, faultyCount);
+      for (Server server : faultyServers) {
+        server.unreadableFile = server.listFiles(suffix).getFirst();
+      }
+      startServers(cluster);
+      cluster.runFor(Duration.ofSeconds(30));
+
+      for (Server server : faultyServers) {
+        assertThat(server.getRecoveryDetail()).contains("cannot read");
+        assertThat(server.dataDirectory.resolve("discarded")).doesNotExist();
+        server.unreadableFile = null;
+      }
+      awaitValue(cluster, value);
+    }
+  }
+
+  @ParameterizedTest(name = "one of {0} servers cannot read its {1}; all have rebooted: {2}")
+  @CsvSource({
+    "2,.log,false",
+    "3,.log,false",
+    "3,.log,true",
+    "3,.snapshot,true",
+    "3,metadata,true",
+    "5,.log,true"
+  })
+  void fileThatThePeersCanReplaceIsDiscardedAfterTenFailures(
+      int serverCount, String suffix, boolean isReboot) throws IOException {
+    try (var cluster = new VirtualTimeCluster(directory, serverCount)) {
+      long value = cluster.commitValue();
+      cluster.stopServers();
+      for (Server server : isReboot ? cluster.servers : List.<Server>of()) {
+        server.deleteMark();
+      }
+      Server faulty = cluster.getServer(1);
+      Path file = faulty.listFiles(suffix).getFirst();
+      faulty.unreadableFile = file;
+      startServers(cluster);
+      Path discardedFile = file.resolveSibling("discarded").resolve(file.getFileName());
+
+      cluster.runFor(Duration.ofSeconds(9));
+      assertThat(discardedFile).doesNotExist();
+      cluster.runFor(Duration.ofSeconds(2));
+      assertThat(discardedFile).exists();
+      awaitValue(cluster, value);
+    }
+  }
+
+  private static void startServers(VirtualTimeCluster cluster) throws IOException {
+    for (Server server : cluster.servers) {
+      server.start();
+    }
+  }
+
+  private static void awaitValue(VirtualTimeCluster cluster, long value) {
+    cluster.runUntil(
+        "every server has the value",
+        () -> cluster.servers.stream().allMatch(server -> server.listener.containsValue(value)));
+  }
+}
