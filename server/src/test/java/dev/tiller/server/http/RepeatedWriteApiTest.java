@@ -2,6 +2,7 @@ package dev.tiller.server.http;
 
 import static dev.tiller.server.http.ApiFixture.awaitValue;
 import static dev.tiller.server.http.ApiFixture.defineJob;
+import static dev.tiller.server.http.ApiFixture.parseBody;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.client.Api;
@@ -11,11 +12,13 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an idempotency key guarantees beyond a plain repeat. */
@@ -130,6 +133,39 @@ class RepeatedWriteApiTest {
     assertThat(response.statusCode()).isEqualTo(400);
     assertThat(response.body()).contains("expected_version");
     assertThat(sendWrite(target, "{ }\n", action).statusCode()).isEqualTo(404);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "single, PUT, /v1/jobs/web, '%s'",
+    "batch, POST, /v1/batch/submit, '{\"jobs\": [%s]}'"
+  })
+  void repeatThatNoLongerPassesValidationGetsTheFirstResult(
+      String namespace, String method, String target, String bodyFormat) {
+    api.sendRequest("PUT", "/v1/namespaces/" + namespace, "{}");
+    String tokenRequest =
+        """
+        {"name": "%s", "role": "deploy", "namespaces": ["default", "%1$s"]}
+        """
+            .formatted(namespace);
+    String token =
+        parseBody(sendWrite("/v1/tokens", tokenRequest, namespace)).at("/secret").asString();
+    String body =
+        bodyFormat.formatted(
+            """
+            {"name": "web", "namespace": "%s", "command": ["run"], "count": 0}
+            """
+                .formatted(namespace));
+    Function<String, String> submitJob =
+        key -> api.sendTo(1, token, method, target, body, "Idempotency-Key", key).body();
+    String first = awaitValue(() -> submitJob.apply("first"), text -> text.contains("created"));
+    api.sendRequest("DELETE", "/v1/jobs/web?purge=true&namespace=" + namespace, null);
+    awaitValue(
+        () -> api.sendRequest("DELETE", "/v1/namespaces/" + namespace, null).statusCode(),
+        status -> status == 200);
+
+    assertThat(submitJob.apply("first")).isEqualTo(first);
+    assertThat(submitJob.apply("second")).contains("\"status\":403");
   }
 
   private static String transferLeader(int serverId, String key) {

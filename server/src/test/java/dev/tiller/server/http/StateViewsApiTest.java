@@ -36,6 +36,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -334,13 +335,34 @@ class StateViewsApiTest {
         .isEqualTo(template);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "PUT, /v1/jobs/compiled, '%s', PARSERS",
+    "POST, /v1/batch/submit, '{\"jobs\": [%s]}', PARSERS",
+    "POST, /v1/jobs/compiled/plan, '%s', LOOKUPS"
+  })
+  void regexpOfASmallBodyIsCompiledOffTheEventLoop(
+      String method, String target, String bodyFormat, ShareMeters.Resource resource) {
+    String job =
+        """
+        {"name": "compiled", "command": ["run"],
+         "constraints": [{"attribute": "name", "operator": "regexp", "value": "a{501}"}]}
+        """;
+    LongAdder servedCount = getServedCount(resource);
+    long startCount = servedCount.sum();
+
+    assertThat(api.sendRequest(method, target, bodyFormat.formatted(job)).body())
+        .contains("the regexp compiles to");
+
+    assertThat(servedCount.sum()).isGreaterThan(startCount);
+  }
+
+  private static LongAdder getServedCount(ShareMeters.Resource resource) {
+    return getNode().getShares().meters().getMeter(resource, new Flow("default", "")).servedCount;
+  }
+
   private static void assertReadIsALookup(String target) {
-    LongAdder lookupCount =
-        getNode()
-            .getShares()
-            .meters()
-            .getMeter(ShareMeters.Resource.LOOKUPS, new Flow("default", ""))
-            .servedCount;
+    LongAdder lookupCount = getServedCount(ShareMeters.Resource.LOOKUPS);
     long startCount = lookupCount.sum();
 
     readJson(target);

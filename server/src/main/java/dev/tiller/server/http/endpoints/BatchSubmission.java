@@ -3,6 +3,7 @@ package dev.tiller.server.http.endpoints;
 import dev.tiller.client.Api;
 import dev.tiller.client.model.BatchResponse;
 import dev.tiller.client.model.BatchResponse.Item;
+import dev.tiller.client.model.JobChange;
 import dev.tiller.client.model.Problem;
 import dev.tiller.server.http.routing.Exchange;
 import dev.tiller.server.http.routing.ProblemException;
@@ -10,6 +11,7 @@ import dev.tiller.server.jobspec.Fields;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -24,7 +26,8 @@ final class BatchSubmission {
   private static final int WINDOW_SIZE = 128;
 
   /** {@code change} fails if the item is invalid. */
-  private record PreparedItem(String name, CompletableFuture<PreparedChange> change) {}
+  private record PreparedItem(
+      @Nullable String namespace, String name, CompletableFuture<PreparedChange> change) {}
 
   private final Exchange exchange;
   private final List<PreparedItem> items;
@@ -40,14 +43,17 @@ final class BatchSubmission {
       Exchange exchange,
       String field,
       @Nullable List<T> items,
+      Function<T, @Nullable String> findNamespace,
       Function<T, String> getName,
       BiFunction<T, Integer, CompletableFuture<PreparedChange>> prepareChange) {
     List<PreparedItem> prepared = new ArrayList<>();
     for (T item :
         Fields.parseList(
             field, Fields.requirePresent(field, items), Api.MAX_BATCH_SIZE, (_, item) -> item)) {
+      exchange.checkRequestIsOpen();
       prepared.add(
           new PreparedItem(
+              findNamespace.apply(item),
               getName.apply(item),
               CompletableFuture.completedFuture(prepared.size() + 1)
                   .thenCompose(itemNumber -> prepareChange.apply(item, itemNumber))));
@@ -78,23 +84,31 @@ final class BatchSubmission {
   }
 
   private CompletableFuture<Item> submitItem(int index) {
-    String name = items.get(index).name();
-    return items
-        .get(index)
-        .change()
-        .exceptionallyCompose(failure ->
-            recordFailure(index, failure).thenCompose(_ -> CompletableFuture.failedFuture(failure)))
-        .thenCompose(change -> change.submitChange(exchange, index + 1))
+    PreparedItem item = items.get(index);
+    return item.change()
+        .thenApply(Optional::of)
+        .exceptionally(_ -> Optional.empty())
+        .thenCompose(change ->
+            change.isPresent()
+                ? change.get().submitChange(exchange, index + 1)
+                : recordFailure(index, item.change().exceptionNow()))
         .handle((change, failure) ->
             new Item(
-                name, change, failure == null ? null : ProblemException.describeFailure(failure)));
+                item.name(),
+                change,
+                failure == null ? null : ProblemException.describeFailure(failure)));
   }
 
   /** No other attempt of the batch may apply an item that this one reports as refused. */
-  private CompletableFuture<?> recordFailure(int index, Throwable failure) {
-    return failsRequest(ProblemException.describeFailure(failure))
-        ? CompletableFuture.completedFuture(true)
-        : exchange.skipItem(index + 1);
+  private CompletableFuture<JobChange> recordFailure(int index, Throwable failure) {
+    if (failsRequest(ProblemException.describeFailure(failure))) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    PreparedItem item = items.get(index);
+    return exchange
+        .skipItem(index + 1, failure)
+        .thenApply(earlier ->
+            Results.renderRepeatedChange(exchange, item.namespace(), item.name(), earlier));
   }
 
   /** A 503 with a field says that the item's registry is unavailable. */

@@ -137,7 +137,13 @@ public final class JobReadEndpoints {
   }
 
   private static CompletableFuture<JobPlan> planJob(Exchange exchange) {
-    PutJob.Builder command = JobSubmissions.parseRequest(exchange);
+    JobDefinition job = exchange.parseBody(JobDefinition.class);
+    return exchange.runValidation(
+        JobSubmissions.hasRegexp(job),
+        () -> planCommand(exchange, JobSubmissions.parseRequest(exchange, job)));
+  }
+
+  private static CompletableFuture<JobPlan> planCommand(Exchange exchange, PutJob.Builder command) {
     // A read token must not make the server contact a host of its choice.
     if (exchange.getVisibility() == Visibility.REDACTED) {
       return previewJob(exchange, command.build());

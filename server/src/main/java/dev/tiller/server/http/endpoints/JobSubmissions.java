@@ -50,9 +50,16 @@ final class JobSubmissions {
                 .thenApply(earlier -> new PreparedChange(unresolved, earlier, List.of())));
   }
 
-  /** Parses a request whose path and body describe one job. */
-  static PutJob.Builder parseRequest(Exchange exchange) {
-    JobDefinition job = exchange.parseBody(JobDefinition.class);
+  /** Validation compiles each regexp, which can take tens of milliseconds. */
+  static boolean hasRegexp(@Nullable JobDefinition job) {
+    return job != null
+        && job.constraints() != null
+        && job.constraints().stream()
+            .anyMatch(constraint -> constraint != null && "regexp".equals(constraint.operator()));
+  }
+
+  /** Parses a request whose path and body, {@code job}, describe one job. */
+  static PutJob.Builder parseRequest(Exchange exchange, JobDefinition job) {
     String requested = exchange.getScope().findRequested();
     if (job.namespace() != null && requested != null && !job.namespace().equals(requested)) {
       throw new InvalidFieldException(

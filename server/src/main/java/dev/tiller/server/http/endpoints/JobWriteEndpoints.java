@@ -22,6 +22,7 @@ import dev.tiller.core.model.ScaleJob;
 import dev.tiller.core.model.StopJob;
 import dev.tiller.server.http.routing.Exchange;
 import dev.tiller.server.http.routing.Parameter;
+import dev.tiller.server.http.routing.ProblemException;
 import dev.tiller.server.http.routing.Route;
 import dev.tiller.server.jobspec.Fields;
 import dev.tiller.server.jobspec.JobSpecParser;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The routes that change jobs. */
 public final class JobWriteEndpoints {
@@ -121,7 +123,22 @@ public final class JobWriteEndpoints {
   }
 
   private static CompletableFuture<JobChange> putJob(Exchange exchange) {
-    PutJob.Builder command = JobSubmissions.parseRequest(exchange);
+    JobDefinition job = exchange.parseBody(JobDefinition.class);
+    return exchange.runValidation(JobSubmissions.hasRegexp(job), () -> submitJob(exchange, job));
+  }
+
+  private static CompletableFuture<JobChange> submitJob(Exchange exchange, JobDefinition job) {
+    PutJob.Builder command;
+    try {
+      command = JobSubmissions.parseRequest(exchange, job);
+    } catch (InvalidFieldException | ProblemException invalid) {
+      // An earlier attempt may have met another max_lease, or a token with more namespaces.
+      return exchange
+          .recoverEarlierResult(0, invalid)
+          .thenApply(earlier ->
+              Results.renderRepeatedChange(
+                  exchange, job.namespace(), exchange.getPathName(), earlier));
+    }
     copyExpectedVersion(exchange, command::setExpectedVersion);
     return JobSubmissions.prepareChange(exchange, command, 0)
         .thenCompose(change -> change.submitChange(exchange, 0));
@@ -192,10 +209,19 @@ public final class JobWriteEndpoints {
   }
 
   private static CompletableFuture<BatchResponse> putJobs(Exchange exchange) {
+    List<JobDefinition> jobs = exchange.parseBody(BatchSubmitRequest.class).jobs();
+    return exchange.runValidation(
+        jobs != null && jobs.stream().anyMatch(JobSubmissions::hasRegexp),
+        () -> submitJobs(exchange, jobs));
+  }
+
+  private static CompletableFuture<BatchResponse> submitJobs(
+      Exchange exchange, @Nullable List<JobDefinition> jobs) {
     return BatchSubmission.submitBatch(
         exchange,
         "jobs",
-        exchange.parseBody(BatchSubmitRequest.class).jobs(),
+        jobs,
+        JobDefinition::namespace,
         job -> Objects.requireNonNullElse(job.name(), ""),
         (job, itemNumber) ->
             JobSubmissions.prepareChange(
@@ -209,6 +235,7 @@ public final class JobWriteEndpoints {
         exchange,
         "names",
         request.names(),
+        _ -> null,
         name -> name,
         (name, _) ->
             CompletableFuture.completedFuture(

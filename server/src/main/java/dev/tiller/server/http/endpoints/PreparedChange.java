@@ -1,6 +1,7 @@
 package dev.tiller.server.http.endpoints;
 
 import dev.tiller.client.model.JobChange;
+import dev.tiller.core.commands.Commands;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.server.http.routing.Exchange;
@@ -34,7 +35,8 @@ record PreparedChange(
             409,
             "the item failed in another attempt with this Idempotency-Key; submit it with a new key");
       }
-      return Results.renderJobChange(command.build(), result).withWarnings(warnings);
+      return Results.renderJobChange(Commands.getJobName(command.build()), result)
+          .withWarnings(warnings);
     });
   }
 }

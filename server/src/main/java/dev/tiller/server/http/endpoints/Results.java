@@ -3,13 +3,14 @@ package dev.tiller.server.http.endpoints;
 import dev.tiller.client.model.Acknowledgement;
 import dev.tiller.client.model.ChangeOutcome;
 import dev.tiller.client.model.JobChange;
-import dev.tiller.core.commands.Commands;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.server.http.routing.Exchange;
 import dev.tiller.server.http.routing.ProblemException;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Renders the results of commands that succeeded. */
 final class Results {
@@ -33,9 +34,23 @@ final class Results {
     return new Acknowledgement(getOutcome(result));
   }
 
-  static JobChange renderJobChange(Command command, CommandResult result) {
-    String name =
-        result.getJobName().isEmpty() ? Commands.getJobName(command) : result.getJobName();
+  /**
+   * Renders the first result of a write whose repeat has failed validation.
+   *
+   * @param namespace the one in the request's body, if any
+   */
+  static JobChange renderRepeatedChange(
+      Exchange exchange, @Nullable String namespace, String localName, CommandResult result) {
+    String selected =
+        namespace == null
+            ? Objects.requireNonNullElse(exchange.getScope().findRequested(), Namespaces.DEFAULT)
+            : namespace;
+    return renderJobChange(
+        Namespaces.qualifyName(selected, localName), ProblemException.requireSuccess(result));
+  }
+
+  static JobChange renderJobChange(String requestedName, CommandResult result) {
+    String name = result.getJobName().isEmpty() ? requestedName : result.getJobName();
     return new JobChange(
         Namespaces.getLocalName(name),
         result.getJobVersion(),

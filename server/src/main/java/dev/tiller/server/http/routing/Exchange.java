@@ -269,14 +269,23 @@ public final class Exchange {
 
   /** Runs the route's handler, off the event loop if it has a large body to parse. */
   CompletableFuture<?> runHandler() {
-    if (!body.isLarge()) {
-      return callHandler();
-    } else if (route.isWrite()) {
-      return resources.runParser(flow, this::callHandler);
+    return body.isLarge() ? runOffEventLoop(this::callHandler) : callHandler();
+  }
+
+  /** Runs {@code validation} of the parsed body, off the event loop if {@code isCostly}. */
+  public <T> CompletableFuture<T> runValidation(
+      boolean isCostly, Supplier<CompletableFuture<T>> validation) {
+    // The handler of a large body has left the event loop already.
+    return isCostly && !body.isLarge() ? runOffEventLoop(validation) : validation.get();
+  }
+
+  private <T> CompletableFuture<T> runOffEventLoop(Supplier<CompletableFuture<T>> step) {
+    if (route.isWrite()) {
+      return resources.runParser(flow, step);
     }
     return acquirePermit(resources.lookups)
         .thenCompose(granted ->
-            CompletableFuture.completedFuture(this).thenComposeAsync(_ -> callHandler(), granted));
+            CompletableFuture.completedFuture(this).thenComposeAsync(_ -> step.get(), granted));
   }
 
   private CompletableFuture<?> callHandler() {
@@ -379,6 +388,9 @@ public final class Exchange {
    * same key, or fails with {@code failure}.
    */
   public CompletableFuture<CommandResult> recoverEarlierResult(int itemNumber, Throwable failure) {
+    if (!Objects.requireNonNull(write).hasKeyOrPredecessor()) {
+      return CompletableFuture.failedFuture(failure);
+    }
     // The local state may have lacked that result, which one after a read barrier has.
     return readState(_ -> Optional.ofNullable(findEarlierResult(itemNumber)))
         .thenCompose(earlier ->
@@ -421,21 +433,19 @@ public final class Exchange {
         .thenCompose(_ -> forwardItem(command, itemNumber));
   }
 
-  /** Uses the key of a batch's item without a change. A repeat of it gets BATCH_BEGUN. */
-  public CompletableFuture<?> skipItem(int itemNumber) {
+  /**
+   * Uses the key of a batch's item without a change, so that a repeat of it gets BATCH_BEGUN, and
+   * fails with {@code failure}. If another attempt has decided the item, returns that result.
+   */
+  public CompletableFuture<CommandResult> skipItem(int itemNumber, Throwable failure) {
     if (!Objects.requireNonNull(write).hasKeyOrPredecessor()) {
-      return CompletableFuture.completedFuture(true);
+      return CompletableFuture.failedFuture(failure);
     }
     return submitItem(createUnauditedCommand(), itemNumber)
-        .thenAccept(result -> {
-          if (result.getCode() != CommandResult.Code.BATCH_BEGUN) {
-            throw new ProblemException(
-                503,
-                "another attempt with this Idempotency-Key has applied item %d; repeat the request"
-                    .formatted(itemNumber),
-                /* outcomeUnknown= */ true);
-          }
-        });
+        .thenCompose(result ->
+            result.getCode() == CommandResult.Code.BATCH_BEGUN
+                ? CompletableFuture.failedFuture(failure)
+                : CompletableFuture.completedFuture(result));
   }
 
   /** Throws if the client may have given up, so that the request could undo its later changes. */
