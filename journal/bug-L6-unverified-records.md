@@ -21,10 +21,15 @@ and gets 503 on a difference, which a client repeats on another server. If the r
 | Verify every job that a list's filter visits | Not built: every page would hash the whole state. So damage can hide a job from a filtered list |
 | Refuse in the function that renders a page's item | Gave 500 at first, because the JSON encoder wraps the refusal |
 
-**Still open.** Reads of counts, workers, tokens and namespaces; a launch; a connection's first assignment; the decisions of a sole server. No check can close the last
+**Counts, workers and launches.** On real processes whose state was changed in place by reflection, a read gave a wrong count and a wrong worker, and one of six tasks started with a
+damaged variable. Now a read recounts the job's slots and the worker's usage, so a stale count on every server refuses nothing. A worker's record has a checksum. A gateway verifies a job once for
+each state before it sends a launch, and otherwise lists the task as withheld (`LaunchVerifier`). Sending no assignment would also hold back the grant. For a sole server, see [N392](bug-N392-sole-server-loses-writes.md).
+
+**Still open.** Reads of tokens, namespaces and secrets; a launch from a damaged slot; a connection's first assignment. No check can close the last
 gap: a bit that changes after the check, in the response itself, is indistinguishable from a right answer to this server.
 
-**Tests.** `UnscrubbedDamageTest`, and `DamagedRecordApiTest`, whose reads gave 200 without the check. Its `readOfADamagedCountIsRefused` is expected to fail. In 600 simulator seeds, with an assertion
+**Tests.** `UnscrubbedDamageTest`, and `DamagedRecordApiTest`, whose reads gave 200 without the check. `AssignmentSenderTest.jobThatChangedInMemoryIsNotLaunched`. `DamagedRecordApiTest.damagedUsageOfANamespaceIsNotRead` is expected to fail. In 600 simulator seeds, with an assertion
 added for that run, no checksum differed without damage.
 
 **Cost.** Every server hashes the worker for each stop, and two records for each write with stops. A job takes 32 bytes more, and a read hashes its versions, and its slots if it lists tasks.
+A read of a job also visits its slots, each write of a worker hashes it once more, and a gateway hashes the versions of each job that it launches. None of that was measured.

@@ -37,6 +37,7 @@ public final class WorkerState {
   private static final int MIN_PAGE_SIZE = 32;
 
   private final Worker worker;
+  private final long recordHash;
   // Copies of what every placement and report reads of the record, which saves two cache misses.
   private final int id;
   private final long incarnation;
@@ -73,6 +74,7 @@ public final class WorkerState {
       WorkerUsage usage) {
     this.worker = worker;
     if (sameRecord == null) {
+      this.recordHash = Digests.hashRecord(Digests.WORKER_SEED, worker);
       this.id = worker.getId();
       this.incarnation = worker.getIncarnation();
       this.status = worker.getStatus();
@@ -94,6 +96,7 @@ public final class WorkerState {
       this.memoryCapacity = info.getMemoryMib();
       this.portCapacity = info.getPortCount();
     } else {
+      this.recordHash = sameRecord.recordHash;
       this.id = sameRecord.id;
       this.incarnation = sameRecord.incarnation;
       this.status = sameRecord.status;
@@ -148,6 +151,11 @@ public final class WorkerState {
 
   public Worker worker() {
     return worker;
+  }
+
+  /** Returns whether the record is as written. */
+  public boolean hasIntactRecord() {
+    return Digests.hashRecord(Digests.WORKER_SEED, worker) == recordHash;
   }
 
   public int id() {

@@ -5,10 +5,12 @@ import dev.tiller.client.TokenBucket;
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.ChainHead;
 import dev.tiller.core.model.Command;
+import dev.tiller.core.model.Entry;
 import dev.tiller.core.model.Incident;
 import dev.tiller.core.model.RepairJob;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.EntryApplier;
+import dev.tiller.core.state.EntryInputs;
 import dev.tiller.core.state.EntrySummary;
 import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.Scrubber;
@@ -39,6 +41,9 @@ public final class Replica {
 
   /** The leader needs one follower's acknowledgement at once, and the others' for the lag gate. */
   private static final long ACKNOWLEDGE_INTERVAL_NANOS = 6_000_000;
+
+  private static final String DIGEST_MISMATCH = "its records in memory do not sum to their digest";
+  private static final String RESTART_ADVICE = "; a restart reloads them from disk";
 
   private final NodeContext context;
   private final PeerTable peers;
@@ -169,6 +174,7 @@ public final class Replica {
     EntryApplier.Outcome outcome;
     EntrySummary summary = null;
     if (predicted != null) {
+      verifyInputsIfAlone(predicted.outcome().entry());
       outcome = predicted.outcome();
       summary = predicted.summary();
     } else if (decoded != null) {
@@ -193,6 +199,21 @@ public final class Replica {
               bytes);
       case EntryApplier.Skipped _ -> context.counters().skippedEntries.increment();
       case EntryApplier.Rejected rejected -> reportRejection(index, rejected.reason());
+    }
+  }
+
+  /**
+   * No follower rejects what a sole voter has decided on a damaged record, but the replay of its
+   * log would, and would skip all later entries. The exception ends this thread before it publishes
+   * any.
+   */
+  private void verifyInputsIfAlone(Entry entry) {
+    if (peers.isVoterMajority(id -> id == context.serverId())
+        && !EntryInputs.areIntact(applied, entry)
+        // Otherwise only a checksum is damaged.
+        && new Scrubber().scrubState(applied, /* fullPass= */ true).digestMismatch()) {
+      context.environment().failServer(DIGEST_MISMATCH + RESTART_ADVICE);
+      throw new IllegalStateException(DIGEST_MISMATCH);
     }
   }
 
@@ -306,11 +327,10 @@ public final class Replica {
       return;
     }
     if (report.digestMismatch()) {
-      String reason = "its records in memory do not sum to their digest";
       if (peers.isVoterMajority(id -> id != context.serverId())) {
-        startReload(reason);
+        startReload(DIGEST_MISMATCH);
       } else {
-        context.environment().failServer(reason + "; a restart reloads them from disk");
+        context.environment().failServer(DIGEST_MISMATCH + RESTART_ADVICE);
       }
       return;
     }

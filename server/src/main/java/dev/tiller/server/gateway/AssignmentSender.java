@@ -55,6 +55,7 @@ final class AssignmentSender {
 
   private final WorkerConnection connection;
   private final boolean acceptsDeltas;
+  private final LaunchVerifier verifier;
   private final ChunkIndex sentChunks = new ChunkIndex();
 
   /** The size of each launch that the last assignment lists. */
@@ -86,7 +87,8 @@ final class AssignmentSender {
   private long awaitedBytes;
   private long laterBytes;
 
-  AssignmentSender(WorkerConnection connection, boolean acceptsDeltas) {
+  AssignmentSender(WorkerConnection connection, boolean acceptsDeltas, LaunchVerifier verifier) {
+    this.verifier = verifier;
     this.connection = connection;
     this.acceptsDeltas = acceptsDeltas;
   }
@@ -277,10 +279,8 @@ final class AssignmentSender {
     for (TaskLaunch launch : launches.subList(listedCount, launches.size())) {
       if (!isPreparing(worker, launch)) {
         launchesOmitted = true;
-      } else if (mayWithholdLaunches) {
-        assignment.addWithheldTaskIds(launch.getTaskId());
       } else {
-        assignment.addUnhealthyTaskIds(launch.getTaskId());
+        listWithoutLaunch(assignment, launch.getTaskId());
       }
     }
     if (launchesOmitted && base != null) {
@@ -293,6 +293,8 @@ final class AssignmentSender {
           && (unconfirmedBytes >= LAUNCH_BURST_BYTES
               || (mayBeCopy && Launches.getMaxBytes(launch) > MAX_COPIED_LAUNCH_BYTES))) {
         assignment.addWithheldTaskIds(launch.getTaskId());
+      } else if (!verifier.isIntact(state, launch)) {
+        listWithoutLaunch(assignment, launch.getTaskId());
       } else {
         TaskLaunch complete = addContents(state, launch);
         unconfirmedBytes += complete.getSerializedSize();
@@ -300,6 +302,17 @@ final class AssignmentSender {
       }
     }
     return assignment;
+  }
+
+  /**
+   * A worker that lacks the launch requests it from its gateways. One that cannot ends the task.
+   */
+  private void listWithoutLaunch(Assignment.Builder assignment, long taskId) {
+    if (mayWithholdLaunches) {
+      assignment.addWithheldTaskIds(taskId);
+    } else {
+      assignment.addUnhealthyTaskIds(taskId);
+    }
   }
 
   /** Returns whether the worker has reported on the pending task, and so has its launch. */
@@ -316,7 +329,7 @@ final class AssignmentSender {
     int byteCount = 0;
     for (int index = 0; index < taskIds.size() && byteCount < LAUNCH_BURST_BYTES; index++) {
       TaskLaunch launch = worker == null ? null : findLaunch(state, worker, taskIds.get(index));
-      if (launch != null) {
+      if (launch != null && verifier.isIntact(state, launch)) {
         TaskLaunch complete = addContents(state, launch);
         byteCount += complete.getSerializedSize();
         answer.addLaunches(complete);

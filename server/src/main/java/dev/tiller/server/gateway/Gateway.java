@@ -65,6 +65,7 @@ public final class Gateway {
   private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
   private final Map<WorkerConnection, Session> sessions = new LinkedHashMap<>();
   private final LaunchRequests launchRequests = new LaunchRequests();
+  private final LaunchVerifier launchVerifier = new LaunchVerifier();
   private final SessionIndex index = new SessionIndex();
   private ClusterState state = ClusterState.EMPTY;
   private View view = new View(false, List.of(), List.of());
@@ -182,7 +183,7 @@ public final class Gateway {
         sendRefusal(connection, problem);
         return;
       }
-      session = new Session(connection, registration);
+      session = new Session(connection, registration, launchVerifier);
       sessions.put(connection, session);
     }
     sendStatus(session, false);

@@ -57,13 +57,14 @@ final class Session {
   private @Nullable WorkerInfo matchedInfo;
   private @Nullable Worker authorizedRecord;
 
-  Session(WorkerConnection connection, Registration registration) {
+  Session(WorkerConnection connection, Registration registration, LaunchVerifier launchVerifier) {
     this.connection = connection;
     this.registration = registration;
     this.volumes =
         new VolumeSync(
             connection.getWorkerName(), registration.getIncarnation(), connection::sendToWorker);
-    this.assignments = new AssignmentSender(connection, registration.getProtocolLevel() >= 1);
+    this.assignments =
+        new AssignmentSender(connection, registration.getProtocolLevel() >= 1, launchVerifier);
   }
 
   /** Returns the worker's record if this incarnation and key hold it. */

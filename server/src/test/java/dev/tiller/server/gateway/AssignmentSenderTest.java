@@ -19,9 +19,11 @@ import dev.tiller.core.model.Worker;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.Histories;
 import dev.tiller.core.state.TransactionApplier;
+import dev.tiller.core.state.WorkerState;
 import dev.tiller.protocol.transport.Limits;
 import dev.tiller.protocol.wire.Assignment;
 import dev.tiller.protocol.wire.GatewayMessage;
+import dev.tiller.protocol.wire.LaunchRequest;
 import dev.tiller.protocol.wire.Renew;
 import dev.tiller.protocol.wire.Standby;
 import dev.tiller.protocol.wire.TaskLaunch;
@@ -31,6 +33,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.apache.commons.lang3.reflect.FieldUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -38,6 +41,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AssignmentSenderTest implements WorkerConnection {
   private final List<Assignment> sent = new ArrayList<>();
+  private final List<TaskLaunch> requestedLaunches = new ArrayList<>();
   private ClusterState state = ClusterState.EMPTY;
   private long sequence;
   private TaskTemplate template;
@@ -56,6 +60,11 @@ class AssignmentSenderTest implements WorkerConnection {
   public void sendToWorker(GatewayMessage message) {
     assertThat(message.getSerializedSize()).isLessThan(Limits.WORKER.maxFrameBytes());
     sent.add(message.getAssignment());
+    requestedLaunches.addAll(message.getLaunches().getLaunchesList());
+  }
+
+  private AssignmentSender createSender(boolean acceptsDeltas) {
+    return new AssignmentSender(this, acceptsDeltas, new LaunchVerifier());
   }
 
   private void writeJob(JobWrite.Builder write) {
@@ -117,7 +126,7 @@ class AssignmentSenderTest implements WorkerConnection {
   @ValueSource(booleans = {false, true})
   void launchesBeyondAFrameArriveInTurn(boolean acceptsDeltas) {
     placeTasks(90, 200 << 10);
-    var sender = new AssignmentSender(this, acceptsDeltas);
+    var sender = createSender(acceptsDeltas);
     Set<Long> startedIds = new HashSet<>();
     for (int round = 0; round < 3; round++) {
       confirmAndSend(sender);
@@ -139,7 +148,7 @@ class AssignmentSenderTest implements WorkerConnection {
   @ValueSource(booleans = {false, true})
   void preparingTasksHoldBackNoLaterTask(boolean requestsLaunches) {
     placeTasks(90, 200 << 10);
-    var sender = new AssignmentSender(this, true);
+    var sender = createSender(true);
     Set<Long> listedIds = new HashSet<>();
     for (int round = 0; round < 3; round++) {
       sender.recordRenewal(
@@ -182,20 +191,43 @@ class AssignmentSenderTest implements WorkerConnection {
             .addPutVersions(JobVersion.newBuilder().setVersion(1).setSpec(spec))
             .addPutSlots(slot));
 
-    confirmAndSend(new AssignmentSender(this, true));
+    confirmAndSend(createSender(true));
 
     assertThat(sent.getLast().getLaunches(0).getVolumeCreated()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void jobThatChangedInMemoryIsNotLaunched(boolean requestsLaunches) throws Exception {
+    placeTasks(1, 10);
+    InlineFile file = state.findJob("job").getSpec().getTask().getFiles(0);
+    FieldUtils.writeField(file, "content_", "x".repeat(10), /* forceAccess= */ true);
+    var sender = createSender(true);
+    WorkerState worker = state.findWorker(0);
+
+    sender.recordRenewal(Renew.newBuilder().setRequestsLaunches(requestsLaunches).build());
+    sender.sendIfNewer(state, worker);
+    sender.sendLaunches(state, worker, LaunchRequest.newBuilder().addTaskIds(0).build());
+
+    Assignment assignment = sent.getFirst();
+    assertThat(assignment.getLaunchesList()).isEmpty();
+    assertThat(
+            requestsLaunches
+                ? assignment.getWithheldTaskIdsList()
+                : assignment.getUnhealthyTaskIdsList())
+        .containsExactly(0L);
+    assertThat(requestedLaunches).isEmpty();
   }
 
   /** An agent kills a task that a later assignment omits. */
   @Test
   void anotherGatewayListsEveryLaunchThatWasListed() {
     placeTasks(90, 200 << 10);
-    confirmAndSend(new AssignmentSender(this, true));
+    confirmAndSend(createSender(true));
     List<Long> listedIds = getLaunchedIds();
     recordStarts(listedIds.subList(10, 20));
 
-    confirmAndSend(new AssignmentSender(this, false));
+    confirmAndSend(createSender(false));
 
     assertThat(getLaunchedIds())
         .containsAll(listedIds.subList(0, 10))
@@ -205,7 +237,7 @@ class AssignmentSenderTest implements WorkerConnection {
   @Test
   void unconfirmedAssignmentsStayWithinTheSendQueue() {
     placeTasks(200, 200 << 10);
-    var sender = new AssignmentSender(this, false);
+    var sender = createSender(false);
     for (long taskId = 0; taskId < 100; taskId++) {
       recordStarts(List.of(taskId));
       sender.sendIfUrgent(state, state.findWorker(0), null);
@@ -219,7 +251,7 @@ class AssignmentSenderTest implements WorkerConnection {
   @Test
   void changeOfOneAmongThousandsOfTasksIsSentAlone() {
     placeTasks(5_000, 0);
-    var sender = new AssignmentSender(this, true);
+    var sender = createSender(true);
     confirmAndSend(sender);
     recordStarts(List.of(7L));
     writeJob(JobWrite.newBuilder().addDeletedSlotIndexes(8));
@@ -240,7 +272,7 @@ class AssignmentSenderTest implements WorkerConnection {
   @Test
   void standbySendsALargeLaunchOnlyOnRequest() {
     placeTasks(3, 2000);
-    var sender = new AssignmentSender(this, true);
+    var sender = createSender(true);
     sender.recordStandby(Standby.newBuilder().setPosition(Histories.getPosition(state)).build());
 
     sender.sendIfUrgent(state, state.findWorker(0), null);
@@ -251,7 +283,7 @@ class AssignmentSenderTest implements WorkerConnection {
 
   @Test
   void standbyThatConfirmsOnlyOnRequestGetsEverySmallLaunch() {
-    var sender = new AssignmentSender(this, true);
+    var sender = createSender(true);
     Standby.Builder standby = Standby.newBuilder().setPosition(Histories.getPosition(state));
     sender.recordStandby(standby.build());
     placeTasks(0, 100);
@@ -275,7 +307,7 @@ class AssignmentSenderTest implements WorkerConnection {
   @Test
   void standbyIsSentNothingFromAStateThatLacksItsPosition() {
     placeTasks(1, 0);
-    var sender = new AssignmentSender(this, true);
+    var sender = createSender(true);
     sender.recordStandby(
         Standby.newBuilder().setPosition(HistoryPosition.newBuilder().setTermMarkId(7)).build());
 
@@ -295,7 +327,7 @@ class AssignmentSenderTest implements WorkerConnection {
         TransactionApplier.applyTransaction(
             state, Transaction.newBuilder().setClusterInfo(info).build(), sequence);
     placeTasks(1, 0);
-    var sender = new AssignmentSender(this, true);
+    var sender = createSender(true);
     sender.recordStandby(Standby.newBuilder().setPosition(createPosition(2, 25)).build());
 
     sender.sendIfUrgent(state, state.findWorker(0), null);

@@ -4,17 +4,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import dev.tiller.client.model.RolloutStatus;
+import dev.tiller.core.model.Command;
+import dev.tiller.core.model.CommandResult;
+import dev.tiller.core.model.DrainWorker;
 import dev.tiller.core.model.JobVersion;
+import dev.tiller.core.model.Namespace;
+import dev.tiller.core.model.ScaleJob;
 import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.core.state.IntTrie;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.JobSummary;
+import dev.tiller.core.state.NamespaceUsage;
+import dev.tiller.core.state.WorkerUsage;
+import dev.tiller.server.TestCluster;
+import dev.tiller.server.TillerServer;
 import dev.tiller.server.replica.ServerEnvironment.Component;
 import dev.tiller.server.replica.ServerNode;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
+import org.apache.commons.lang3.reflect.FieldUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -86,13 +99,105 @@ class DamagedRecordApiTest {
   }
 
   @Test
-  @ExpectedToFail("L6: a read verifies no derived record, and none of a worker or token")
-  void readOfADamagedCountIsRefused() {
+  void damagedCountOfAJobIsRecomputed() {
     JobState job = node.getLocalState().findJob("web");
+    List<String> expectedBodies = readBodies("/v1/jobs/web", "/v1/jobs");
 
     replaceJob(job.withSummary(JobSummary.EMPTY));
 
-    assertStatuses(503, List.of("/v1/jobs/web"));
+    assertThat(readBodies("/v1/jobs/web", "/v1/jobs")).isEqualTo(expectedBodies);
+  }
+
+  @Test
+  void damagedUsageOfAWorkerIsRecomputed() {
+    List<String> expectedBodies = readBodies("/v1/workers", "/v1/workers/worker-1");
+    var usage = new WorkerUsage(7, 7, 7);
+
+    node.transformState(state -> state.withWorker(state.findWorker("worker-1").withUsage(usage)));
+    ApiFixture.awaitValue(() -> node.getLocalState().findWorker("worker-1").usage(), usage::equals);
+
+    assertThat(readBodies("/v1/workers", "/v1/workers/worker-1")).isEqualTo(expectedBodies);
+  }
+
+  @Test
+  void readOfADamagedWorkerIsRefused() throws Exception {
+    damageWorker();
+
+    assertThat(readBodies("/v1/workers", "/v1/workers/worker-1"))
+        .allMatch(body -> body.contains("\"status\":503") && body.contains("worker-1 is damaged"));
+    assertStatuses(200, List.of("/v1/workers/worker-2"));
+  }
+
+  @Test
+  @ExpectedToFail("L6: a read verifies no record of a namespace or token")
+  void damagedUsageOfANamespaceIsNotRead() {
+    String expectedBody = readBodies("/v1/namespaces/default").getFirst();
+
+    node.transformState(state -> state.withNamespaceUsage("default", NamespaceUsage.EMPTY));
+    ApiFixture.awaitValue(
+        () -> node.getLocalState().getNamespaces().getUsage("default"),
+        NamespaceUsage.EMPTY::equals);
+
+    assertThat(readBodies("/v1/namespaces/default").getFirst())
+        .containsAnyOf(expectedBody, "\"status\":503");
+  }
+
+  @Test
+  void soleServerEndsBeforeItAppliesAWriteOfADamagedJob() throws Exception {
+    JobState job = node.getLocalState().findJob("web");
+    FieldUtils.writeField(job.job(), "stableVersion_", 7L, /* forceAccess= */ true);
+
+    assertServerEnds(
+        Command.newBuilder().setScaleJob(ScaleJob.newBuilder().setName("web").setCount(0)));
+  }
+
+  @Test
+  void soleServerEndsBeforeItAppliesAWriteOfADamagedWorker() throws Exception {
+    damageWorker();
+
+    assertServerEnds(
+        Command.newBuilder()
+            .setDrainWorker(DrainWorker.newBuilder().setName("worker-1").setEnable(true)));
+  }
+
+  @Test
+  @ExpectedToFail("N392: a namespace's record has no checksum")
+  void soleServerEndsBeforeItAppliesAWriteOfADamagedNamespace() throws Exception {
+    api.sendRequest("PUT", "/v1/namespaces/team", "{\"weight\": 2}");
+    Namespace namespace = node.getLocalState().getNamespaces().findNamespace("team");
+    FieldUtils.writeField(namespace, "weight_", 3, /* forceAccess= */ true);
+
+    assertServerEnds(
+        Command.newBuilder().setPutNamespace(Namespace.newBuilder().setName("team").setWeight(4)));
+  }
+
+  /** The replay of the log would reject the command's entry, and skip every later one. */
+  private void assertServerEnds(Command.Builder command) {
+    TillerServer server = api.cluster.getServer(1);
+    CompletableFuture<CommandResult> result = node.submitCommand(command.build());
+    var termination =
+        new FutureTask<>(() -> {
+          server.awaitTermination();
+          return true;
+        });
+    Thread.startVirtualThread(termination);
+    ApiFixture.awaitValue(() -> result.isDone() || termination.isDone(), isDone -> isDone);
+
+    assertThat(result.exceptionally(_ -> null).getNow(null))
+        .matches(decided -> decided == null || decided.getCode() != CommandResult.Code.APPLIED);
+    assertThat(termination)
+        .failsWithin(TestCluster.TIMEOUT)
+        .withThrowableThat()
+        .withMessageContaining("do not sum to their digest");
+  }
+
+  private void damageWorker() throws IllegalAccessException {
+    WorkerInfo info = node.getLocalState().findWorker("worker-1").info();
+    FieldUtils.writeField(info, "cpuMillis_", info.getCpuMillis() ^ 1, /* forceAccess= */ true);
+  }
+
+  private List<String> readBodies(String... targets) {
+    return Stream.of(targets).map(target -> api.sendRequest("GET", target, null).body()).toList();
   }
 
   private void replaceRecords(JobState job, List<JobVersion> versions, IntTrie<Slot> slots) {

@@ -95,7 +95,7 @@ public final class JobReadEndpoints {
           JobState::name,
           job ->
               JobViews.renderSummary(
-                  state, JobVerifier.verifyDefinition(job), exchange.getVisibility()));
+                  state, JobVerifier.verifyCounts(job), exchange.getVisibility()));
     });
   }
 
@@ -110,7 +110,7 @@ public final class JobReadEndpoints {
     return exchange.readState(
         state -> estimateDetailCost(requireJob(state, exchange.getJobName())),
         state -> {
-          JobState job = JobVerifier.verifyDefinition(requireJob(state, exchange.getJobName()));
+          JobState job = JobVerifier.verifyCounts(requireJob(state, exchange.getJobName()));
           exchange.setEntityTag(EntityTags.formatTag(state, job.job()));
           return JobViews.renderDetail(
               state, job, exchange.getVisibility(), System.currentTimeMillis());

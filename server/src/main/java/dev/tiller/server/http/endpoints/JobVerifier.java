@@ -1,6 +1,7 @@
 package dev.tiller.server.http.endpoints;
 
 import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.JobSummary;
 import dev.tiller.server.http.routing.ProblemException;
 
 /** Refuses a read of a job whose records have changed in this server's memory. */
@@ -10,6 +11,14 @@ final class JobVerifier {
   /** Returns {@code job}, in time that is independent of its count of slots. */
   static JobState verifyDefinition(JobState job) {
     return requireIntact(job, job.hasIntactDefinition());
+  }
+
+  /** Like {@link #verifyDefinition}, but returns the job with the counts that its slots give. */
+  static JobState verifyCounts(JobState job) {
+    JobSummary counts = JobSummary.countSlots(job.slots());
+    return counts.equals(job.storedSummary())
+        ? verifyDefinition(job)
+        : verifyAllRecords(job).withSummary(counts);
   }
 
   /** Like {@link #verifyDefinition}, for a read that visits the job's slots. */

@@ -125,6 +125,15 @@ public final class WorkerEndpoints {
     return worker;
   }
 
+  /** Returns {@code worker} with the usage that its tasks give, unless its record is damaged. */
+  private static WorkerState verifyWorker(WorkerState worker) {
+    if (!worker.hasIntactRecord()) {
+      throw new ProblemException(
+          503, "worker=%s is damaged in this server's memory".formatted(worker.info().getName()));
+    }
+    return worker.withUsage(worker.sumUsage());
+  }
+
   private static CompletableFuture<Page<WorkerSummary>> listWorkers(Exchange exchange) {
     var paging = new Paging(exchange);
     NameFilter names = NameFilter.parse(exchange);
@@ -143,7 +152,9 @@ public final class WorkerEndpoints {
                       datacenter == null || worker.info().getDatacenter().equals(datacenter))
                   .filter(worker -> status == null || WorkerViews.getStatus(worker) == status);
           return paging.selectByName(
-              workers, worker -> formatSortKey(worker, order), WorkerViews::renderSummary);
+              workers,
+              worker -> formatSortKey(worker, order),
+              worker -> WorkerViews.renderSummary(verifyWorker(worker)));
         });
   }
 
@@ -174,7 +185,7 @@ public final class WorkerEndpoints {
         state ->
             WorkerViews.renderDetail(
                 state,
-                requireWorker(state, exchange.getPathName()),
+                verifyWorker(requireWorker(state, exchange.getPathName())),
                 exchange.getVisibility(),
                 task -> exchange.getScope().isTaskPermitted(state, task.jobName(), task.getId()),
                 Namespaces.hasAllNamespaces(exchange.getToken())));
