@@ -6,7 +6,9 @@ import dev.tiller.raft.RaftStatus.RecoveryStage;
 import dev.tiller.raft.RaftStatus.RecoveryStatus;
 import dev.tiller.raft.model.RaftMessage;
 import dev.tiller.raft.model.TimeoutNow;
+import dev.tiller.raft.model.VoteResponse;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -322,17 +324,24 @@ class RecoveryTest {
     TestServer candidate = cluster.getServer(3);
     cluster.isolateServers(List.of(candidate));
     orderCampaign(cluster, candidate);
+    long term = candidate.getStatus().term();
     cluster.healNetwork();
     // Every response comes from another boot, so no vote is known to have lasted.
+    List<Integer> grantingIds = new ArrayList<>();
     cluster.network =
         (from, to, message) -> {
-          if (from == candidate && to.getId() >= 4 && message.hasVoteRequest()) {
-            to.crash().start();
-            return 3;
+          VoteResponse response = message.getVoteResponse();
+          if (response.getIsGranted() && !response.getIsPreVote()) {
+            grantingIds.add(from.getId());
+            cluster.scheduleEvent(0, () -> from.crash().start());
           }
-          return from == candidate ? -1 : 1;
+          return from == candidate && to.getId() < 4 ? -1 : 1;
         };
-    cluster.runFor(200);
+    cluster.runUntil(
+        "two votes each of servers 4 and 5",
+        () -> Collections.frequency(grantingIds, 4) > 1 && Collections.frequency(grantingIds, 5) > 1);
+    cluster.runFor(5);
+    assertThat(candidate.getStatus().term()).isEqualTo(term);
     assertThat(cluster.getServer(4).disk.hardState.getVotedFor()).isEqualTo(candidate.peer);
     assertThat(candidate.getStatus().leaderId()).isNotEqualTo(3);
   }
