@@ -21,3 +21,5 @@
 survive is [L12](bug-L12-outage-shorter-than-lease.md).
 
 **Test.** The key rotation with a later `init-server`, the Prometheus URL, two removals and the restore were followed once on real processes, and worked. No test reads the pages.
+
+**Cost.** None; only documents changed.

@@ -14,7 +14,7 @@ that fails for a refused fork while other tasks fill the parent counts as not st
 
 **Test.** `SupervisorLimitsTest.taskOfAnOrdinaryUserGetsOnlyHalfOfTheWorkersProcessLimit` and `tasksTogetherLeaveProcessesForTheWorker` failed
 without their fixes. The tester's reproduction and a script with the three tasks pass on real processes, with cgroup version 1. For version 2,
-`CgroupDetectorTest` checks only the files that are written.
+`CgroupDetectorTest` checks only the files that are written, and `bin/check-systemd`, which passed at `873a644`, only one task's limit.
 
 **Cost.** A task gets fewer than its `resources.processes` on a worker that has less than twice as many. While the tasks together are at their
 limit, none of them can fork.

@@ -339,7 +339,8 @@ class RecoveryTest {
         };
     cluster.runUntil(
         "two votes each of servers 4 and 5",
-        () -> Collections.frequency(grantingIds, 4) > 1 && Collections.frequency(grantingIds, 5) > 1);
+        () ->
+            Collections.frequency(grantingIds, 4) > 1 && Collections.frequency(grantingIds, 5) > 1);
     cluster.runFor(5);
     assertThat(candidate.getStatus().term()).isEqualTo(term);
     assertThat(cluster.getServer(4).disk.hardState.getVotedFor()).isEqualTo(candidate.peer);
