@@ -23,6 +23,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import dev.tiller.core.state.ClusterState;
+import dev.tiller.server.health.SlowExclusion;
 
 /** Faults around changes of the membership, on whole servers. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -156,8 +158,14 @@ class MembershipScheduleTest {
           script.startServers(serverId);
           script.assertJobs(List.of(serverId), "via-1", "via-3");
         }
-        assertThat(script.cluster.getServer(2).getNode().readState().join().getJobCount())
-            .isEqualTo(2);
+        // On a busy machine the others can find server 2 slow, which excludes it for some seconds.
+        ClusterState state =
+            await()
+                .atMost(TestCluster.TIMEOUT)
+                .ignoreExceptionsMatching(
+                    e -> String.valueOf(e.getMessage()).contains(SlowExclusion.REASON))
+                .until(() -> script.cluster.getServer(2).getNode().readState().join(), _ -> true);
+        assertThat(state.getJobCount()).isEqualTo(2);
       }
     }
   }
