@@ -22,6 +22,9 @@ With all three, none of 2,000 seeds failed, that one included. A timeout of 0.7 
 Renewing on a standby connection was not built, because the delay is in the leader's replacement.
 
 **Tests.** In `LeaderReplacementTest`, `shortestLeaseOutlastsAFaultyMinority` and `leaderThatRebootsBeforeItIsFoundSilentIsReplacedAtOnce` failed without their fixes.
-So did `ElectionTest.electionThatARecoveringServerVoidsIsRepeatedWithoutATimeout`. None was run on real processes.
+So did `ElectionTest.electionThatARecoveringServerVoidsIsRepeatedWithoutATimeout`.
+
+On five real servers, the `encoder` threads of the leader and of its likely successor were stopped with `ptrace`, so that they sent heartbeats and committed nothing. With two such leaders in a row, a write took 5.3 s before
+the fix (two trials) and 2.2 to 2.3 s after it (three). The one task with a lease of 5 s kept running in both builds, so that shows the shorter stall, and no lapse. The other two causes were not run on real processes.
 
 **Cost.** The time to replace a dead worker's tasks is unchanged. One task with a short lease makes the whole cluster replace a leader that is stalled for 1 to 2 s, which it would otherwise keep.

@@ -39,8 +39,16 @@ each successor too. The script of the first tester was lost, and was rebuilt fro
 No task with a lease of 10 s stopped in the runs after the fix. In the three elections of the table, a majority's requests had waited for 2 s, after
 which the leader must be replaced.
 
+The fix of [N271](bug-N271-short-lease-on-saturated-links.md) replaced the rule of 500 ms, and removed those elections: 30 clients caused none at 10, 8 and 6 Mbit/s.
+
+## What stays open
+
+A single job whose copies need about 2 s or more on the leader's uplink, such as 250 KiB at 4 Mbit/s with five servers, still gets the leader replaced. Every request waits behind its entry,
+and a leader that applies none for 2 s must be replaced. A fix has to spread one command over several entries. That changes the log's format and the atomicity of a decision, and was not attempted.
+`SaturatedLinkTest.jobWhoseReplicationTakesThreeSecondsCausesNoElection` is expected to fail.
+
 **Tests.** `LargeCommandTest` shows the first fix, and `SaturatedLinkTest.largeJobsOnSlowLinksCauseNoElection` the second. `LargeTransferTest` shows the bound. The simulator
-delivers whole frames, so only the runs above exercise the counting of bytes.
+delivers whole frames, and reports arriving bytes only in the tests of N271.
 
 **Cost.** While commits take over 250 ms, a server forwards only 256 KiB of large commands at a time. During a transfer a silent leader is found
 after 480 ms instead of 160. A leader whose link alone is slow, but has 4 Mbit/s or more, stays for as long as large commands keep it busy, unless it stalls. The effect on the benchmarks was

@@ -30,8 +30,23 @@ With both fixes, one further run with the fleet at nice -10 stopped no task. The
 
 **Tests.** `StarvedServersTest`, and `GatewayTest.recentRenewalPassesStalledBatchesWithoutAnOldOne`.
 
-**Still open.** If every new leader needs over 2 s for its first decision, each is still replaced as stalled, and leases lapse. The first two such leaders cannot be told from a faulty minority,
-which must be replaced within a lease of 10 s. `LeaseLimitsTest.leasesOutlastLeadersWhoseFirstStepTakesSeconds` is expected to fail.
+## Leaders whose first step takes over 2 s
+
+**Cause.** The third slow leader in a row was tolerated for 8 s, but two other rules still removed it after 2 s. The stall detector counted only the leaders that it had replaced itself.
+And a leader that applied nothing for 2 s transferred its leadership, however many had done so before.
+
+**Fix.** Both wait for 8 s from the third leader in a row. The stall detector counts every change of the leader since a read barrier last passed.
+A timeout of 4 s was tried first: with a first step of 3.5 s it ended as the leader resumed, and 12 seeds had 160 elections.
+
+| Each new leader's replica thread stops for 3.5 s; leases of 20 s | Before | After |
+|---|---|---|
+| Simulator, round trips of 200 ms, 12 seeds of 40 tasks | 221 elections, 297 restarted tasks | 48 elections, none restarted |
+| Five real servers, the thread stopped with `ptrace`, one run of 40 s | 15 leaders; the task stopped | 4 leaders; it kept running |
+
+**Tests.** `StarvedServersTest.leasesOutlastLeadersWhoseFirstStepTakesSeconds` and `thirdLeaderInARowIsReplacedAfterEightSeconds`.
+
+**Still open.** The first two such leaders cannot be told from a faulty minority, so they are replaced. A lease that is shorter than their elections and the third leader's first step lapses:
+in both rows, tasks with a lease of 10 s still stopped. `LeaseLimitsTest.leaseOfTenSecondsOutlastsLeadersWhoseFirstStepTakesSeconds` is expected to fail.
 The handshakes of `large-fleet`, which took six cores, were not examined again; [L24](bug-L24-handshakes-under-overload.md) has what is known.
 
-**Cost.** A stalled leader can have 16 small batches from each gateway in place of four.
+**Cost.** A stalled leader can have 16 small batches from each gateway in place of four. A third leader in a row that is stuck for good stays for 8 s instead of 2 s.

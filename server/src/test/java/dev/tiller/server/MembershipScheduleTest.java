@@ -9,7 +9,9 @@ import dev.tiller.client.TillerClient;
 import dev.tiller.client.model.ClusterStatus;
 import dev.tiller.client.model.ServerStatus;
 import dev.tiller.core.model.Member;
+import dev.tiller.core.state.ClusterState;
 import dev.tiller.server.config.ServerConfig;
+import dev.tiller.server.health.SlowExclusion;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -23,8 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import dev.tiller.core.state.ClusterState;
-import dev.tiller.server.health.SlowExclusion;
 
 /** Faults around changes of the membership, on whole servers. */
 @Execution(ExecutionMode.CONCURRENT)

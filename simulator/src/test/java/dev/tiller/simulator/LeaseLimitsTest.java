@@ -27,17 +27,16 @@ class LeaseLimitsTest extends DirectedTest {
     assertThat(getRuns("service")).hasSize(1);
   }
 
-  /** On a starved machine, loading and compiling the leader's code can take that long. */
   @Test
   @ExpectedToFail(
-      value = "N90: each new leader is replaced before its first decision",
+      value = "N90: the first two slow leaders are replaced like a faulty minority",
       withExceptions = Violation.class)
-  void leasesOutlastLeadersWhoseFirstStepTakesSeconds() {
-    startCluster(5, 20);
-    runJob(Jobs.createService("service", 20));
+  void leaseOfTenSecondsOutlastsLeadersWhoseFirstStepTakesSeconds() {
+    startCluster(5, 40);
+    runJob(setLease(Jobs.createService("service", 40), 10_000));
     requireAllLeases();
     faults.impairPackets(faults.getServerIds(), faults.getServerIds(), 0, 100 * MILLISECOND);
 
-    pauseEachLeader(3500 * MILLISECOND, 30 * SECOND);
+    pauseEachLeader(4500 * MILLISECOND, 30 * SECOND);
   }
 }

@@ -25,6 +25,7 @@ final class Network {
     long retransmissionCount;
     long stallStartNanos;
     long stallEndNanos;
+    long transmittedNanos;
   }
 
   private static final long RETRANSMIT_NANOS = 200 * MILLISECOND;
@@ -34,6 +35,9 @@ final class Network {
 
   /** The rate at which each server sends to all its peers together, or 0 for no limit. */
   long uplinkBitsPerSecond;
+
+  /** Whether the statistics show arriving bytes while a frame waits for its sender's uplink. */
+  boolean reportsPartialFrames;
 
   private final Map<Integer, Long> uplinkIdleNanos = new HashMap<>();
   private final EventQueue events;
@@ -86,11 +90,13 @@ final class Network {
     long nowNanos = events.getNowNanos();
     boolean isStalled =
         nowNanos < link.stallEndNanos && nowNanos - link.stallStartNanos > 60 * MILLISECOND;
+    boolean isReceiving =
+        reportsPartialFrames && nowNanos < getLink(targetId, sourceId).transmittedNanos;
     return new LinkStatistics(
         link.segmentCount,
         link.retransmissionCount,
         isStalled,
-        LinkStatistics.NONE.receiveIdleMillis());
+        isReceiving ? 0 : LinkStatistics.NONE.receiveIdleMillis());
   }
 
   /** Sends {@code frame} as a datagram, once the uplink of {@code sourceId} has transmitted it. */
@@ -104,6 +110,7 @@ final class Network {
         Math.max(nowNanos, uplinkIdleNanos.getOrDefault(sourceId, nowNanos))
             + frame.getSerializedSize() * 8L * EventQueue.SECOND / uplinkBitsPerSecond;
     uplinkIdleNanos.put(sourceId, sentNanos);
+    getLink(sourceId, targetId).transmittedNanos = sentNanos;
     events.scheduleAction(sentNanos - nowNanos, () -> sendDatagram(sourceId, targetId, delivery));
   }
 

@@ -4,6 +4,9 @@ import static dev.tiller.simulator.EventQueue.MILLISECOND;
 import static dev.tiller.simulator.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.server.replica.ServerEnvironment.Component;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Leases while all servers are short of CPU, which delays their messages and stalls their logs. */
@@ -40,6 +43,45 @@ class StarvedServersTest extends DirectedTest {
     assertThat(cluster.getState().getWorkers().toList())
         .allMatch(worker -> cluster.getState().getRenewalSequence(worker.id()) > stalledSequence);
     undo.run();
+  }
+
+  /** On a starved machine, loading and compiling the leader's code can take that long. */
+  @Test
+  void leasesOutlastLeadersWhoseFirstStepTakesSeconds() {
+    startCluster(5, 20);
+    runJob(Jobs.createService("service", 20));
+    requireAllLeases();
+    Runnable undo =
+        faults.impairPackets(faults.getServerIds(), faults.getServerIds(), 0, 100 * MILLISECOND);
+    int leaderCount = cluster.committedLog.getLeaderCount();
+
+    pauseEachLeader(3500 * MILLISECOND, 30 * SECOND);
+
+    assertThat(cluster.committedLog.getLeaderCount()).isLessThanOrEqualTo(leaderCount + 2);
+    undo.run();
+  }
+
+  @Test
+  void thirdLeaderInARowIsReplacedAfterEightSeconds() {
+    startCluster(5, 1);
+    List<Runnable> undos = new ArrayList<>();
+    Server leader = cluster.findLeader();
+    for (int index = 0; index < 3; index++) {
+      Server paused = leader;
+      undos.add(paused.getThread(Component.REPLICA).pauseThread());
+      long elapsedNanos = 0;
+      while (leader == null || leader.equals(paused)) {
+        assertThat(elapsedNanos).isLessThan(9 * SECOND);
+        cluster.runFor(MILLISECOND / 10);
+        elapsedNanos += MILLISECOND / 10;
+        leader = cluster.findLeader();
+      }
+      assertThat(elapsedNanos > 7 * SECOND).isEqualTo(index == 2);
+      if (index == 1) {
+        undos.removeFirst().run();
+      }
+    }
+    undos.forEach(Runnable::run);
   }
 
   @Test

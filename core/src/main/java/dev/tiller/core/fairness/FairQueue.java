@@ -236,15 +236,19 @@ public final class FairQueue<T> {
 
   /** Removes the next item of {@code flow}, for an owner that chooses the flow elsewhere. */
   public @Nullable Entry<T> pollFlowEntry(Flow flow) {
-    var member = findMember(flow);
-    Entry<T> entry =
-        member == null
-            ? null
-            : member.value.selectEntry(maxTurnCost, /* acceptsBulk= */ true, _ -> true);
+    Entry<T> entry = peekFlowEntry(flow);
     if (entry != null) {
       removeEntry(entry);
     }
     return entry;
+  }
+
+  /** Returns the entry that {@link #pollFlowEntry} would remove. */
+  public @Nullable Entry<T> peekFlowEntry(Flow flow) {
+    var member = findMember(flow);
+    return member == null
+        ? null
+        : member.value.selectEntry(maxTurnCost, /* acceptsBulk= */ true, _ -> true);
   }
 
   private @Nullable Member<Subjects<T>> findMember(Flow flow) {

@@ -122,6 +122,12 @@ public final class CommandQueue {
     return ready.countItems(flow) > 0 || !copies.isEmpty();
   }
 
+  /** Returns the size of the command of {@code flow} whose turn is next, or 0. */
+  public int getNextCommandBytes(Flow flow) {
+    var entry = ready.peekFlowEntry(flow);
+    return entry == null ? 0 : entry.getItem().getCommand().getSerializedSize();
+  }
+
   /** Call it before each round in which the leader takes commands. */
   public void advanceTime(long newNowNanos) {
     serviceNanos += Math.clamp(newNowNanos - nowNanos, 0, Timeouts.PAUSE_NANOS);

@@ -26,12 +26,14 @@ public final class ReadBarriers {
   private int inFlightCount;
   private long sentNanos;
   private long passedNanos;
+  private long passedSentNanos;
   private boolean passedOnce;
 
   public ReadBarriers(NodeContext context, CommandForwarder forwarder) {
     this.context = context;
     this.forwarder = forwarder;
     this.passedNanos = context.readNanos();
+    this.passedSentNanos = passedNanos;
     this.sentNanos = passedNanos - Timeouts.RESEND_NANOS;
   }
 
@@ -62,19 +64,26 @@ public final class ReadBarriers {
     return passedNanos;
   }
 
+  /** Returns when the barrier that last passed was sent, or when this server started. */
+  public long getPassedSentNanos() {
+    return passedSentNanos;
+  }
+
   private void sendBarrier() {
     List<Consumer<CommandResult>> readers = waiting;
     waiting = new ArrayList<>();
     inFlightCount++;
     sentNanos = context.readNanos();
+    var acceptance = new Acceptance(0, sentNanos);
     forwarder.forwardCommand(
         BARRIER,
-        new Acceptance(0, sentNanos),
+        acceptance,
         (result, _) -> {
           inFlightCount--;
           if (isPassed(result)) {
             passedOnce = true;
             passedNanos = context.readNanos();
+            passedSentNanos = acceptance.nanos();
           }
           readers.forEach(reader -> reader.accept(result));
           if (!waiting.isEmpty()) {

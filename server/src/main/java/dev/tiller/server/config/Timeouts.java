@@ -101,6 +101,9 @@ public final class Timeouts {
   /** A leader that applies no request for this long is replaced. */
   public static final long STALL_NANOS = 2 * RESPONSIVE_NANOS;
 
+  /** After several replaced leaders in a row, that timeout grows up to this. */
+  public static final long MAX_STALL_NANOS = 4 * STALL_NANOS;
+
   /** A log write that takes this long has stalled. */
   public static final long DISK_STALL_NANOS = RESPONSIVE_NANOS;
 

@@ -10,6 +10,9 @@ final class LeaderFitness {
   /** A new leader must apply its backlog before it can serve. */
   private static final int SLOW_CANDIDATE_BACKLOG = 500;
 
+  /** From this many changes of the leader in a row on, the cause is likely to be the load. */
+  private static final int BACKOFF_CHANGE_COUNT = 2;
+
   private long appliedIndex;
   private long backlogEntryCount;
   private long recordedNanos;
@@ -18,6 +21,12 @@ final class LeaderFitness {
   private long applyStallNanos;
 
   private long lostLeadershipNanos;
+
+  /** The latest term whose leader this server has known, and since when. */
+  private long ledTerm;
+
+  private long ledNanos;
+  private int leaderChangeCount;
 
   LeaderFitness(long nowNanos) {
     recordedNanos = nowNanos;
@@ -35,6 +44,18 @@ final class LeaderFitness {
     recordedNanos = nowNanos;
   }
 
+  /** Records that {@code term} has a leader. */
+  void recordLeader(long term, long nowNanos) {
+    if (nowNanos - ledNanos > Timeouts.BACKOFF_RESET_NANOS) {
+      leaderChangeCount = 0;
+    }
+    if (term != ledTerm) {
+      leaderChangeCount = ledTerm == 0 ? 0 : leaderChangeCount + 1;
+      ledTerm = term;
+      ledNanos = nowNanos;
+    }
+  }
+
   void recordLostLeadership(long nowNanos) {
     lostLeadershipNanos = nowNanos;
   }
@@ -47,6 +68,9 @@ final class LeaderFitness {
   }
 
   boolean isApplyStuck() {
-    return applyStallNanos > Timeouts.STALL_NANOS;
+    return applyStallNanos
+        > (leaderChangeCount < BACKOFF_CHANGE_COUNT
+            ? Timeouts.STALL_NANOS
+            : Timeouts.MAX_STALL_NANOS);
   }
 }

@@ -177,6 +177,9 @@ final class RaftSession {
     long backlog = Math.max(0, status.commitIndex() - context.feed.getAppliedIndex());
     fitness.recordApply(
         context.feed.getAppliedIndex(), installer.isLoading() ? 0 : backlog, nowNanos);
+    if (status.leaderId() != 0) {
+      fitness.recordLeader(status.term(), nowNanos);
+    }
     boolean canApply = !installer.isLoading() && !context.feed.isSuspended();
     boolean isDeprioritized = !canApply || fitness.shouldCampaignLast(nowNanos);
     core.setDeprioritized(isDeprioritized);

@@ -123,7 +123,7 @@ final class HealthPolicy {
   }
 
   /** {@code ownReport} is the last that this server has sent. */
-  HealthView createView(HealthReport ownReport) {
+  HealthView createView(HealthReport ownReport, boolean isSaturated) {
     List<Integer> unresponsiveIds = new ArrayList<>();
     List<Integer> faultyIds = new ArrayList<>();
     for (PeerHealth peer : table.getPeers()) {
@@ -142,6 +142,7 @@ final class HealthPolicy {
         exclusion.isExcluded(),
         exclusion.isExcluded() && table.hasLegacyPeer(),
         table.isIsolated(),
+        isSaturated,
         unresponsiveIds,
         slowIds,
         faultyIds,

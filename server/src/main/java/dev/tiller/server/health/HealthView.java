@@ -9,6 +9,7 @@ import java.util.List;
  * @param mustTransferLeadership whether it is excluded, and has peers of 0.2.0, which wait for a
  *     transfer. Others elect a successor themselves, from better measurements than a slow server's.
  * @param isIsolated whether it finds a majority of the voters silent
+ * @param isSaturated whether the links carry a large transfer
  * @param silentIds the peers that this server finds silent, or whose replica thread is stuck
  * @param slowIds the peers that this server finds slow
  * @param faultyIds the peers that a majority finds silent or slow, or that report being stuck
@@ -18,10 +19,11 @@ public record HealthView(
     boolean isExcluded,
     boolean mustTransferLeadership,
     boolean isIsolated,
+    boolean isSaturated,
     List<Integer> silentIds,
     List<Integer> slowIds,
     List<Integer> faultyIds,
     List<Integer> successorIds) {
   static final HealthView INITIAL =
-      new HealthView(false, false, false, List.of(), List.of(), List.of(), List.of());
+      new HealthView(false, false, false, false, List.of(), List.of(), List.of(), List.of());
 }

@@ -1,5 +1,6 @@
 package dev.tiller.server.health;
 
+import dev.tiller.core.model.Member;
 import dev.tiller.protocol.wire.PeerStatus;
 import dev.tiller.server.admission.CommandForwarder;
 import dev.tiller.server.admission.ReadBarriers;
@@ -34,6 +35,15 @@ public final class LeaderStallDetector {
   private long stalledTerm;
   private int stallBackoffCount;
   private long replacedNanos;
+
+  /** The latest term whose leader this server has known, and since when. */
+  private long ledTerm;
+
+  private long ledNanos;
+
+  /** The changes of the leader since a barrier last passed. */
+  private int replacedLeaderCount;
+
   private boolean renewalsStalled;
 
   /** Determined once for each wait that reaches SHORT_LEASE_STALL_NANOS. */
@@ -55,6 +65,7 @@ public final class LeaderStallDetector {
     this.gateway = gateway;
     this.monitor = monitor;
     this.observedNanos = context.readNanos();
+    this.ledNanos = observedNanos;
   }
 
   /** Returns the term whose leader is stalled, or 0. */
@@ -72,7 +83,7 @@ public final class LeaderStallDetector {
     chargedNanos = 0;
   }
 
-  public void detectStall(long nowNanos) {
+  public void detectStall(boolean isSaturated, long nowNanos) {
     LogStatus log = context.getLog().getStatus();
     long term = log.term();
     if (term != observedTerm) {
@@ -83,9 +94,10 @@ public final class LeaderStallDetector {
       observedTerm = term;
       restartTimeout(nowNanos);
     }
+    countReplacedLeaders(log, nowNanos);
     long barrierNanos = nowNanos - barriers.getPassedNanos();
-    long renewalNanos =
-        Math.max(forwarder.getBatchWaitNanos(nowNanos), gateway.getUngrantedNanos());
+    long batchNanos = forwarder.getBatchWaitNanos(nowNanos);
+    long renewalNanos = Math.max(batchNanos, gateway.getUngrantedNanos());
     long waitingNanos = Math.max(barrierNanos, renewalNanos);
     // Only the time in which this server is behind with apply is its own fault. A lack of entries
     // can be the leader's, and any majority has a server that holds all committed ones.
@@ -109,12 +121,40 @@ public final class LeaderStallDetector {
     if (previousChargedNanos < SHORT_LEASE_STALL_NANOS && chargedNanos >= SHORT_LEASE_STALL_NANOS) {
       hasShortLease = shortLeases.hasShortLeaseTask();
     }
+    // A large transfer delays all requests in order, and would do so under any successor.
+    boolean isDelayedByTransfer =
+        isSaturated
+            && gateway.getUngrantedNanos() < SHORT_LEASE_STALL_NANOS
+            && batchNanos <= nowNanos - barriers.getPassedSentNanos();
     long baseNanos =
-        hasShortLease && stallBackoffCount <= 1 ? SHORT_LEASE_STALL_NANOS : Timeouts.STALL_NANOS;
+        hasShortLease && stallBackoffCount <= 1 && !isDelayedByTransfer
+            ? SHORT_LEASE_STALL_NANOS
+            : Timeouts.STALL_NANOS;
     // Replacing each new leader of a cluster that is short of CPU would let every lease run out.
-    long timeoutNanos = baseNanos << Math.max(0, stallBackoffCount - 1);
+    long timeoutNanos =
+        haveSeveralLeadersFailed()
+            ? Timeouts.MAX_STALL_NANOS
+            : baseNanos << Math.max(0, stallBackoffCount - 1);
     boolean stalled = chargedNanos >= timeoutNanos && replica.getReloadReason() == null;
     stalledTerm = stalled || reportedByPeers ? term : 0;
     renewalsStalled = stalled && barrierNanos < baseNanos / 2;
+  }
+
+  /** A faulty minority can supply the first two leaders, or more in a cluster of seven voters. */
+  private boolean haveSeveralLeadersFailed() {
+    long voterCount = peers.getMembers().stream().filter(Member::getVoter).count();
+    return replacedLeaderCount >= Math.max(2, (voterCount - 1) / 2);
+  }
+
+  /** Unlike stallBackoffCount, this includes the leaders that were replaced as slow or silent. */
+  private void countReplacedLeaders(LogStatus log, long nowNanos) {
+    if (barriers.getPassedNanos() - ledNanos > 0) {
+      replacedLeaderCount = 0;
+    }
+    if (log.leaderId() != 0 && log.term() != ledTerm) {
+      replacedLeaderCount = ledTerm == 0 ? 0 : replacedLeaderCount + 1;
+      ledTerm = log.term();
+      ledNanos = nowNanos;
+    }
   }
 }

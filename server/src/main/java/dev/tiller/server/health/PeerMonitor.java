@@ -187,7 +187,7 @@ public final class PeerMonitor {
       sendReport(report, log, nowNanos);
     }
     HealthView previous = view;
-    view = policy.createView(sentReport);
+    view = policy.createView(sentReport, isSaturated);
     if (!view.successorIds().equals(previous.successorIds())) {
       context.getLog().setCampaignOrder(view.successorIds());
     }

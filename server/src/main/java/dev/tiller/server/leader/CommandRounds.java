@@ -22,6 +22,7 @@ import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
 
 /**
  * Gives the commands that servers forward to the controller. Workers' batches go first in each
@@ -43,12 +44,40 @@ final class CommandRounds {
    */
   private static final int MAX_LARGE_BYTES_IN_FLIGHT = 256 << 10;
 
+  /** Renewals and heartbeats wait behind the large commands in flight. */
+  private static final long TARGET_COMMIT_NANOS = Timeouts.RESEND_NANOS;
+
+  /** After a commit that took longer, the links may still be busy with the other followers. */
+  private static final long SLOW_COMMIT_NANOS = Timeouts.SUSPICION_NANOS;
+
   private enum Kind {
     COMMANDS
   }
 
   /** The bytes that a large command has added to the entry {@code sequence}. */
-  private record LargeWrite(Flow flow, long sequence, int byteCount, long decidedNanos) {}
+  private static final class LargeWrite {
+    final Flow flow;
+    final long sequence;
+    final int byteCount;
+    final long decidedNanos;
+
+    /** The bytes of large commands in flight once it was decided, including its own. */
+    final int inFlightByteCount;
+
+    /** How long the commit took, or -1 before it. */
+    long commitNanos = -1;
+
+    /** The last entry that had been proposed at the commit. */
+    long lastSequence;
+
+    LargeWrite(Flow flow, long sequence, int byteCount, long decidedNanos, int inFlightByteCount) {
+      this.flow = flow;
+      this.sequence = sequence;
+      this.byteCount = byteCount;
+      this.decidedNanos = decidedNanos;
+      this.inFlightByteCount = inFlightByteCount;
+    }
+  }
 
   /** A flow's next commands. It is queued while the flow has any. */
   private final class Turn implements WorkQueue.Task {
@@ -81,8 +110,13 @@ final class CommandRounds {
 
     @Override
     public boolean isReady() {
-      return (areCommitsFast && largeByteCount < MAX_LARGE_BYTES_IN_FLIGHT)
-          || !largeWriteFlows.contains(flow);
+      if (largeWrites.isEmpty() || largeByteCount < largeByteLimit) {
+        return true;
+      }
+      // On slow links, one large command of each flow would outlast the leases.
+      return !largeWriteFlows.contains(flow)
+          && (largeByteLimit == MAX_LARGE_BYTES_IN_FLIGHT
+              || userCommands.getNextCommandBytes(flow) < LARGE_COMMAND_BYTES);
     }
 
     @Override
@@ -118,10 +152,8 @@ final class CommandRounds {
   private final Multiset<Flow> largeWriteFlows = HashMultiset.create();
   private int largeByteCount;
 
-  /**
-   * On slow links, two large commands in flight would delay renewals until the leader is replaced.
-   */
-  private boolean areCommitsFast;
+  /** Below this, one more large command is expected to commit within TARGET_COMMIT_NANOS. */
+  private long largeByteLimit;
 
   /** A result that {@code onDecided} gets holds only if the open entry applies. */
   CommandRounds(
@@ -160,9 +192,37 @@ final class CommandRounds {
 
   private void recordBytes(Flow flow, int byteCount) {
     if (byteCount >= LARGE_COMMAND_BYTES) {
-      largeWrites.add(new LargeWrite(flow, tip.getSequence(), byteCount, tip.getNowNanos()));
-      largeWriteFlows.add(flow);
       largeByteCount += byteCount;
+      largeWrites.add(
+          new LargeWrite(flow, tip.getSequence(), byteCount, tip.getNowNanos(), largeByteCount));
+      largeWriteFlows.add(flow);
+    }
+  }
+
+  /**
+   * After a slow commit, a write stays in flight until the followers have applied what was proposed
+   * meanwhile, for at most twice the time of the commit. Otherwise the next large command would
+   * delay the commit index, and the renewals that have waited behind this one would wait twice.
+   */
+  private void releaseLargeWrites(long oldestSequence, LongPredicate isAppliedByFollowers) {
+    while (!largeWrites.isEmpty() && largeWrites.element().sequence < oldestSequence) {
+      LargeWrite write = largeWrites.element();
+      long elapsedNanos = tip.getNowNanos() - write.decidedNanos;
+      if (write.commitNanos < 0) {
+        write.commitNanos = elapsedNanos;
+        write.lastSequence = tip.getSequence() - 1;
+      }
+      if (write.commitNanos >= SLOW_COMMIT_NANOS
+          && elapsedNanos < 3 * write.commitNanos
+          && !isAppliedByFollowers.test(write.lastSequence)) {
+        return;
+      }
+      largeWrites.remove();
+      largeWriteFlows.remove(write.flow);
+      largeByteCount -= write.byteCount;
+      long targetByteCount =
+          write.inFlightByteCount * TARGET_COMMIT_NANOS / Math.max(1, elapsedNanos);
+      largeByteLimit = Math.min(MAX_LARGE_BYTES_IN_FLIGHT, targetByteCount - write.byteCount);
     }
   }
 
@@ -170,13 +230,8 @@ final class CommandRounds {
    * Takes one round of steps, and returns whether another may find work. The entries before {@code
    * oldestSequence} are no longer in flight.
    */
-  boolean runRound(long oldestSequence) {
-    while (!largeWrites.isEmpty() && largeWrites.element().sequence() < oldestSequence) {
-      LargeWrite committed = largeWrites.remove();
-      largeWriteFlows.remove(committed.flow());
-      largeByteCount -= committed.byteCount();
-      areCommitsFast = tip.getNowNanos() - committed.decidedNanos() < Timeouts.STALL_NANOS / 4;
-    }
+  boolean runRound(long oldestSequence, LongPredicate isAppliedByFollowers) {
+    releaseLargeWrites(oldestSequence, isAppliedByFollowers);
     long workLimit = tip.getWork() + URGENT_WORK_PER_ROUND;
     while (tip.getWork() < workLimit && !tip.isEntryFull()) {
       QueuedCommand queued = urgentCommands.pollCommand(tip.getNowNanos());

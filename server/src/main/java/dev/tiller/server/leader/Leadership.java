@@ -240,7 +240,8 @@ public final class Leadership {
     if (!tip.isEntryFull()) {
       moreWork =
           commandRounds.runRound(
-              inFlight.isEmpty() ? tip.getSequence() : inFlight.element().getDraft().getSequence());
+              inFlight.isEmpty() ? tip.getSequence() : inFlight.element().getDraft().getSequence(),
+              this::isAppliedByFollowers);
     }
     transferAnnouncer.announceIfDue(commandRounds.getLargeByteCount());
     int limit = tip.isEntryFull() ? MAX_ENTRIES_IN_FLIGHT : MAX_PARTIAL_ENTRIES_IN_FLIGHT;
@@ -254,6 +255,12 @@ public final class Leadership {
     if (moreWork && !tip.isEntryFull()) {
       roundTask.scheduleRun();
     }
+  }
+
+  private boolean isAppliedByFollowers(long sequence) {
+    long nowNanos = context.readNanos();
+    return peers.getPeers().stream()
+        .allMatch(peer -> peer.head.getSequence() >= sequence || !peer.isResponsive(nowNanos));
   }
 
   private void addDecision(QueuedCommand queued, CommandResult result) {

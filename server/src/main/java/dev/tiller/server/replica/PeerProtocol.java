@@ -262,7 +262,7 @@ final class PeerProtocol {
     }
     barriers.sendProbeIfDue(nowNanos);
     updateLag(nowNanos);
-    stallDetector.detectStall(nowNanos);
+    stallDetector.detectStall(health.getView().isSaturated(), nowNanos);
     broadcastStatus(nowNanos);
     checkedNanos = nowNanos;
     replaceLeaderIfNeeded(nowNanos);

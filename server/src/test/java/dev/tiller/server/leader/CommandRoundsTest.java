@@ -38,6 +38,7 @@ import java.util.function.IntFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** How flows share the leader, measured in rounds. Each round has its own entry. */
@@ -53,6 +54,7 @@ class CommandRoundsTest {
   private long nowNanos;
   private long lastId;
   private long uncommittedSequence = Long.MAX_VALUE;
+  private boolean haveFollowersApplied = true;
 
   @BeforeEach
   void startLeader() {
@@ -141,7 +143,7 @@ class CommandRoundsTest {
   private void runRound(long elapsedMillis) {
     nowNanos += elapsedMillis * MILLISECOND;
     tip.setTime(nowNanos, 1 + nowNanos / MILLISECOND);
-    rounds.runRound(Math.min(tip.getSequence(), uncommittedSequence));
+    rounds.runRound(Math.min(tip.getSequence(), uncommittedSequence), _ -> haveFollowersApplied);
     tip.sealEntry();
   }
 
@@ -200,14 +202,15 @@ class CommandRoundsTest {
   }
 
   private List<Long> submitLargeSecrets() {
-    return submitCommands(
-        100,
-        index ->
-            createCommand("heavy")
-                .setPutSecret(
-                    Secret.newBuilder()
-                        .setName("heavy/key")
-                        .setCiphertext(ByteString.copyFrom(new byte[60_000 + index]))));
+    return submitCommands(100, index -> createLargeSecret("heavy", index));
+  }
+
+  private Command.Builder createLargeSecret(String namespace, int index) {
+    return createCommand(namespace)
+        .setPutSecret(
+            Secret.newBuilder()
+                .setName(namespace + "/key")
+                .setCiphertext(ByteString.copyFrom(new byte[60_000 + index])));
   }
 
   @Test
@@ -240,6 +243,57 @@ class CommandRoundsTest {
     awaitCode(submitJobs("light", 2_000, 0).getLast(), 0);
 
     assertThat(countCodes(heavyIds, Code.APPLIED)).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 5", "80, 3", "150, 1"})
+  void largeCommandsInFlightAreExpectedToCommitWithin250Milliseconds(
+      long commitMillis, long expectedCount) {
+    awaitCode(submitCommand(createLargeSecret("heavy", 100)), 0);
+    runRound(commitMillis);
+    uncommittedSequence = 0;
+    List<Long> heavyIds = submitLargeSecrets();
+
+    awaitCode(submitJobs("light", 2_000, 0).getLast(), 0);
+
+    assertThat(countCodes(heavyIds, Code.APPLIED)).isEqualTo(expectedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, true", "400, false"})
+  void largeCommandWaitsForThatOfAnotherFlowOnlyAfterASlowCommit(
+      long commitMillis, boolean isDecided) {
+    awaitCode(submitCommand(createLargeSecret("heavy", 100)), 0);
+    runRound(commitMillis);
+    uncommittedSequence = 0;
+    submitLargeSecrets();
+    awaitCode(submitJobs("light", 1, 0).getLast(), 0);
+    for (int index = 0; index < 10; index++) {
+      runRound(0);
+    }
+
+    long lightId = submitCommand(createLargeSecret("light", 0));
+    runRound(0);
+    assertThat(codesById.containsKey(lightId)).isEqualTo(isDecided);
+
+    uncommittedSequence = Long.MAX_VALUE;
+    assertThat(awaitCode(lightId, 400)).isEqualTo(Code.APPLIED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void afterASlowCommitTheNextLargeCommandWaitsForTheFollowersOrTwiceAsLong(boolean isApplied) {
+    haveFollowersApplied = false;
+    List<Long> heavyIds = submitLargeSecrets();
+    runRound(0);
+    runRound(400);
+    runRound(799);
+    assertThat(countCodes(heavyIds, Code.APPLIED)).isOne();
+
+    haveFollowersApplied = isApplied;
+    runRound(isApplied ? 0 : 1);
+
+    assertThat(countCodes(heavyIds, Code.APPLIED)).isEqualTo(2);
   }
 
   @Test
