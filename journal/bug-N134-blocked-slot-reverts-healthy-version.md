@@ -8,9 +8,12 @@ manual advises, all four got the new version, and at the deadline the old one ag
 **Fix.** A service's rollout can succeed while the job is blocked, if each empty slot is one of the stable version's and has had no
 task since before the rollout. A slot that the new version adds, or whose task it stopped, still fails it.
 
-**Test.** `RolloutProgressTest.rolloutPassesOnlyASlotThatDidNotFitBefore` failed without the fix.
+The fix of [N283](bug-N283-oversized-version-after-drain.md) limited that to versions that need no more than the stable one. Any other
+version is now tested at `progress_deadline`: it succeeds if the workers, without the job's tasks and those that it can preempt, have room
+for no more tasks of the stable version than it has healthy ones.
 
-**Cost.** None.
+**Test.** In `RolloutProgressTest`, `rolloutPassesOnlyASlotThatDidNotFitBefore` and `largerVersionPassesASlotThatFitsWithNeitherVersion`
+failed without the fix.
 
-**Still open** for a version with higher requirements, since the fix of [N283](bug-N283-oversized-version-after-drain.md).
-`RolloutProgressTest.largerVersionPassesASlotThatFitsWithNeitherVersion` is expected to fail.
+**Cost.** A version with higher requirements succeeds only at the deadline. The test visits the slots of all matching workers once, which was
+not measured. It ignores where volumes pin slots and which static ports other jobs hold, so by the code such a version may still be reverted.

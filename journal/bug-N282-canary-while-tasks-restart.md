@@ -5,13 +5,17 @@ version 1. While it awaited promotion, every old task that ended restarted as ve
 
 **Cause.** The fix of N256 chose `Rollout.fallback_revision` only among the tasks that were healthy at the submission.
 
-**Fix.** If no task is healthy and the previous rollout had no fallback, the promoted revision with the most active tasks is chosen.
+**Fix.** The first version of a run is promoted, and every later rollout without a stable version has a fallback. One ranking of the
+promoted revisions selects it: healthy tasks, then slots, then the revision that new slots got so far. A submission of that revision
+needs no canaries. The history retains it.
 
-**Test.** `CanaryTest.slotsKeepThePreviousVersionAlthoughItsTasksWereRestartingAtTheSubmission` failed without the fix.
+**Incomplete attempt.** The first fix tried healthy tasks, the previous rollout's fallback and active tasks in turn. It found none if all
+slots awaited a restart, and could inherit the submitted revision itself. `RolloutInvariants` did not check those cases.
 
-**Cost.** The fallback may be a version that has never been healthy. A job with no task at all at the submission still has none; see
-[N288](bug-N288-canary-promoted-when-old-tasks-exit.md).
+**Test.** In `CanaryTest`, `canaryLimitHoldsIfNoOldTaskRanAtTheSubmission`, `fallbackVersionOutlastsThePruningOfTheHistory` and
+`submissionOfTheFallbackVersionRemovesTheCanary` failed without the fix, and
+`slotsKeepThePreviousVersionAlthoughItsTasksWereRestartingAtTheSubmission` without the first. `RolloutInvariants` now keeps its own
+set of promoted revisions, and requires a documented reason for every promotion.
 
-**Still open.** `RolloutInvariants.runsPromotedVersion` checks the limit only if an old task was healthy at the submission. Without that
-condition, 3 of the 201 cases of `RandomRolloutTest` exceed it. In one, the inherited `fallback_revision` is the submitted
-revision itself. The other two were not analyzed. This gap has no test of its own.
+**Cost.** The fallback may be a version that has never been healthy, or has never started. So the correction of such a version needs
+`job promote` or `auto_promote` if it has `canary`. The history may hold one more version.

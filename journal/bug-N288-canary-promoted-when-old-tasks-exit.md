@@ -3,8 +3,13 @@
 **Found by** an independent tester of the fixes (a model), on real processes. The old tasks exited before the canary was healthy, and all
 slots started the new version.
 
-**Cause.** `Rollouts.isPromotionDue` promotes a version if the job has neither a stable version nor an outdated task. It ignores
+**Cause.** `Rollouts.isPromotionDue` promoted a version if the job had neither a stable version nor an outdated task. It ignored
 `Rollout.fallback_revision`.
 
-**Open**, and no fix was attempted. That rule also lets a version repair a job that has never run, which a fix must preserve.
-`CanaryTest.canaryIsNotPromotedWhenAllOldTasksExitOnce` is expected to fail.
+**Fix.** That rule applies only if the empty slots have no other version to start. Since [N282](bug-N282-canary-while-tasks-restart.md),
+that leaves a former batch job, and a rollout from below feature level 3. A version still repairs a job that has never run, because an
+empty slot can be a canary.
+
+**Test.** `CanaryTest.canaryIsNotPromotedWhenAllOldTasksExitOnce` failed without the fix.
+
+**Cost.** Such a repair waits for its promotion.

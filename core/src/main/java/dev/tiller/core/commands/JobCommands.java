@@ -227,9 +227,7 @@ public final class JobCommands {
         command.hasExpectedVersion() ? command.getExpectedVersion() : ANY_VERSION,
         job -> {
           Rollout rollout = job.job().getRollout();
-          if (job.job().getStopped()
-              || CanaryHealth.getRolloutStatus(tip.getState(), job)
-                  != Rollout.Status.AWAITING_PROMOTION) {
+          if (job.job().getStopped() || !CanaryHealth.mayPromote(tip.getState(), job)) {
             return Results.createError(
                 Code.CONFLICT, "job=%s has no healthy canaries that await promotion", job.name());
           }

@@ -1,8 +1,9 @@
 package dev.tiller.core.decision;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
-import com.google.common.collect.Multisets;
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
@@ -22,8 +23,9 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArraySet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the writes that give a job a new version, and bounds its history. */
@@ -116,7 +118,9 @@ public final class JobVersions {
         Rollout.Builder rollout = job.getRolloutBuilder();
         rollout.setStableBlocked(isStableBlocked(tip.getState(), old, revision));
         if (!rollout.getPromoted() && job.getStableVersion() == 0) {
-          rollout.setFallbackRevision(findFallbackRevision(old, revision));
+          // Like the stable version, the fallback version needs no canaries.
+          long fallbackRevision = findFallbackRevision(tip.getState(), old);
+          rollout.setPromoted(fallbackRevision == revision).setFallbackRevision(fallbackRevision);
         }
       }
     }
@@ -137,44 +141,51 @@ public final class JobVersions {
   }
 
   /**
-   * Returns the promoted revision other than {@code revision} that has the most healthy tasks, or
-   * else the fallback of the previous rollout, or else the one that has the most active tasks.
+   * Returns the promoted revision of this run that has the most healthy tasks, and among those the
+   * most slots. The revision that new slots get so far wins a tie. The result is 0 if the run has
+   * no such revision that is not a batch job's. It visits every slot.
    */
-  private static long findFallbackRevision(JobState job, long revision) {
-    long healthyRevision = findMostCommonRevision(job, revision, Task::getHealthy);
-    if (healthyRevision != 0) {
-      return healthyRevision;
+  private static long findFallbackRevision(ClusterState state, JobState job) {
+    Multiset<Long> healthyRevisions = HashMultiset.create();
+    Multiset<Long> taskRevisions = LinkedHashMultiset.create();
+    Multiset<Long> endRevisions = LinkedHashMultiset.create();
+    for (Slot slot : job.slots().toList()) {
+      Task task = slot.getTask();
+      if (!slot.hasTask()) {
+        endRevisions.add(slot.getLastEnd().getRevision());
+      } else if (task.getJobVersion() >= job.job().getLastStopVersion()) {
+        taskRevisions.add(task.getRevision());
+        healthyRevisions.add(
+            task.getRevision(), task.getHealthy() && !Slots.isStopping(task) ? 1 : 0);
+      }
     }
-    long previousRevision = job.job().getRollout().getFallbackRevision();
-    return previousRevision != 0
-        ? previousRevision
-        : findMostCommonRevision(job, revision, task -> !Slots.isStopping(task));
-  }
-
-  /**
-   * Returns the promoted revision other than {@code revision} that has the most tasks matching
-   * {@code filter}, or 0. It visits every slot.
-   */
-  private static long findMostCommonRevision(JobState job, long revision, Predicate<Task> filter) {
-    Multiset<Long> revisions = LinkedHashMultiset.create();
-    job.slots()
-        .forEach(slot -> {
-          Task task = slot.getTask();
-          if (slot.hasTask()
-              && filter.test(task)
-              && task.getJobVersion() >= job.job().getLastStopVersion()) {
-            revisions.add(task.getRevision());
-          }
-        });
     List<Long> unpromotedRevisions = listUnpromotedRevisions(job);
-    return Multisets.copyHighestCountFirst(revisions).elementSet().stream()
-        .filter(candidate -> candidate != revision && !unpromotedRevisions.contains(candidate))
+    Stream<Long> previousRevisions =
+        Stream.of(
+            job.getCurrentVersion().getRevision(), job.job().getRollout().getFallbackRevision());
+    return Streams.concat(
+            previousRevisions,
+            taskRevisions.elementSet().stream(),
+            endRevisions.elementSet().stream().filter(ended -> isOfCurrentRun(state, job, ended)))
         .filter(candidate -> {
           JobVersion version = job.findRevision(candidate);
-          return version != null && version.getSpec().getType() != JobType.BATCH;
+          return version != null
+              && version.getSpec().getType() != JobType.BATCH
+              && !unpromotedRevisions.contains(candidate);
         })
+        .sorted(
+            Comparator.<Long>comparingInt(healthyRevisions::count)
+                .thenComparingInt(
+                    candidate -> taskRevisions.count(candidate) + endRevisions.count(candidate))
+                .reversed())
         .findFirst()
         .orElse(0L);
+  }
+
+  private static boolean isOfCurrentRun(ClusterState state, JobState job, long revision) {
+    JobVersion version = job.findRevision(revision);
+    return version != null
+        && findRevision(state, job, version.getSpec(), job.job().getRunId()) == revision;
   }
 
   private static boolean hasSameLaunchTimes(JobSpec old, JobSpec spec) {
@@ -316,7 +327,10 @@ public final class JobVersions {
       // revision pays for the search of the slots.
       boolean keptForRevision =
           (release && releaseCount <= HISTORY_LENGTH)
-              || (newestOfRevision && (!newRevision || isNeededByTask(old, version)));
+              || (newestOfRevision
+                  && (!newRevision
+                      || version.getRevision() == job.getRollout().getFallbackRevision()
+                      || isNeededByTask(old, version)));
       if (!keptForRevision
           && index <= versions.size() - HISTORY_LENGTH
           && version.getVersion() != job.getStableVersion()

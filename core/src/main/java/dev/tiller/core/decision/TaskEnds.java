@@ -94,10 +94,13 @@ public final class TaskEnds {
 
   /** Records in {@code slot} that {@code task}, which is its newest, no longer serves. */
   public static Slot.Builder recordInterruption(JobState job, Task task, Slot.Builder slot) {
-    boolean wasAvailable = task.getHealthy() && !Slots.isStopping(task);
-    return wasAvailable && job.isVisible() && job.getSpec().getType() == JobType.SYSTEM
-        ? slot.setInterruptedVersion(job.job().getVersion())
-        : slot;
+    if (Slots.isStopping(task) || !job.isVisible() || job.getSpec().getType() != JobType.SYSTEM) {
+      return slot;
+    }
+    // Only a rollout from feature level 3 has a start_sequence.
+    slot.setInterruptedUnhealthy(
+        !task.getHealthy() && job.job().getRollout().getStartSequence() != 0);
+    return task.getHealthy() ? slot.setInterruptedVersion(job.job().getVersion()) : slot;
   }
 
   public static TaskEnd.Builder createEnd(Task task, StopReason reason, long wallMillis) {

@@ -1,6 +1,7 @@
 package dev.tiller.core.reconcile;
 
 import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
@@ -24,9 +25,27 @@ public final class CanaryHealth {
    */
   public static Rollout.Status getRolloutStatus(ClusterState state, JobState job) {
     Rollout.Status status = job.job().getRollout().getStatus();
-    return status == Rollout.Status.AWAITING_PROMOTION && !areCanariesHealthy(state, job)
+    // A service with a count of 0 has no task that a client could wait for.
+    boolean isScaledToZero =
+        job.getSpec().getType() == JobType.SERVICE && job.getSpec().getCount() == 0;
+    return status == Rollout.Status.AWAITING_PROMOTION
+            && !isScaledToZero
+            && !areCanariesHealthy(state, job)
         ? Rollout.Status.RUNNING
         : status;
+  }
+
+  /** Returns whether {@code job}, which must be visible, has healthy canaries to promote. */
+  public static boolean mayPromote(ClusterState state, JobState job) {
+    return job.job().getRollout().getStatus() == Rollout.Status.AWAITING_PROMOTION
+        && areCanariesHealthy(state, job);
+  }
+
+  /** Returns whether the newest task of a system job's slot is healthy, or was until its stop. */
+  static boolean wasHealthy(Slot slot) {
+    boolean isActive = slot.hasTask() && !Slots.isStopping(slot.getTask());
+    return slot.getFailureCount() == 0
+        && (isActive ? slot.getTask().getHealthy() : !slot.getInterruptedUnhealthy());
   }
 
   private static boolean areCanariesHealthy(ClusterState state, JobState job) {
@@ -49,17 +68,14 @@ public final class CanaryHealth {
         hasUnhealthyCanary |= !strategy.isExempt(job, slot);
       }
     }
-    return Math.min(indexLimit, job.slots().size()) == 0
-        || healthyCount >= spec.getUpdate().getCanary()
+    return healthyCount >= spec.getUpdate().getCanary()
         || (healthyCount > 0 && !hasUnhealthyCanary);
   }
 
-  /**
-   * A system job's canary that lost its worker without failing has no replacement, so it counts.
-   */
+  /** A system job's canary that lost its worker while healthy has no replacement, so it counts. */
   private static boolean awaitsWorker(ClusterState state, Slot slot) {
     WorkerState worker = state.findWorker(slot.getIndex());
-    return slot.getFailureCount() == 0 && worker != null && !Fit.isPlaceable(worker);
+    return wasHealthy(slot) && worker != null && !Fit.isPlaceable(worker);
   }
 
   /** A worker that is only disconnected, as during its agent's restart, delays no promotion. */

@@ -4,9 +4,14 @@ import dev.tiller.core.decision.AutomaticReverts;
 import dev.tiller.core.decision.JobQueue;
 import dev.tiller.core.decision.JobVersions;
 import dev.tiller.core.decision.Tip;
+import dev.tiller.core.decision.Work;
 import dev.tiller.core.model.Job;
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.JobWrite;
+import dev.tiller.core.model.Placement;
+import dev.tiller.core.model.Resources;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Rollout.Status;
 import dev.tiller.core.model.Slot;
@@ -14,9 +19,13 @@ import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.model.UpdatePolicy;
 import dev.tiller.core.placement.FaultyWorkers;
 import dev.tiller.core.planner.Fit;
+import dev.tiller.core.planner.PreemptibleCapacities;
+import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
+import dev.tiller.core.state.WorkerUsage;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when a job's move to a new revision is promoted, has succeeded or has failed. */
@@ -85,13 +94,9 @@ final class Rollouts {
             ? (rollout.getPromoted() || mayPromote) && (!goal.isHeld() || areAllSlotsUpdated(table))
             : rollout.getPromoted();
     if (maySucceed
-        && isFinished(job, table)
-        && !hasFailedOnManyWorkers(table)
-        && table.getCount(SlotFlag.EXTRA_UPDATED) >= table.getCount(SlotFlag.SILENT)
-        && countUpdatedSlots(table) > 0) {
-      Job.Builder record = job.job().toBuilder().setStableVersion(job.job().getVersion());
-      record.getRolloutBuilder().setStatus(Status.SUCCEEDED).setPromoted(true);
-      return commitRecord(job, tracked, record);
+        && isFinished(
+            job, table, stable -> Fit.coversRequirements(stable.getSpec(), job.getSpec()))) {
+      return commitSuccess(job, tracked);
     }
     if (rollout.getStatus() == Status.FAILED) {
       return false;
@@ -135,20 +140,61 @@ final class Rollouts {
     return checkDeadline(job, tracked, job.getSpec().getUpdate());
   }
 
-  /** A slot that fitted nowhere before the rollout, and still does not, says nothing about it. */
-  private static boolean isFinished(JobState job, SlotTable table) {
-    int vacancyCount = table.getCount(SlotFlag.PRIOR_VACANCY);
-    int ignoredCount = vacancyCount > 0 && isStableBlockedToo(job) ? vacancyCount : 0;
-    return !table.hasAny(UNFINISHED_FLAGS & ~SlotFlag.AWAITED.mask)
-        && table.getCount(SlotFlag.AWAITED) == ignoredCount;
+  /**
+   * A slot that fitted nowhere before the rollout, and still does not, says nothing about it.
+   *
+   * @param isBlockedToo tests whether the stable version would fill no more slots than the target
+   */
+  private static boolean isFinished(
+      JobState job, SlotTable table, Predicate<JobVersion> isBlockedToo) {
+    int awaitedCount = table.getCount(SlotFlag.AWAITED);
+    if (table.hasAny(UNFINISHED_FLAGS & ~SlotFlag.AWAITED.mask)
+        || hasFailedOnManyWorkers(table)
+        || table.getCount(SlotFlag.EXTRA_UPDATED) < table.getCount(SlotFlag.SILENT)
+        || countUpdatedSlots(table) == 0) {
+      return false;
+    }
+    JobVersion stable = job.findVersion(job.job().getStableVersion());
+    return awaitedCount == 0
+        || (awaitedCount == table.getCount(SlotFlag.PRIOR_VACANCY)
+            && !job.job().getBlockedReason().isEmpty()
+            && stable != null
+            && isBlockedToo.test(stable));
   }
 
-  /** Returns whether the job is blocked, and would be with the stable version's tasks as well. */
-  private static boolean isStableBlockedToo(JobState job) {
-    JobVersion stable = job.findVersion(job.job().getStableVersion());
-    return !job.job().getBlockedReason().isEmpty()
-        && stable != null
-        && Fit.coversRequirements(stable.getSpec(), job.getSpec());
+  /**
+   * Returns whether more than {@code taskCount} tasks of {@code spec} may fit once the job's own
+   * tasks, and those that it can preempt, have ended. It visits the slots of all matching workers.
+   */
+  private boolean mayFitMoreTasks(JobState job, JobSpec spec, int taskCount) {
+    Placement placement = JobSpecs.getEffectivePlacement(spec);
+    Resources resources = spec.getTask().getResources();
+    int workerLimit = Fit.isOnePerWorker(placement, resources) ? 1 : Integer.MAX_VALUE;
+    long fitCount = 0;
+    for (WorkerState worker : tip.getState().getWorkers().toList()) {
+      tip.addWork(Work.estimateMatch(placement));
+      if (!Fit.matchesPlacement(worker, placement)) {
+        continue;
+      }
+      WorkerUsage free = Fit.getFreeResources(worker);
+      boolean hasOwnTask = false;
+      for (AssignedSlot assigned : worker.slots()) {
+        boolean isOwnSlot = assigned.jobName().equals(job.name());
+        hasOwnTask |= isOwnSlot;
+        if (isOwnSlot
+            || PreemptibleCapacities.getVictimPriority(tip.getState(), assigned.jobName())
+                < job.getSpec().getPriority()) {
+          free = free.plus(WorkerUsage.ofSlot(assigned.slot()));
+        }
+      }
+      if (hasOwnTask || Fit.isPlaceable(worker)) {
+        fitCount += Math.min(workerLimit, Fit.countFits(free, Fit.getDemand(resources)));
+      }
+      if (fitCount > taskCount) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns whether the workers of all remaining slots take no task, whatever its version. */
@@ -180,8 +226,8 @@ final class Rollouts {
   /** Returns whether the rollout goes beyond its canaries without {@code job promote}. */
   private static boolean isPromotionDue(JobGoal goal, SlotTable table) {
     UpdatePolicy policy = goal.getSpec().getUpdate();
-    boolean nothingToProtect =
-        !table.hasAny(OUTDATED_FLAGS) && goal.job().job().getStableVersion() == 0;
+    // Only a former batch job, or a rollout from below feature level 3, has no other version.
+    boolean nothingToProtect = !goal.isHeld() && !table.hasAny(OUTDATED_FLAGS);
     return policy.getCanary() == 0
         || isStable(goal)
         || (policy.getAutoPromote() && areCanariesHealthy(goal, table))
@@ -326,6 +372,12 @@ final class Rollouts {
       queue.markDirtyAfter(job.name(), remainingMillis);
       return false;
     }
+    // This test is too expensive for every pass.
+    if (job.job().getRollout().getPromoted()
+        && isFinished(
+            job, tracked.table, stable -> !mayFitMoreTasks(job, stable.getSpec(), updatedCount))) {
+      return commitSuccess(job, tracked);
+    }
     int slotCount = tracked.table.getCount(SlotFlag.REGULAR);
     String progress =
         slotCount == 0
@@ -352,6 +404,12 @@ final class Rollouts {
                 .clearFailedSlotIndex()
                 .mergeFrom(cause.build())
                 .setStatus(Status.FAILED));
+  }
+
+  private boolean commitSuccess(JobState job, TrackedJob tracked) {
+    Job.Builder record = job.job().toBuilder().setStableVersion(job.job().getVersion());
+    record.getRolloutBuilder().setStatus(Status.SUCCEEDED).setPromoted(true);
+    return commitRecord(job, tracked, record);
   }
 
   private boolean commitRollout(JobState job, TrackedJob tracked, Rollout.Builder rollout) {

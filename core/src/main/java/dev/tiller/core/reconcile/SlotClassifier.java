@@ -271,12 +271,12 @@ final class SlotClassifier {
     } else if (!matchesTarget) {
       return surplus;
     }
-    // A canary that has not failed keeps its record until its worker returns, so that no further
+    // A canary that was healthy keeps its record until its worker returns, so that no further
     // slot is updated.
     boolean isCanary =
         inputs.awaitsManualPromotion()
             && slot != null
-            && slot.getFailureCount() == 0
+            && CanaryHealth.wasHealthy(slot)
             && goal.isUpdating(slot);
     return UNPLACEABLE.mask | (isCanary ? UPDATE_BEGUN.mask : surplus);
   }

@@ -10,9 +10,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -300,10 +302,7 @@ class CanaryTest {
 
   @Test
   void slotsKeepThePreviousVersionAlthoughItsRolloutNeverSucceeded() {
-    spec.setCount(4);
-    job.requireDistinctHosts();
-    job.runRelease("v1");
-    spec.setCount(3);
+    runUnstableRelease();
     job.submitRelease("v2");
     assertOneCanaryWaits();
     job.stopTask(1);
@@ -383,7 +382,6 @@ class CanaryTest {
   }
 
   @Test
-  @ExpectedToFail("N286: a system job without slots counts as having healthy canaries")
   void failedSystemCanaryIsNotPromotedAfterAllWorkersAreDrained() {
     job.makeSystemJob();
     runCanary();
@@ -395,16 +393,72 @@ class CanaryTest {
   }
 
   @Test
-  @ExpectedToFail("N288: without a stable version, a rollout is promoted once no old task runs")
   void canaryIsNotPromotedWhenAllOldTasksExitOnce() {
-    spec.setCount(4);
-    job.requireDistinctHosts();
-    job.runRelease("v1");
-    spec.setCount(3);
+    runUnstableRelease();
     job.submitRelease("v2");
     fleet.reportEnds(fixture.getTasks(NAME), StopReason.FAILED);
 
     assertOneCanaryWaits();
+  }
+
+  /** Runs v1 in 3 of 4 slots, so that its rollout never succeeds. */
+  private void runUnstableRelease() {
+    spec.setCount(4);
+    job.requireDistinctHosts();
+    job.runRelease("v1");
+    spec.setCount(3);
+  }
+
+  @Test
+  void canaryLimitHoldsIfNoOldTaskRanAtTheSubmission() {
+    runUnstableRelease();
+    fleet.reportEnds(fixture.getTasks(NAME), StopReason.FAILED);
+    job.submitRelease("v2");
+
+    assertOneCanaryWaits();
+  }
+
+  @Test
+  void fallbackVersionOutlastsThePruningOfTheHistory() {
+    runUnstableRelease();
+    loseAllTasks();
+    IntStream.range(0, 8).forEach(index -> job.submitRelease("superseded" + index));
+    job.submitRelease("v2");
+    List.of(0, 1, 2).forEach(fleet::renewWorker);
+
+    assertOneCanaryWaits();
+  }
+
+  @Test
+  void submissionOfTheFallbackVersionRemovesTheCanary() {
+    runUnstableRelease();
+    job.runRelease("v2");
+    job.runRelease("v1");
+
+    assertThat(job.listCommands()).containsExactly("v1", "v1", "v1");
+  }
+
+  @Test
+  void failedCanaryIsNotPromotedAfterAScalingToZero() {
+    runCanary();
+    fleet.reportEnds(List.of(job.getTask(0)), StopReason.FAILED);
+    job.scaleJob(0);
+
+    assertThat(job.promoteJob()).isEqualTo(Code.CONFLICT);
+  }
+
+  @Test
+  void systemCanaryThatWasDrainedBeforeItWasHealthyIsNotPromoted() {
+    job.makeSystemJob();
+    runCanary();
+    fleet.reportEnds(List.of(job.getTask(0)), StopReason.FAILED);
+    fleet.drainWorker(0, 1_000);
+    fleet.reportEnds(List.of(Slots.getLiveTask(fleet.getSlot(NAME, 1), 0)), StopReason.UPDATED);
+    assertThat(job.listCommands()).containsExactly("v2", "v1");
+    List.of(2, 1).forEach(workerId -> fleet.drainWorker(workerId, 1_000));
+    job.runSeconds(10);
+
+    assertThat(job.promoteJob()).isEqualTo(Code.CONFLICT);
   }
 
   @Test

@@ -2,7 +2,9 @@ package dev.tiller.core.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.JobVersion;
@@ -17,6 +19,7 @@ import dev.tiller.core.state.JobState;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Checks one step of a job against the rules of rollouts, without the reconciler's code. */
 final class RolloutInvariants {
@@ -25,10 +28,13 @@ final class RolloutInvariants {
   /** The count of the last scaling, and those that submissions have set since. */
   private final Set<Integer> userCounts = new HashSet<>();
 
-  /**
-   * The rollout that began beside healthy tasks, so its canaries count without a stable version.
-   */
-  private long protectingRolloutVersion;
+  /** The revisions whose last rollout had a promotion that {@link #checkPromotion} accepted. */
+  private final Set<Long> promotedRevisions = new HashSet<>();
+
+  /** The number of healthy tasks of each revision when the current rollout began. */
+  private Multiset<Long> initialHealthyCounts = ImmutableMultiset.of();
+
+  private final Set<Long> healthyTaskIds = new HashSet<>();
 
   RolloutInvariants(String name) {
     this.name = name;
@@ -42,14 +48,21 @@ final class RolloutInvariants {
       checkVolumes(old, after.findJob(name), command);
     }
     if (job == null) {
-      protectingRolloutVersion = 0;
       return;
     }
     assertThat(job.job().getQuarantineReason()).isEmpty();
+    job.slots().toList().stream()
+        .filter(slot -> slot.getTask().getHealthy())
+        .forEach(slot -> healthyTaskIds.add(slot.getTask().getId()));
     checkCount(job, command);
     checkPins(after, job);
-    if (old != null && old.isVisible() && job.job().hasRollout() && !job.job().getStopped()) {
+    if (old == null || !old.isVisible() || (old.job().getStopped() && !job.job().getStopped())) {
+      // The first version of a run has no predecessor that its other slots could start.
+      promotedRevisions.add(job.getCurrentVersion().getRevision());
+    } else if (!job.job().getStopped()) {
       checkCanaries(old, job, command);
+    }
+    if (old != null && old.isVisible() && job.job().hasRollout() && !job.job().getStopped()) {
       checkSuccess(after, old, job);
     }
   }
@@ -100,56 +113,102 @@ final class RolloutInvariants {
     JobVersion stable = old.findVersion(old.job().getStableVersion());
     long revision = job.getCurrentVersion().getRevision();
     Rollout rollout = job.job().getRollout();
-    if (rollout.getVersion() != old.job().getRollout().getVersion()) {
-      protectingRolloutVersion = runsPromotedVersion(old, job) ? rollout.getVersion() : 0;
+    boolean isNewRollout = rollout.getVersion() != old.job().getRollout().getVersion();
+    if (isNewRollout) {
+      initialHealthyCounts =
+          listActiveSlots(old).stream()
+              .filter(slot -> slot.getTask().getHealthy())
+              .map(slot -> slot.getTask().getRevision())
+              .collect(ImmutableMultiset.toImmutableMultiset());
     }
-    if (old.job().getStopped()
-        || (stable == null
-            ? rollout.getPromoted() || rollout.getVersion() != protectingRolloutVersion
-            : stable.getRevision() == revision)) {
+    if (stable != null && stable.getRevision() == revision) {
       return;
     }
-    UpdatePolicy policy = job.getSpec().getUpdate();
     if (!rollout.getPromoted()) {
+      promotedRevisions.remove(revision);
       assertThat(countTasks(job, revision))
           .as("the tasks of the unpromoted version")
-          .isLessThanOrEqualTo(Math.max(policy.getCanary(), countCanarySlots(old, revision)));
-    } else if (rollout.getVersion() == old.job().getRollout().getVersion()
-        && !old.job().getRollout().getPromoted()
-        && !command.getPromoteJob().getName().equals(name)
-        && !restoresEarlierRun(old, revision, command)
-        && !policy.getAutoPromote()
-        && policy.getCanary() > 0) {
-      assertThat(old.job().getRollout().getStatus())
-          .isNotEqualTo(Rollout.Status.AWAITING_PROMOTION);
-      assertThat(
-              Math.max(
-                  job.getSpec().getCount(),
-                  job.getSpec().getType() == JobType.SYSTEM ? listActiveSlots(job).size() : 0))
-          .as("the slots of a version that needs no promotion")
-          .isLessThanOrEqualTo(policy.getCanary());
+          .isLessThanOrEqualTo(
+              Math.max(job.getSpec().getUpdate().getCanary(), countCanarySlots(old, revision)));
+      checkFallback(old, job, stable);
+    } else if (isNewRollout || !old.job().getRollout().getPromoted()) {
+      checkPromotion(old, job, command, isNewRollout);
+      promotedRevisions.add(revision);
     }
   }
 
-  /**
-   * Returns whether an earlier version that passed its canaries has a healthy task in {@code old}.
-   */
-  private static boolean runsPromotedVersion(JobState old, JobState job) {
-    return listActiveSlots(old).stream()
-        .filter(slot -> slot.getTask().getHealthy())
-        .map(slot -> slot.getTask().getRevision())
-        .anyMatch(revision ->
-            revision != job.getCurrentVersion().getRevision()
-                && job.findRevision(revision) != null
-                && !job.job().getUnpromotedRevisionsList().contains(revision));
+  /** Checks the version of each task that the step has started outside the canaries. */
+  private void checkFallback(JobState old, JobState job, @Nullable JobVersion stable) {
+    for (Slot slot : listActiveSlots(job)) {
+      long revision = slot.getTask().getRevision();
+      if (revision == job.getCurrentVersion().getRevision()
+          || Slots.findTask(old.slots().get(slot.getIndex()), slot.getTask().getId()) != null) {
+        continue;
+      }
+      if (stable != null) {
+        assertThat(revision).as("the revision of a new task").isEqualTo(stable.getRevision());
+      } else {
+        assertThat(revision).as("the revision of a new task").isIn(promotedRevisions);
+        assertThat(promotedRevisions)
+            .as("the revisions that had no more healthy tasks than revision=%d", revision)
+            .filteredOn(other -> job.findRevision(other) != null)
+            .allMatch(
+                other -> initialHealthyCounts.count(other) <= initialHealthyCounts.count(revision));
+      }
+    }
   }
 
-  /** Such a version has another revision, and may have passed its canaries in its own run. */
-  private static boolean restoresEarlierRun(JobState old, long revision, Command command) {
-    JobVersion restored = old.findVersion(command.getRevertJob().getVersion());
-    return restored != null
-        && restored.getRevision() != revision
-        && !old.job().getUnpromotedRevisionsList().contains(restored.getRevision());
+  /** Fails unless the manual gives a reason for the promotion in this step. */
+  private void checkPromotion(JobState old, JobState job, Command command, boolean isNewRollout) {
+    UpdatePolicy policy = job.getSpec().getUpdate();
+    long revision = job.getCurrentVersion().getRevision();
+    JobVersion source =
+        command.getRestartJob().getName().equals(name)
+            ? old.getCurrentVersion()
+            : old.findVersion(command.getRevertJob().getVersion());
+    boolean replacesStableVersion =
+        isNewRollout && old.job().getStableVersion() == 0 && promotedRevisions.contains(revision);
+    JobVersion stable = old.findVersion(old.job().getStableVersion());
+    // An automatic revert keeps an unfinished restart, so its revision may be new.
+    boolean isAutomaticRevert =
+        isNewRollout
+            && stable != null
+            && job.getCurrentVersion().getRevertedToVersion() >= stable.getVersion()
+            && job.job().getVersion() > old.job().getVersion() + (command.hasRevertJob() ? 1 : 0)
+            && stable.getSpec().getTask().equals(job.getSpec().getTask())
+            && stable.getSpec().getPlacement().equals(job.getSpec().getPlacement());
+    if (policy.getCanary() == 0
+        || isAutomaticRevert
+        || replacesStableVersion
+        || (source != null && promotedRevisions.contains(source.getRevision()))) {
+      return;
+    }
+    if (policy.getAutoPromote() || command.getPromoteJob().getName().equals(name)) {
+      assertThat(Iterables.concat(old.slots().toList(), job.slots().toList()))
+          .as("the slots of a promoted version")
+          .anyMatch(slot -> isHealthyCanary(job, slot));
+      return;
+    }
+    assertThat(isNewRollout ? null : old.job().getRollout().getStatus())
+        .isNotEqualTo(Rollout.Status.AWAITING_PROMOTION);
+    assertThat(
+            Math.max(
+                job.getSpec().getCount(),
+                job.getSpec().getType() == JobType.SYSTEM ? listActiveSlots(job).size() : 0))
+        .as("the slots of a version that needs no promotion")
+        .isLessThanOrEqualTo(policy.getCanary());
+  }
+
+  /** A system job's canary still counts after it has lost its worker while it was healthy. */
+  private boolean isHealthyCanary(JobState job, Slot slot) {
+    long revision = job.getCurrentVersion().getRevision();
+    if (slot.hasTask()) {
+      return slot.getTask().getRevision() == revision && slot.getTask().getHealthy();
+    }
+    return job.getSpec().getType() == JobType.SYSTEM
+        && slot.getLastEnd().getRevision() == revision
+        && slot.getFailureCount() == 0
+        && healthyTaskIds.contains(slot.getLastEnd().getTaskId());
   }
 
   private static void checkSuccess(ClusterState state, JobState old, JobState job) {

@@ -321,7 +321,6 @@ class RolloutProgressTest {
   }
 
   @Test
-  @ExpectedToFail("N134: a version with larger tasks passes no slot that was blocked before")
   void largerVersionPassesASlotThatFitsWithNeitherVersion() {
     fleet.addWorkers(2, 1000, "dc1");
     job.requireDistinctHosts();
