@@ -6,9 +6,12 @@ had shut down, and a successor was placed but not started. After a restart of th
 **Cause.** A server that first lists a job takes a slot's last address from its newest task. It trusted that unless the previous task had failed. But the
 successor of a task that ended with its worker has other ports too.
 
-**Fix.** The address counts as known only if that task is the stopping one, replaces one in place, or belongs to a running rollout. Otherwise the server says
+**Fix.** The address counts as known only if a live task of the slot is healthy on the same ports. Otherwise the server says
 that it lacks the address, as for [N12](bug-N12-server-restart-restarts-jobs.md).
 
-**Test.** `AddressRetentionTest.serverThatKnowsOnlyTheAddressOfAnUnstartedSuccessorLacksTheAddress` failed without the fix. The control case passed 3 of 3 runs.
+**Incomplete attempt.** The first fix also trusted any task of a running rollout, and any that was stopping or had a predecessor. But a worker can shut down during a
+rollout, and a rollout can replace a task that never started.
 
-**Cost.** None. A worker's shutdown during the listed job's rollout can still cause that restart.
+**Test.** `AddressRetentionTest.serverThatKnowsOnlyTheAddressOfAnUnstartedSuccessorLacksTheAddress` failed without the fix, and its two cases with a rollout failed with the first one.
+
+**Cost.** A server that starts during a listed job's rollout sends the file once more, when the slot is healthy. Until then, a worker does not judge a change that it missed while that server was down.

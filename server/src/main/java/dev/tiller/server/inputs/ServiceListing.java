@@ -96,15 +96,7 @@ final class ServiceListing {
       }
       if (entriesBySlot == null) {
         entry = inferEntry(discovery, slot, healthy.isEmpty(), nowNanos);
-        // Except in a rollout, the successor of an ended task may have other ports or another
-        // worker.
-        boolean hasLastAddress =
-            !slot.hasTask()
-                || (slot.getFailureCount() == 0
-                    && (Slots.isStopping(slot.getTask())
-                        || slot.getPredecessorsCount() > 0
-                        || job.job().getRollout().getStatus() == Rollout.Status.RUNNING));
-        if (entry != null && hasLastAddress) {
+        if (entry != null && (!slot.hasTask() || hasServedAtAddress(slot))) {
           unobservedSlotIndexes.remove(slot.getIndex());
         }
       }
@@ -194,6 +186,15 @@ final class ServiceListing {
     }
     boolean isSuccessor = isRolling && !Slots.isStopping(slot.getTask());
     return new Entry(address, address, isSuccessor ? 0 : address.taskId(), nowNanos);
+  }
+
+  /**
+   * Returns whether a live task of {@code slot} is healthy on the ports of its newest. The state
+   * does not say whether an ended task had the same ports and worker, even during a rollout.
+   */
+  private static boolean hasServedAtAddress(Slot slot) {
+    return Slots.getLiveTasks(slot).stream()
+        .anyMatch(task -> task.getHealthy() && task.getPortsList().equals(slot.getTask().getPortsList()));
   }
 
   /** Returns whether the slot's task was ordered to stop, and no failure or move has followed. */

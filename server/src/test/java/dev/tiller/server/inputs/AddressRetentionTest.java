@@ -90,7 +90,8 @@ class AddressRetentionTest {
     Connection client = runClient(action);
     fixture.finishRollout("db");
 
-    assertThat(client.getContents()).containsExactly("a:5432;");
+    // The same content is sent again once the server has seen the slot healthy.
+    assertThat(client.getContents()).containsOnly("a:5432;");
   }
 
   @Test
@@ -142,12 +143,21 @@ class AddressRetentionTest {
         .containsExactly(true, false);
   }
 
-  @Test
-  void serverThatKnowsOnlyTheAddressOfAnUnstartedSuccessorLacksTheAddress() {
+  /** N167. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void serverThatKnowsOnlyTheAddressOfAnUnstartedSuccessorLacksTheAddress(boolean restartsBefore, boolean restartsAfter) {
     runDatabase(DYNAMIC_PORT);
     runClient("restart");
+    if (restartsBefore) {
+      fixture.restartJob("db");
+      fixture.reportTask(fixture.getTasks("db").getFirst(), false, StopReason.JOB_STOPPED);
+    }
     fixture.reportTask(fixture.getTasks("db").getFirst(), false, StopReason.WORKER_STOPPED);
     assertThat(fixture.getTasks("db")).hasSize(1);
+    if (restartsAfter) {
+      fixture.restartJob("db");
+    }
 
     fixture.replaceServer();
     Connection client = fixture.subscribeToJob("client");
