@@ -299,6 +299,17 @@ final class Holds {
             .build());
   }
 
+  /** Ends those of the job's holds on vacated workers that no preemption has replaced. */
+  void releaseVacatedWorkers(WaitingJob job) {
+    for (int workerId : job.heldVacatedWorkerIds) {
+      Hold hold = findHold(tip.getState().findWorker(workerId));
+      if (hold != null && hold.getAwaitedTaskCount() == 0 && hold.getJobName().equals(job.name)) {
+        writeHold(workerId, null);
+      }
+    }
+    job.heldVacatedWorkerIds.clear();
+  }
+
   private void writeHold(int workerId, @Nullable Hold hold) {
     WorkerState worker = tip.getState().findWorker(workerId);
     if (worker != null) {

@@ -29,6 +29,7 @@ public final class PlacementQueue {
   final Claims claims;
   final ClaimChecks claimChecks;
   final PendingOffers offers;
+  final VacatedWorkers vacatedWorkers;
 
   private final JobQueue jobQueue;
   private final EvaluationDispatcher dispatcher;
@@ -54,9 +55,19 @@ public final class PlacementQueue {
         new Searches(
             tip, dispatcher, work, earlyPlans, holds, claimChecks, faultyWorkers, counters);
     waitingJobs = new WaitingJobs(tip, searches, blockedJobs, holds, claims);
+    vacatedWorkers = new VacatedWorkers(tip);
     wakeUps =
         new WakeUps(
-            tip, work, offers, waitingJobs, blockedJobs, classifier, holds, claims, faultyWorkers);
+            tip,
+            work,
+            offers,
+            waitingJobs,
+            blockedJobs,
+            classifier,
+            holds,
+            claims,
+            faultyWorkers,
+            vacatedWorkers);
     moveSearches = new MoveSearches(tip, dispatcher, jobQueue::markDirty);
   }
 

@@ -6,6 +6,7 @@ import dev.tiller.core.decision.Tip;
 import dev.tiller.core.decision.Work;
 import dev.tiller.core.decision.WorkQueue;
 import dev.tiller.core.model.Plan;
+import dev.tiller.core.planner.Ranks;
 import dev.tiller.core.state.WorkerState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -65,6 +66,7 @@ public final class Placer {
   private final ClaimChecks claimChecks;
   private final PendingOffers offers;
   private final WakeUps wakeUps;
+  private final VacatedWorkers vacatedWorkers;
   private final PreemptionDeferrals deferrals;
   private final Preemptions preemptions;
   private final Shortages shortages;
@@ -85,6 +87,7 @@ public final class Placer {
     holds = queue.holds;
     claims = queue.claims;
     wakeUps = queue.wakeUps;
+    vacatedWorkers = queue.vacatedWorkers;
     preemptions = new Preemptions(tip, holds, jobQueue::markDirty);
     claimChecks = queue.claimChecks;
     offers = queue.offers;
@@ -137,10 +140,11 @@ public final class Placer {
       return;
     }
     boolean isLast = endIndex == plan.getWorkerIdsCount();
+    List<Integer> workerIds = plan.getWorkerIdsList().subList(queued.appliedCount, endIndex);
+    workerIds.forEach(workerId -> holdVacatedWorker(workerId, job));
     client.runGuarded(
         job.name,
         () -> {
-          List<Integer> workerIds = plan.getWorkerIdsList().subList(queued.appliedCount, endIndex);
           int placedCount = offerWorkers(job, workerIds);
           if (!Searches.isAwaited(job, plan)) {
             return;
@@ -184,6 +188,35 @@ public final class Placer {
     return placedCount;
   }
 
+  /**
+   * Holds the worker for the search of a job that has vacated it and could preempt {@code rival}.
+   */
+  private void holdVacatedWorker(int workerId, WaitingJob rival) {
+    WorkerState worker = tip.getState().findWorker(workerId);
+    long rank =
+        worker != null && worker.hasHold()
+            ? Math.min(rival.rank, worker.worker().getHold().getRank())
+            : rival.rank;
+    String jobName = vacatedWorkers.pollJobAbove(workerId, Ranks.getPriority(rank));
+    if (jobName == null) {
+      return;
+    }
+    // The job may not have been reconciled since its task ended.
+    client.runGuarded(jobName, () -> resumeJob(jobName));
+    WaitingJob job = waitingJobs.findJob(jobName);
+    if (job != null && job.getTaskCount() > 0 && job.awaitsSearch()) {
+      holds.holdWorker(workerId, job, 0);
+      job.heldVacatedWorkerIds.add(workerId);
+    }
+  }
+
+  private void finishSearch(WaitingJob job, NextSearch next) {
+    searches.finishSearch(job, next);
+    if (!job.awaitsSearch()) {
+      holds.releaseVacatedWorkers(job);
+    }
+  }
+
   private void recordConflicts(WaitingJob job, List<Integer> workerIds, int placedCount) {
     for (int workerId : workerIds) {
       WorkerState worker = tip.getState().findWorker(workerId);
@@ -215,7 +248,7 @@ public final class Placer {
       next = NextSearch.SHORTLY;
     }
     waitingJobs.updateIndexes(job);
-    searches.finishSearch(job, next);
+    finishSearch(job, next);
     if (plan.hasShortage() && job.deferral != null) {
       deferrals.addRecheck(job, plan, conflictingIds);
     }
@@ -229,8 +262,7 @@ public final class Placer {
       WaitingJob job = recheck.job();
       long startCost = work.readOwnCost();
       job.conflictingWorkerIds.addAll(recheck.conflictingWorkerIds());
-      client.runGuarded(
-          job.name, () -> searches.finishSearch(job, shortages.blockJob(job, recheck.plan())));
+      client.runGuarded(job.name, () -> finishSearch(job, shortages.blockJob(job, recheck.plan())));
       work.chargeJob(job.name, work.readOwnCost() - startCost);
     }
     return recheck != null;
@@ -260,6 +292,7 @@ public final class Placer {
       return;
     }
     WaitingJob job = offer.job();
+    holdVacatedWorker(offer.worker().id(), job);
     long lastTaskId = tip.getState().getLastTaskId();
     List<Integer> offeredIds = Collections.nCopies(offer.taskCount(), offer.worker().id());
     List<Integer> workerIds = offeredIds.subList(0, findUnitEnd(job, offeredIds, 0));

@@ -55,6 +55,9 @@ final class WaitingJob {
   /** The workers that the job's last search was to leave out, unless it could not. */
   final IntSet failedWorkerIds = new IntLinkedOpenHashSet(0);
 
+  /** The {@link VacatedWorkers} that are held for the job until its search has ended. */
+  final IntSet heldVacatedWorkerIds = new IntLinkedOpenHashSet(0);
+
   WorkerRequest request;
   int peakTaskCount;
 
@@ -136,6 +139,15 @@ final class WaitingJob {
     return isOnePerWorker && !isBlocked() && search instanceof SearchState.Running running
         ? Math.min(plan.getSequence(), running.sequence() - 1)
         : plan.getSequence();
+  }
+
+  /** Returns whether a search other than the periodic one is scheduled, or any is running. */
+  boolean awaitsSearch() {
+    return switch (search) {
+      case SearchState.Idle _ -> false;
+      case SearchState.Scheduled scheduled -> !scheduled.isPeriodic();
+      case SearchState.Running _ -> true;
+    };
   }
 
   boolean isBulk() {
@@ -228,6 +240,7 @@ final class WaitingJob {
             .setTaskCount(Math.min(getTaskCount(), MAX_TASKS_PER_EVALUATION))
             .addAllAvoidedWorkerIds(request.avoidedWorkerIds())
             .addAllFailedWorkerIds(failedWorkerIds)
+            .setHasVacatedWorker(request.hasVacatedWorker())
             .addAllConflictingWorkerIds(conflictingWorkerIds);
     if (!request.avoidedWorkerIds().isEmpty()) {
       evaluation.addAllAvoidedWorkerIds(suspectIds);

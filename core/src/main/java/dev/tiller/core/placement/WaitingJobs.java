@@ -160,7 +160,7 @@ final class WaitingJobs {
   }
 
   private static WorkerRequest createEmptyRequest(String jobName, JobSpec spec) {
-    return new WorkerRequest(jobName, spec, 0, List.of(), List.of(), false, _ -> false, "");
+    return new WorkerRequest(jobName, spec, 0, List.of(), List.of(), false, false, _ -> false, "");
   }
 
   private WaitingJob createJob(WorkerRequest request) {
@@ -209,13 +209,7 @@ final class WaitingJobs {
 
   /** Returns whether the job is blocked without a recorded reason, and no search will give one. */
   private boolean lacksReason(WaitingJob job) {
-    boolean awaitsSearch =
-        switch (job.search) {
-          case SearchState.Idle _ -> false;
-          case SearchState.Scheduled scheduled -> !scheduled.isPeriodic();
-          case SearchState.Running _ -> true;
-        };
-    if (awaitsSearch || !job.isBlocked() || job.getTaskCount() == 0) {
+    if (job.awaitsSearch() || !job.isBlocked() || job.getTaskCount() == 0) {
       return false;
     }
     JobState state = tip.getState().findJob(job.name);

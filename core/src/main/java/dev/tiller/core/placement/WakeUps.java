@@ -47,6 +47,7 @@ final class WakeUps {
   private final Holds holds;
   private final Claims claims;
   private final FaultyWorkers faultyWorkers;
+  private final VacatedWorkers vacatedWorkers;
   private final long firstSequence;
 
   // The last entry in which each worker gained capacity, and attributes; the oldest first.
@@ -64,7 +65,8 @@ final class WakeUps {
       WorkerClassifier classifier,
       Holds holds,
       Claims claims,
-      FaultyWorkers faultyWorkers) {
+      FaultyWorkers faultyWorkers,
+      VacatedWorkers vacatedWorkers) {
     this.tip = tip;
     this.work = work;
     this.offers = offers;
@@ -74,6 +76,7 @@ final class WakeUps {
     this.holds = holds;
     this.claims = claims;
     this.faultyWorkers = faultyWorkers;
+    this.vacatedWorkers = vacatedWorkers;
     this.firstSequence = tip.getState().getSequence();
     this.seenWorkers = tip.getState().getWorkers();
     seenWorkers.forEach(worker -> {
@@ -125,6 +128,9 @@ final class WakeUps {
     }
     if (blockedJobs.isEmpty()) {
       return;
+    }
+    if (old != null && hasFreed) {
+      vacatedWorkers.recordChange(old, worker);
     }
     if (hasNewInfo && !blockedJobs.matchWorker(worker, workLimit)) {
       classifier.requestMatch(workerId);

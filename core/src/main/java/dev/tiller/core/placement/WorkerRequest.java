@@ -11,6 +11,7 @@ import java.util.function.IntPredicate;
  * @param taskCount all such slots, however many
  * @param avoidedWorkerIds used only if a task fits nowhere else
  * @param failedWorkerIds where slots have failed that have one attempt left
+ * @param hasVacatedWorker a rollout has ended the task of one of the slots
  * @param isPinned the slots have volumes, and {@code spec} is constrained to their workers
  * @param mayUseWorker for a system job, accepts only the workers of those slots; for another,
  *     rejects those that the job's other slots need
@@ -22,6 +23,7 @@ public record WorkerRequest(
     int taskCount,
     List<Integer> avoidedWorkerIds,
     List<Integer> failedWorkerIds,
+    boolean hasVacatedWorker,
     boolean isPinned,
     IntPredicate mayUseWorker,
     String reasonSuffix) {}

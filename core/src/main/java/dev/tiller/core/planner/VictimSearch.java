@@ -35,10 +35,16 @@ final class VictimSearch {
    * A worker that has victims, ordered as {@link Selection#DISRUPTION_ORDER} by its estimate.
    *
    * @param promised the capacity for the job's tasks that are chosen or awaited there
+   * @param shortfall 0 unless the evaluation has a vacated worker
    * @param randomIndex breaks ties, so that concurrent searches choose different workers
    */
   private record Host(
-      int workerId, Estimate estimate, boolean isDeferred, WorkerUsage promised, int randomIndex)
+      int workerId,
+      Estimate estimate,
+      boolean isDeferred,
+      WorkerUsage promised,
+      double shortfall,
+      int randomIndex)
       implements Comparable<Host> {
     @Override
     public int compareTo(Host other) {
@@ -46,6 +52,7 @@ final class VictimSearch {
           .compare(estimate.highestPriority(), other.estimate.highestPriority())
           .compareFalseFirst(isDeferred, other.isDeferred)
           .compare(estimate.victimCount(), other.estimate.victimCount())
+          .compare(shortfall, other.shortfall)
           .compare(randomIndex, other.randomIndex)
           .result();
     }
@@ -70,7 +77,12 @@ final class VictimSearch {
    * if its best victims are on a worker where the job awaits others. It reorders {@code hostIds}.
    */
   List<Preemption> findPreemptions(IntArrayList hostIds, int taskCount) {
-    var selections = new PriorityQueue<>(Selection.DISRUPTION_ORDER);
+    var selections =
+        new PriorityQueue<>(
+            candidates.evaluation.getHasVacatedWorker()
+                ? Selection.DISRUPTION_ORDER.thenComparingDouble(
+                    selection -> selection.selector().computeShortfall())
+                : Selection.DISRUPTION_ORDER);
     int sampleSize = Math.min(taskCount, MAX_WORKER_COUNT) + EXTRA_WORKER_COUNT;
     PriorityQueue<Host> hosts = rankHosts(hostIds, sampleSize);
     while (!hosts.isEmpty() && selections.size() < sampleSize) {
@@ -135,10 +147,24 @@ final class VictimSearch {
         estimate = estimateVictims(workerId, promised.plus(candidates.demand));
       }
       if (estimate != null && (awaitedCount == 0 || mayDefer)) {
-        hosts.add(new Host(workerId, estimate, awaitedCount > 0, promised, index));
+        hosts.add(
+            new Host(
+                workerId,
+                estimate,
+                awaitedCount > 0,
+                promised,
+                computeShortfall(workerId, promised),
+                index));
       }
     }
     return new PriorityQueue<>(hosts);
+  }
+
+  private double computeShortfall(int workerId, WorkerUsage promised) {
+    return candidates.evaluation.getHasVacatedWorker()
+        ? VictimSelector.computeShortfall(
+            Fit.getFreeResources(candidates.getWorker(workerId)).minus(promised), candidates.demand)
+        : 0;
   }
 
   /** Returns whether preemption could free capacity on any of {@code workerIds}. */

@@ -91,6 +91,15 @@ final class VictimSelector {
     free = free.minus(demand);
   }
 
+  double computeShortfall() {
+    return computeShortfall(free, demand);
+  }
+
+  /** Returns the sum of the fractions of {@code demand} that {@code free} lacks. */
+  static double computeShortfall(WorkerUsage free, WorkerUsage demand) {
+    return computeCoverage(demand.minus(free).max(WorkerUsage.NONE), demand);
+  }
+
   private List<Candidate> coverDemand(List<Candidate> remaining) {
     List<Candidate> victims = new ArrayList<>();
     WorkerUsage available = free;

@@ -4,6 +4,7 @@ import dev.tiller.core.decision.Tip;
 import dev.tiller.core.model.Constraint;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.StopReason;
 import dev.tiller.core.placement.WorkerRequest;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +27,7 @@ final class WorkerRequests {
     SlotFlag flag = table.getFirstVacancyFlag();
     List<Integer> avoidedWorkerIds = new ArrayList<>();
     List<Integer> failedWorkerIds = new ArrayList<>();
+    boolean hasVacatedWorker = false;
     List<String> pinnedWorkerNames = new ArrayList<>();
     int examinedCount = 0;
     for (int index = table.findNext(flag, 0);
@@ -38,6 +40,8 @@ final class WorkerRequests {
       } else if (slot != null && goal.isAvoidingWorker(slot)) {
         (goal.isOnLastAttempt(slot) ? failedWorkerIds : avoidedWorkerIds)
             .add(slot.getLastEnd().getWorkerId());
+      } else if (slot != null && slot.getLastEnd().getReason() == StopReason.UPDATED) {
+        hasVacatedWorker = true;
       }
     }
     tip.addWork(examinedCount / 4 + pinnedWorkerNames.size());
@@ -58,6 +62,7 @@ final class WorkerRequests {
         isPinned ? examinedCount : taskCount,
         avoidedWorkerIds,
         failedWorkerIds,
+        hasVacatedWorker,
         isPinned,
         goal.strategy().hasSlotPerWorker()
             ? workerId -> table.hasFlag(workerId, flag)

@@ -62,17 +62,50 @@ class JobPreviewTest {
         .hasSize(10 - preemptedCount);
   }
 
-  @Test
-  @ExpectedToFail("N215: a victim's replacement takes freed capacity, and is preempted too")
-  void rolloutThatEnlargesTasksPreemptsAsManyAsItsPreview() {
-    fleet.addWorkers(1, 4000, "dc1");
-    JobSpec.Builder spec = createSpec("web", 30, 100);
-    spec.getUpdateBuilder().setMaxParallel(1);
+  /** N215. */
+  @ParameterizedTest
+  @CsvSource({
+    "1, 1, 0, 110",
+    "1, 3, 0, 110",
+    "1, 1, 0, 125",
+    "1, 1, 2, 110",
+    "3, 1, 0, 110",
+    "3, 0, 0, 110",
+    "3, 3, 2, 110"
+  })
+  void rolloutThatEnlargesTasksPreemptsAsManyAsItsPreview(
+      int workerCount, int maxParallel, int maxSurge, int newCpuMillis) {
+    fleet.addWorkers(workerCount, 4000, "dc1");
+    JobSpec.Builder spec = createSpec("web", 30 * workerCount, 100);
+    spec.getUpdateBuilder().setMaxParallel(maxParallel).setMaxSurge(maxSurge);
     fleet.runJob(spec);
-    fleet.runJob(createSpec("other", 10, 100).setPriority(10));
-    spec.getTaskBuilder().getResourcesBuilder().setCpuMillis(110);
+    fleet.runJob(createSpec("other", 10 * workerCount, 100).setPriority(10));
+    spec.getTaskBuilder().getResourcesBuilder().setCpuMillis(newCpuMillis);
     JobPreview preview = JobPreview.previewJob(fixture.getState(), spec.build(), 1);
 
+    assertThat(countVictimsOfRollout(spec)).isEqualTo(preview.preemptedCount());
+  }
+
+  @Test
+  @ExpectedToFail("N215: a preview replaces all slots at once, which packs them differently")
+  void parallelRolloutOnSeveralWorkersPreemptsAsManyAsItsPreview() {
+    rolloutThatEnlargesTasksPreemptsAsManyAsItsPreview(3, 4, 0, 110);
+  }
+
+  /** There are more workers than a search compares. Each needs one victim. */
+  @Test
+  void enlargedTaskPreemptsOnTheWorkerThatItHasVacated() {
+    fleet.addWorkers(50, 400, "dc1");
+    JobSpec.Builder spec = createSpec("web", 100, 100);
+    spec.getUpdateBuilder().setMaxParallel(3);
+    fleet.runJob(spec);
+    fleet.runJob(createSpec("other", 100, 100).setPriority(10));
+    spec.getTaskBuilder().getResourcesBuilder().setCpuMillis(140);
+
+    assertThat(countVictimsOfRollout(spec)).isEqualTo(50);
+  }
+
+  private int countVictimsOfRollout(JobSpec.Builder spec) {
     fixture.putJob(spec);
     Set<Long> victimIds = new HashSet<>();
     do {
@@ -80,8 +113,21 @@ class JobPreviewTest {
           .findTasks(task -> task.getStopReason() == StopReason.PREEMPTED)
           .forEach(task -> victimIds.add(task.getId()));
     } while (fleet.reportChanges());
+    return victimIds.size();
+  }
 
-    assertThat(victimIds).hasSize(preview.preemptedCount());
+  @Test
+  void capacityThatAnEnlargedTaskCannotUseGoesToABlockedJobAtOnce() {
+    fleet.addWorkers(1, 400, "dc1");
+    JobSpec.Builder spec = createSpec("web", 4, 100);
+    spec.getUpdateBuilder().setMaxParallel(1);
+    fleet.runJob(spec);
+    fleet.runJob(createSpec("other", 1, 100).setPriority(10));
+
+    spec.getTaskBuilder().getResourcesBuilder().setCpuMillis(200);
+    fleet.runJob(spec);
+
+    assertThat(fixture.getTasks("other")).hasSize(1);
   }
 
   /** N139. */

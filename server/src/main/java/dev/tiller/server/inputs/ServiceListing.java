@@ -194,7 +194,8 @@ final class ServiceListing {
    */
   private static boolean hasServedAtAddress(Slot slot) {
     return Slots.getLiveTasks(slot).stream()
-        .anyMatch(task -> task.getHealthy() && task.getPortsList().equals(slot.getTask().getPortsList()));
+        .anyMatch(
+            task -> task.getHealthy() && task.getPortsList().equals(slot.getTask().getPortsList()));
   }
 
   /** Returns whether the slot's task was ordered to stop, and no failure or move has followed. */

@@ -146,7 +146,8 @@ class AddressRetentionTest {
   /** N167. */
   @ParameterizedTest
   @CsvSource({"false, false", "true, false", "false, true"})
-  void serverThatKnowsOnlyTheAddressOfAnUnstartedSuccessorLacksTheAddress(boolean restartsBefore, boolean restartsAfter) {
+  void serverThatKnowsOnlyTheAddressOfAnUnstartedSuccessorLacksTheAddress(
+      boolean restartsBefore, boolean restartsAfter) {
     runDatabase(DYNAMIC_PORT);
     runClient("restart");
     if (restartsBefore) {
