@@ -13,6 +13,7 @@ import io.vertx.core.Vertx;
 import io.vertx.core.http.Http2Settings;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.json.JsonObject;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -223,6 +224,56 @@ class MockApiTest {
     assertThat(cli.runSuccessfully("task", "logs", "-f", 1)).isEqualTo("xxxx");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"logs 1", "logs -f 1", "exec 1 true"})
+  void firstRequestWaitsForAWorkerThatIsNotConnected(String arguments) throws Exception {
+    Cli cli =
+        createCli(request -> {
+          if (requestCount.incrementAndGet() <= 2) {
+            sendProblem(request, 502, "the task's worker is not connected");
+          } else if (request.path().endsWith("/logs")) {
+            sendLog(request, 1, 1);
+          } else {
+            sendJson(
+                request,
+                "{'session':'one','stdout':'','stderr':'eA==','stdin_offset':0,'exit_code':0}");
+          }
+        });
+
+    Cli.Result result = cli.runCommand((Object[]) ("task " + arguments).split(" ", -1));
+
+    assertThat(result.exitCode()).isZero();
+    assertThat(result.stdout() + result.stderr()).isEqualTo("x");
+  }
+
+  @Test
+  void firstRequestThatTheWorkerFailsIsNotRepeated() throws Exception {
+    Cli cli =
+        createCli(request -> {
+          requestCount.incrementAndGet();
+          sendProblem(request, 502);
+        });
+
+    assertThat(cli.runCommand("task", "logs", 1).exitCode()).isEqualTo(ExitCodes.FAILURE);
+    assertThat(requestCount).hasValue(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"503, 3", "400, 1"})
+  void transientRefusalOfAnotherServerBehindAProxyLeavesTheOutcomeUnknown(
+      int status, int expectedExitCode) throws Exception {
+    Cli cli =
+        createCli(request -> {
+          // Server a can apply a write with its reading, before the proxy repeats it on server b.
+          boolean reachesServerB = request.getHeader("Tiller-Clock") != null;
+          request.response().putHeader("Tiller-Clock", reachesServerB ? "b:1" : "a:1");
+          sendProblem(request, reachesServerB ? status : 428);
+        });
+
+    assertThat(cli.runCommand("job", "scale", "web", 2, "--request-timeout=8s").exitCode())
+        .isEqualTo(expectedExitCode);
+  }
+
   @Test
   void eventsWithoutFollowEndAlthoughNewOnesKeepArriving() throws Exception {
     String event = "{'time':'2020-01-01T00:00:00Z','type':'job.updated','message':'text'}";
@@ -300,8 +351,14 @@ class MockApiTest {
   }
 
   private static void sendProblem(HttpServerRequest request, int status) {
-    request.response().setStatusCode(status);
-    sendJson(request, "{'status':%d,'detail':'text','outcome':'refused'}".formatted(status));
+    sendProblem(request, status, "text");
+  }
+
+  private static void sendProblem(HttpServerRequest request, int status, String detail) {
+    request
+        .response()
+        .setStatusCode(status)
+        .end(JsonObject.of("status", status, "detail", detail, "outcome", "refused").encode());
   }
 
   private static void sendJson(HttpServerRequest request, String singleQuotedJson) {

@@ -59,6 +59,9 @@ import tools.jackson.databind.JavaType;
 
 /** Creates the requests of the HTTP API, for a {@link TillerClient}. A null filter matches all. */
 public final class Api {
+  /** The detail of a 502 for logs or exec that can end by itself, as after an agent's restart. */
+  public static final String WORKER_NOT_CONNECTED = "the task's worker is not connected";
+
   /** The most items of one batch request. */
   public static final int MAX_BATCH_SIZE = 1000;
 

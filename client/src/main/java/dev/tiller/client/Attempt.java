@@ -38,6 +38,11 @@ final class Attempt implements Transport.Listener {
   }
 
   @Override
+  public void onAmbiguousRefusal() {
+    call.recordAmbiguousRefusal(this);
+  }
+
+  @Override
   public void onReply(HttpReply reply) {
     call.handleReply(this, reply);
   }

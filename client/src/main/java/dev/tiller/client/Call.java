@@ -54,6 +54,12 @@ final class Call {
    */
   private boolean endedAttemptMayArrive;
 
+  /**
+   * Whether a load balancer may have repeated an attempt that another server had applied. Only a
+   * refusal of the request itself, which every server would give, rules that out.
+   */
+  private boolean proxyMayHaveRepeated;
+
   private int certificateFailureCount;
   private @Nullable ServerSearch search;
 
@@ -100,11 +106,11 @@ final class Call {
   }
 
   boolean mayTakeEffect() {
-    return request.write && (endedAttemptMayTakeEffect || isInFlight());
+    return request.write && (endedAttemptMayTakeEffect || proxyMayHaveRepeated || isInFlight());
   }
 
   private boolean hasOutstandingAttempt() {
-    return isInFlight() || endedAttemptMayArrive;
+    return isInFlight() || endedAttemptMayArrive || proxyMayHaveRepeated;
   }
 
   /** Returns the server of the newest live attempt, or null. */
@@ -246,7 +252,8 @@ final class Call {
 
   /** Returns 0 unless an attempt other than the newest may take effect. */
   long getKeyAgeMillis() {
-    return request.write && (endedAttemptMayTakeEffect || inFlight.size() > 1)
+    return request.write
+            && (endedAttemptMayTakeEffect || proxyMayHaveRepeated || inFlight.size() > 1)
         ? TimeUnit.NANOSECONDS.toMillis(dispatcher.clock.getAsLong() - keySentNanos)
         : 0;
   }
@@ -375,6 +382,10 @@ final class Call {
     }
   }
 
+  void recordAmbiguousRefusal(Attempt attempt) {
+    proxyMayHaveRepeated |= inFlight.contains(attempt);
+  }
+
   void handleReply(Attempt attempt, HttpReply reply) {
     // An attempt is missing if it had a key that the cluster has refused.
     if (!inFlight.remove(attempt)) {
@@ -401,6 +412,7 @@ final class Call {
       (status == 429 ? dispatcher.overloadedCount : dispatcher.unavailableCount).incrementAndGet();
     }
     if ((status == 429 || status == 503) && problem.field() != null) {
+      proxyMayHaveRepeated = false;
       // The cause is what the field names, such as an image's registry. The server is healthy.
       registryFailureNanos = Math.max(registryFailureNanos, nowNanos - attempt.sentNanos + 1);
       // The other attempts are likely to end the same way, so wait for them.
@@ -412,11 +424,12 @@ final class Call {
         flow.window.recordRefusal(attempt.sentNanos, nowNanos);
       }
       backoff.recordOverload(nowNanos);
-    } else if (request.write && AttemptFailure.isForeign(problem)) {
+    } else if (AttemptFailure.isForeign(problem)) {
       recordServerFailure(attempt, nowNanos);
     } else if (status == 500) {
       pendingRefusal = new AttemptFailure(problem.detail(), problem);
     } else if (status == 502) {
+      proxyMayHaveRepeated = false;
       // Only logs and exec get this, and no other write depends on their order.
       failCall(problem.detail(), mayTakeEffect());
     } else {
@@ -482,6 +495,7 @@ final class Call {
       return;
     }
     Problem problem = recordProblem(attempt, reply);
+    proxyMayHaveRepeated &= status == ServerClocks.MISSING_READING_STATUS;
     if (status == PREDECESSOR_UNKNOWN_STATUS && sentRequest != request) {
       replaceKey();
     } else if (reply.headers().contains(ApiHeaders.FINAL_REFUSAL, "true")) {

@@ -67,7 +67,7 @@ final class Http2Transport implements Transport {
   private final AsciiString authorization;
   private final AsciiString authority;
   private final Map<Listener, StreamHandler> handlersByListener = new HashMap<>();
-  private final ServerClocks clocks = new ServerClocks();
+  private ServerClocks clocks = new ServerClocks();
   private @Nullable Connection connection;
 
   Http2Transport(EventLoop eventLoop, URI server, @Nullable SslContext sslContext, String token) {
@@ -86,6 +86,8 @@ final class Http2Transport implements Transport {
 
   private void submitHandler(StreamHandler handler) {
     if (connection == null || connection.retired) {
+      // The server may have restarted, and its former clock would look like a second server's.
+      clocks = new ServerClocks();
       connection = new Connection();
       connection.openConnection();
     }
@@ -139,10 +141,10 @@ final class Http2Transport implements Transport {
       handler.asksForClock = needsClockFirst(handler);
       ApiRequest<?> request = handler.asksForClock ? ReadinessProber.PROBE : handler.request;
       byte[] body = request.body;
+      Http2Headers headers = createHeaders(request, handler.idempotencyKey, handler.listener);
+      handler.sentReadings = headers.get(ApiHeaders.CLOCK);
       stream
-          .write(
-              new DefaultHttp2HeadersFrame(
-                  createHeaders(request, handler.idempotencyKey, handler.listener), body == null))
+          .write(new DefaultHttp2HeadersFrame(headers, body == null))
           .addListener(written -> {
             if (!written.isSuccess()) {
               handler.failRequest(written.cause(), true);
@@ -366,6 +368,7 @@ final class Http2Transport implements Transport {
     private final List<byte[]> bodyParts = new ArrayList<>(1);
     private @Nullable Channel stream;
     private @Nullable Http2Headers headers;
+    private @Nullable CharSequence sentReadings;
     private boolean finished;
 
     /** Whether the stream carries a probe in place of {@link #request}, which follows it. */
@@ -401,6 +404,10 @@ final class Http2Transport implements Transport {
                 ByteBufUtil.getBytes(Unpooled.wrappedBuffer(bodyParts.toArray(byte[][]::new))));
         finished = true;
         handlersByListener.remove(listener, this);
+        if (reply.status() >= 400
+            && ServerClocks.includesOtherServer(sentReadings, headers.get(ApiHeaders.CLOCK))) {
+          listener.onAmbiguousRefusal();
+        }
         // Such a refusal has the missing reading. A load balancer may select another server next.
         if (asksForClock
             || (reply.status() == ServerClocks.MISSING_READING_STATUS

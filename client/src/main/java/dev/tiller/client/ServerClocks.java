@@ -4,6 +4,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.apache.commons.lang3.StringUtils;
 import org.apache.commons.lang3.math.NumberUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +72,22 @@ final class ServerClocks {
       }
     });
     return header.toString();
+  }
+
+  /**
+   * Returns whether a server other than the one that sent {@code replyHeader} would accept a write
+   * with {@code sentHeader}. Each is a Tiller-Clock.
+   */
+  static boolean includesOtherServer(
+      @Nullable CharSequence sentHeader, @Nullable CharSequence replyHeader) {
+    return sentHeader != null
+        && (replyHeader == null
+            || Stream.of(sentHeader.toString().split(",", -1))
+                .anyMatch(reading -> !parseClockId(reading).equals(parseClockId(replyHeader))));
+  }
+
+  private static String parseClockId(CharSequence reading) {
+    return StringUtils.substringBefore(reading.toString(), ':');
   }
 
   private void removeExpiredReadings(long nowNanos) {

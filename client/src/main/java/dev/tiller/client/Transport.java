@@ -22,6 +22,9 @@ interface Transport {
   interface Listener {
     void onReply(HttpReply reply);
 
+    /** The next refusal is from one server, but a proxy may have sent the write to another too. */
+    default void onAmbiguousRefusal() {}
+
     /** Returns the time since the first earlier attempt that may have taken effect, or 0. */
     default long getKeyAgeMillis() {
       return 0;

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -608,6 +609,21 @@ class DispatcherTest {
 
     runLoad(10, 0);
     assertThat(results.getFirst().failure().isOutcomeUnknown()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {500, 502})
+  void readThatAProxyFailsIsRetriedOnAnotherServer(int status) {
+    for (FakeServer server : servers.subList(0, 4)) {
+      server.status = status;
+      server.body = "<html>Error</html>".getBytes(UTF_8);
+    }
+    var replies = Stream.generate(CompletableFuture<HttpReply>::new).limit(5).toList();
+
+    replies.forEach(reply -> dispatcher.start(Api.getJob("job"), null, reply));
+    runLoad(100, 0);
+
+    assertThat(replies).allSatisfy(reply -> assertThat(reply).isCompleted());
   }
 
   @Test

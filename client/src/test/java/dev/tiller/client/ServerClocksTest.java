@@ -20,6 +20,14 @@ class ServerClocksTest {
   }
 
   @Test
+  void onlyAReadingOfAnotherServerLetsThatOneAcceptAWrite() {
+    assertThat(ServerClocks.includesOtherServer(null, "a:9")).isFalse();
+    assertThat(ServerClocks.includesOtherServer("a:1", "a:9")).isFalse();
+    assertThat(ServerClocks.includesOtherServer("a:1,b:1", "a:9")).isTrue();
+    assertThat(ServerClocks.includesOtherServer("a:1", null)).isTrue();
+  }
+
+  @Test
   void delayedAndMalformedReadingsAreIgnored() {
     clocks.recordReading("a:100", 0);
 

@@ -58,7 +58,7 @@ final class ExecClient {
     try {
       // The key does not depend on the task, so a repeat is refused if the job's task has changed.
       return client
-          .execute(
+          .startStream(
               Api.execInTask(taskId, ExecRequest.openSession(command, keepStdinOpen))
                   .withIdempotencyKey(client.idempotency.getKey()))
           .session();

@@ -158,8 +158,8 @@ public final class TaskCommands {
     long offset = tailBytes == null ? 0 : -tailBytes;
     var decoder = new ChunkDecoder();
     long endOffset =
-        follow ? Long.MAX_VALUE : client.execute(Api.readTaskLog(id, stderr, -1)).nextOffset();
-    LogData log = client.execute(Api.readTaskLog(id, stderr, offset));
+        follow ? Long.MAX_VALUE : client.startStream(Api.readTaskLog(id, stderr, -1)).nextOffset();
+    LogData log = client.startStream(Api.readTaskLog(id, stderr, offset));
     while (true) {
       boolean last =
           log.complete() || log.nextOffset() >= endOffset || (log.data().length == 0 && !follow);

@@ -3,6 +3,7 @@ package dev.tiller.cli.support;
 import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tiller.client.Api;
 import dev.tiller.client.ApiRequest;
 import dev.tiller.client.ClientConfig;
 import dev.tiller.client.TillerClient;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -66,18 +68,19 @@ public final class ClientOptions {
   private volatile Runnable shutdownAction = () -> {};
 
   public <T> T execute(ApiRequest<T> request) {
-    return execute(request, Duration.ZERO);
+    return execute(request, _ -> false);
   }
 
-  /** Repeats {@code request} after status 502, for up to {@code workerTimeout}. */
-  private <T> T execute(ApiRequest<T> request, Duration workerTimeout) {
+  /** Repeats {@code request} after each 502 that {@code isTransient}, until the timeout. */
+  private <T> T execute(ApiRequest<T> request, Predicate<TillerException> isTransient) {
     long startNanos = System.nanoTime();
     while (true) {
       try {
         return getClient().execute(addKey(request));
       } catch (TillerException failure) {
         if (failure.getStatus() != 502
-            || System.nanoTime() - startNanos >= workerTimeout.toNanos()) {
+            || !isTransient.test(failure)
+            || System.nanoTime() - startNanos >= requestTimeout.toNanos()) {
           idempotency.printKeyIfOutcomeUnknown(failure);
           throw failure;
         }
@@ -86,9 +89,18 @@ public final class ClientOptions {
     }
   }
 
+  /** Starts a log or an exec session, once the task's worker is connected. */
+  public <T> T startStream(ApiRequest<T> request) {
+    return execute(
+        request,
+        failure ->
+            failure.getProblem() != null
+                && failure.getProblem().detail().equals(Api.WORKER_NOT_CONNECTED));
+  }
+
   /** Continues a log or an exec session, also across a restart of its worker's agent. */
   public <T> T continueStream(ApiRequest<T> request) {
-    return execute(request, requestTimeout);
+    return execute(request, _ -> true);
   }
 
   /** {@code action} runs on SIGTERM, SIGINT and exit, before the client is closed. */

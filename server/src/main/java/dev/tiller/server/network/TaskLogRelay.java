@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.tiller.client.Api;
 import dev.tiller.protocol.tls.Identity;
 import dev.tiller.protocol.transport.Connection;
 import dev.tiller.protocol.wire.GatewayMessage;
@@ -44,7 +45,7 @@ final class TaskLogRelay implements TaskLogSource {
 
   private static final long MIN_RETRY_DELAY_NANOS = MILLISECONDS.toNanos(20);
 
-  private static final LogChunk NOT_CONNECTED = createError("the task's worker is not connected");
+  private static final LogChunk NOT_CONNECTED = createError(Api.WORKER_NOT_CONNECTED);
   private static final LogChunk OVERLOADED =
       createError("more than %d log requests are in progress".formatted(MAX_PENDING_REQUESTS));
 

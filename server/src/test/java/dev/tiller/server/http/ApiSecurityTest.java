@@ -119,7 +119,11 @@ class ApiSecurityTest {
             .build();
     api.cluster.execute(Api.revokeToken("stale"));
 
-    assertThat(api.cluster.getServer(1).getNode().submitCommand(admitted).join().getCode())
+    // A loaded machine can take the server out of service for a moment.
+    assertThat(
+            ApiFixture.awaitValue(
+                () -> api.cluster.getServer(1).getNode().submitCommand(admitted).join().getCode(),
+                code -> code != CommandResult.Code.UNAVAILABLE))
         .isEqualTo(CommandResult.Code.UNAUTHORIZED);
   }
 

@@ -20,6 +20,8 @@ import dev.tiller.client.model.NamespaceDefinition.Amounts;
 import dev.tiller.client.model.TaskInfo;
 import dev.tiller.client.model.TaskState;
 import dev.tiller.client.model.TokenRole;
+import dev.tiller.core.fairness.Flow;
+import dev.tiller.core.fairness.ShareMeters;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.Token;
 import dev.tiller.protocol.tls.Secrets;
@@ -29,6 +31,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -129,6 +133,33 @@ class NamespaceApiTest {
     assertThat(api.sendRequest("PUT", "/v1/namespaces/weighted", "{\"weight\": 0}").body())
         .contains("weight", "1000");
     execute(Api.deleteNamespace("weighted"));
+  }
+
+  @Test
+  void readInProgressIsRetryableWhenItsTokenLosesAnotherNamespace() {
+    execute(Api.putNamespace("kept", new NamespaceDefinition(null, null)));
+    execute(Api.putNamespace("dropped", new NamespaceDefinition(null, null)));
+    String token =
+        execute(Api.createToken("narrowed", TokenRole.READ, null, List.of("kept", "dropped")))
+            .secret();
+    String target = "/v1/events?namespace=kept&job=absent";
+    LongAdder pollCount =
+        api.cluster
+            .getServer(1)
+            .getNode()
+            .getShares()
+            .meters()
+            .getMeter(ShareMeters.Resource.LONG_POLLS, new Flow("kept", "narrowed"))
+            .servedCount;
+    var poll =
+        CompletableFuture.supplyAsync(
+            () -> api.sendTo(1, token, "GET", target + "&wait_ms=30000", null));
+    awaitValue(pollCount::sum, count -> count > 0);
+
+    execute(Api.deleteNamespace("dropped"));
+
+    assertThat(poll.join().body()).contains("\"status\":503", "repeat the request");
+    awaitValue(() -> api.sendTo(1, token, "GET", target, null).statusCode(), code -> code == 200);
   }
 
   @Test

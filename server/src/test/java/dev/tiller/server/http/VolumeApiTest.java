@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tiller.client.Api;
 import dev.tiller.client.model.JobStatus;
 import dev.tiller.client.model.JobSummary;
+import dev.tiller.client.model.Page;
 import dev.tiller.client.model.RolloutStatus;
 import dev.tiller.client.model.VolumeInfo;
+import dev.tiller.core.model.Transaction;
+import dev.tiller.core.model.Worker;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -85,6 +89,36 @@ class VolumeApiTest {
     }
 
     assertThat(api.sendRequest("DELETE", target, null).statusCode()).isEqualTo(404);
+  }
+
+  @Test
+  void pagesListEachCopyOfAVolumeOnce() {
+    Transaction.Builder transaction = Transaction.newBuilder().setRepair(true);
+    for (int workerId : List.of(8, 9)) {
+      Worker.Builder worker =
+          transaction.addPutWorkersBuilder().setId(workerId).setStatus(Worker.Status.DOWN);
+      worker.getInfoBuilder().setName("down-" + workerId);
+      for (long volumeId : List.of(999_999L, 1_000_000L)) {
+        worker.addUnclaimedVolumesBuilder().setId(volumeId).setJobName("copied").setSlotIndex(0);
+      }
+    }
+    api.cluster.getServer(1).getNode().commitTransaction(_ -> transaction.build());
+    List<VolumeInfo> expected =
+        ApiFixture.awaitValue(() -> listVolumes("copied"), volumes -> volumes.size() == 4);
+
+    List<VolumeInfo> listed = new ArrayList<>();
+    List<String> pageTokens = new ArrayList<>();
+    String pageToken = null;
+    do {
+      Page<VolumeInfo> page = api.cluster.execute(Api.listVolumes("copied").withPage(1, pageToken));
+      listed.addAll(page.items());
+      pageToken = page.nextPageToken();
+      pageTokens.add(pageToken);
+    } while (pageToken != null);
+
+    assertThat(listed).isEqualTo(expected);
+    // A server of 0.2.0 reads and writes only such tokens.
+    assertThat(pageTokens).contains("999999");
   }
 
   private static List<VolumeInfo> listVolumes(String job) {

@@ -89,9 +89,10 @@ public final class VolumeEndpoints {
         jobName == null ? exchange.getScope().createListFilter() : jobName::equals;
     boolean isAdmin = exchange.getScope().isAdmin();
     return exchange.scanState(state ->
-        paging.selectByNumber(
+        paging.selectByNumberAndName(
             VolumeEntry.streamEntries(state, isListed, isAdmin),
             entry -> entry.manifest().getId(),
+            VolumeEntry::workerName,
             VolumeEntry::renderInfo));
   }
 

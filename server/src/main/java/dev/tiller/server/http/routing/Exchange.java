@@ -336,7 +336,8 @@ public final class Exchange {
   public ClusterState checkToken(ClusterState state) {
     if (!Authenticator.requireUnexpired(state.findToken(caller.token().getHash()), readWallMillis())
         .equals(caller.token())) {
-      throw ProblemException.createUnauthorized();
+      // The token is still valid, but this request's scope was derived from its former namespaces.
+      throw new ProblemException(503, "the token has changed meanwhile; repeat the request");
     }
     return state;
   }

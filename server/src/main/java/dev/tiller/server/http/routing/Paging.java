@@ -5,7 +5,9 @@ import dev.tiller.client.Api;
 import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.client.model.Page;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -55,17 +57,63 @@ public final class Paging {
   /** Orders {@code records} by their unique name, and renders only those on the page. */
   public <R, T> Page<T> selectByName(
       Stream<R> records, Function<R, String> getName, Function<R, T> render) {
-    return selectPage(records, getName, pageToken, render);
+    return selectPage(records, getName, pageToken, (last, _) -> last, render);
   }
 
   public <R, T> Page<T> selectByNumber(
       Stream<R> records, ToLongFunction<R> getNumber, Function<R, T> render) {
-    return selectPage(records, getNumber::applyAsLong, parseNumber(pageToken), render);
+    return selectPage(
+        records,
+        getNumber::applyAsLong,
+        parseNumber(pageToken),
+        (last, _) -> last.toString(),
+        render);
   }
 
-  /** Renders each item only while it is encoded, so a garbage collection has little to copy. */
+  /** For records that share a number. A token has the name only if the next page needs it. */
+  public <R, T> Page<T> selectByNumberAndName(
+      Stream<R> records,
+      ToLongFunction<R> getNumber,
+      Function<R, String> getName,
+      Function<R, T> render) {
+    return selectPage(
+        records,
+        record -> new NumberAndName(getNumber.applyAsLong(record), getName.apply(record)),
+        pageToken == null ? null : NumberAndName.parseToken(pageToken),
+        (last, next) -> last.number() + (last.number() == next.number() ? ":" + last.name() : ""),
+        render);
+  }
+
+  /** A null {@code name} follows all others. */
+  private record NumberAndName(long number, @Nullable String name)
+      implements Comparable<NumberAndName> {
+    private static final Comparator<NumberAndName> ORDER =
+        Comparator.comparingLong(NumberAndName::number)
+            .thenComparing(NumberAndName::name, Comparator.nullsLast(Comparator.naturalOrder()));
+
+    static NumberAndName parseToken(String token) {
+      String[] parts = token.split(":", 2);
+      return new NumberAndName(
+          Parameter.parseLong(PAGE_TOKEN.name(), parts[0]), parts.length == 2 ? parts[1] : null);
+    }
+
+    @Override
+    public int compareTo(NumberAndName other) {
+      return ORDER.compare(this, other);
+    }
+  }
+
+  /**
+   * Renders each item only while it is encoded, so a garbage collection has little to copy.
+   *
+   * @param formatToken gets the last key of this page, and the first of the next
+   */
   private <K extends Comparable<K>, R, T> Page<T> selectPage(
-      Stream<R> records, Function<R, K> getKey, @Nullable K lastKey, Function<R, T> render) {
+      Stream<R> records,
+      Function<R, K> getKey,
+      @Nullable K lastKey,
+      BiFunction<K, K, String> formatToken,
+      Function<R, T> render) {
     var selection = new Selection<K, R>(limit + 1, lastKey);
     records.forEach(record -> selection.offerRecord(getKey.apply(record), record));
     List<Keyed<K, R>> selected = selection.sortAndTruncate();
@@ -74,7 +122,9 @@ public final class Paging {
             selected.subList(0, Math.min(limit, selected.size())),
             keyed -> render.apply(keyed.record())),
         selection.totalCount,
-        selected.size() > limit ? selected.get(limit - 1).key().toString() : null);
+        selected.size() > limit
+            ? formatToken.apply(selected.get(limit - 1).key(), selected.get(limit).key())
+            : null);
   }
 
   /** Sorting reads only the keys, which were allocated together, and not the scattered records. */

@@ -1,0 +1,16 @@
+# N345: behind a load balancer, an applied write was reported as refused
+
+**Found by.** An independent tester of the API and the clients (a model).
+
+**Symptom.** Two of three servers crashed between a commit and its response. nginx repeated the `PUT` on the third, which refused it, and `job run` exited with 1. The job had changed.
+
+**Cause.** The client took each response for the outcome of the only delivery.
+
+**Fix.** Only a server whose [clock reading](bug-H10-late-write-after-pause.md) a write carries can apply it. If a refusal comes from one server and the write had another's reading, the client
+treats it as possibly applied, until a success or a refusal of the request itself, such as a 400 or a 409. A new connection forgets the readings, so a server's restart does not look like a second server.
+
+**Test.** `MockApiTest.transientRefusalOfAnotherServerBehindAProxyLeavesTheOutcomeUnknown`. The tester's reproduction exits with 3.
+
+**Cost.** Behind a load balancer, a write that meets only 429 or 503 ends as unknown, at its timeout. The first write on a new connection takes one more round trip.
+
+**Limits.** Servers of 0.2.0 send no readings. A proxy that repeats a write on the same server, or a token's revocation between the two deliveries, goes unnoticed.
