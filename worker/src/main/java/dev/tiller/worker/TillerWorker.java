@@ -43,6 +43,7 @@ public final class TillerWorker implements AutoCloseable {
 
   private static final Logger logger = LoggerFactory.getLogger(TillerWorker.class);
   private static final Duration ATTACH_RETRY_DELAY = Duration.ofSeconds(1);
+  private static final int MAX_FIRST_ATTACH_ATTEMPTS = 5;
 
   private final WorkerConfig config;
   private final WorkerDirectory directory;
@@ -210,14 +211,20 @@ public final class TillerWorker implements AutoCloseable {
     }
   }
 
-  /** A running supervisor may exit just then. A second failure means that none can start here. */
+  /**
+   * A supervisor may be killed just then, and keeps its socket and its lock while it exits. Only
+   * repeated failures mean that none can start here.
+   */
   private ExecDriver attachFirstDriver() throws IOException, InterruptedException {
-    try {
-      return ExecDriver.attachToSupervisor(directory, settings);
-    } catch (IOException e) {
-      logger.debug("cannot attach to a supervisor; retrying once", e);
-      return ExecDriver.attachToSupervisor(directory, settings);
+    for (int attempt = 1; attempt < MAX_FIRST_ATTACH_ATTEMPTS; attempt++) {
+      try {
+        return ExecDriver.attachToSupervisor(directory, settings);
+      } catch (IOException e) {
+        logger.debug("cannot attach to a supervisor; retrying", e);
+        Thread.sleep(ATTACH_RETRY_DELAY.multipliedBy(attempt - 1));
+      }
     }
+    return ExecDriver.attachToSupervisor(directory, settings);
   }
 
   private ExecDriver reattachDriver() throws InterruptedException {

@@ -4,6 +4,7 @@ import static dev.tiller.worker.Launches.createAuxiliaryCommand;
 import static dev.tiller.worker.Launches.createLaunch;
 import static dev.tiller.worker.Launches.setLease;
 import static dev.tiller.worker.TestGateway.waitUntil;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
@@ -13,13 +14,18 @@ import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskReport;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.TestWorker.User;
+import dev.tiller.worker.supervisor.WorkerDirectory;
 import java.io.File;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -85,6 +91,41 @@ final class SupervisorReplacementTest {
     assertThat(countStoredResults()).isEqualTo(2);
     gateway.enableReportConfirmation();
     waitUntil("their deletion", () -> countStoredResults() == 0);
+  }
+
+  @Test
+  void startingAgentOutlastsASupervisorThatIsStillExiting() throws Exception {
+    killAgent();
+    worker.killSupervisor();
+    var workerDirectory = new WorkerDirectory(worker.dataDirectory);
+    Path log = workerDirectory.getSupervisorLog();
+    Path previousLog = Files.writeString(Path.of(log + ".previous"), "");
+    FileChannel lock = requireNonNull(workerDirectory.tryLock("supervisor"));
+    var release =
+        new FutureTask<>(() -> {
+          try (lock) {
+            waitUntil(
+                "two refused supervisors",
+                () -> hasLockError(previousLog) && hasLockError(log));
+          }
+          return true;
+        });
+    Thread.ofPlatform().start(release);
+
+    worker.startAgent(false);
+
+    worker.recordSupervisor();
+    assertThat(release.get()).isTrue();
+    assertThat(gateway.runTask(createLaunch(1, "true")).getStopReason())
+        .isEqualTo(StopReason.COMPLETED);
+  }
+
+  private static boolean hasLockError(Path log) throws IOException {
+    try {
+      return Files.readString(log).contains("another supervisor uses");
+    } catch (NoSuchFileException _) {
+      return false;
+    }
   }
 
   @Test

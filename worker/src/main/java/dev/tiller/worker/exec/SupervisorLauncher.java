@@ -71,6 +71,9 @@ final class SupervisorLauncher {
   /** Returns the data directory with which {@code supervisor} was started. */
   static Path readDataDirectory(ProcessHandle supervisor) throws IOException {
     String commandLine = Files.readString(Path.of("/proc/" + supervisor.pid() + "/cmdline"));
+    if (commandLine.isEmpty()) {
+      throw new IOException("the supervisor with pid=%d is exiting".formatted(supervisor.pid()));
+    }
     return Path.of(Splitter.on('\0').omitEmptyStrings().splitToList(commandLine).getLast());
   }
 
