@@ -1,5 +1,6 @@
 package dev.tiller.worker.volumes;
 
+import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tiller.core.model.HeldVolume;
 import dev.tiller.core.model.StopReason;
@@ -15,10 +16,14 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
@@ -48,6 +53,8 @@ public final class DiskVolumeStore implements VolumeStore, AutoCloseable {
   private final BlockingQueue<Runnable> actions = new LinkedBlockingQueue<>();
 
   // Confined to the thread.
+  private final DirectoryOperations operations = new DirectoryOperations();
+  private final Map<Path, Optional<HeldVolume>> heldByPath = new HashMap<>();
   private boolean closed;
   private VolumeInventory scanned = VolumeInventory.getDefaultInstance();
   private Set<Long> requestedDeletionIds = Set.of();
@@ -80,14 +87,27 @@ public final class DiskVolumeStore implements VolumeStore, AutoCloseable {
 
   @Override
   public void prepareVolume(TaskLaunch launch, Consumer<TaskReport> callback) {
-    actions.add(() -> {
-      TaskReport report = prepareDirectory(launch);
-      if (report.getVolumeMissing()) {
-        // An older inventory would tell the servers that the directory has returned.
-        publishChanges();
-      }
-      loop.execute(() -> callback.accept(report));
-    });
+    Path path = directory.getSlotVolumesDirectory(launch.getJobName(), launch.getVolumeId());
+    actions.add(() ->
+        handleResult(
+            operations.runOperation(path, () -> prepareDirectory(launch)),
+            report -> {
+              if (report.getVolumeMissing()) {
+                // An older inventory would tell the servers that the directory has returned.
+                heldByPath.remove(path);
+                publishChanges();
+              }
+              loop.execute(() -> callback.accept(report));
+            }));
+  }
+
+  /** Calls {@code handler} on the store's thread. */
+  private <T> void handleResult(CompletableFuture<T> result, Consumer<T> handler) {
+    if (result.isDone()) {
+      handler.accept(result.join());
+    } else {
+      var _ = result.thenAccept(value -> actions.add(() -> handler.accept(value)));
+    }
   }
 
   @Override
@@ -95,10 +115,31 @@ public final class DiskVolumeStore implements VolumeStore, AutoCloseable {
     actions.add(() -> {
       for (VolumeManifest manifest : manifests) {
         var volume = VolumeDirectory.of(directory, manifest.getJobName(), manifest.getId());
-        try {
-          volume.replaceManifest(manifest);
-        } catch (IOException e) {
-          logger.warn("cannot read {}: {}", volume.path(), e.toString());
+        // A gateway repeats a manifest until the inventory has it.
+        if (!operations.isStalled(volume.path())) {
+          var _ = operations.runOperation(volume.path(), () -> writeManifest(volume, manifest));
+        }
+      }
+      publishChanges();
+    });
+  }
+
+  private static boolean writeManifest(VolumeDirectory volume, VolumeManifest manifest) {
+    try {
+      volume.replaceManifest(manifest);
+      return true;
+    } catch (IOException e) {
+      logger.warn("cannot read {}: {}", volume.path(), e.toString());
+      return false;
+    }
+  }
+
+  @Override
+  public void deleteVolumes(List<Long> volumeIds) {
+    actions.add(() -> {
+      for (Path path : listPaths()) {
+        if (volumeIds.stream().anyMatch(id -> path.toString().endsWith("." + id))) {
+          var _ = operations.runOperation(path, () -> deleteDirectory(path));
         }
       }
       publishChanges();
@@ -106,23 +147,19 @@ public final class DiskVolumeStore implements VolumeStore, AutoCloseable {
   }
 
   /** The rename is atomic, so a deletion that is interrupted leaves no partial volume. */
-  @Override
-  public void deleteVolumes(List<Long> volumeIds) {
-    actions.add(() -> {
-      for (Path path : listPaths()) {
-        VolumeDirectory volume = VolumeDirectory.parse(path);
-        if (volume != null && volumeIds.contains(volume.id())) {
-          long deletionId = ThreadLocalRandom.current().nextLong(Long.MIN_VALUE, 0);
-          try {
-            Files.move(path, path.resolveSibling(DELETED_PREFIX + deletionId));
-          } catch (IOException e) {
-            logger.warn("cannot rename {}; deleting it in place: {}", path, e.toString());
-            treeDeleter.accept(List.of(volume.id()));
-          }
-        }
-      }
-      publishChanges();
-    });
+  private boolean deleteDirectory(Path path) {
+    VolumeDirectory volume = VolumeDirectory.parse(path);
+    if (volume == null) {
+      return false;
+    }
+    long deletionId = ThreadLocalRandom.current().nextLong(Long.MIN_VALUE, 0);
+    try {
+      Files.move(path, path.resolveSibling(DELETED_PREFIX + deletionId));
+    } catch (IOException e) {
+      logger.warn("cannot rename {}; deleting it in place: {}", path, e.toString());
+      treeDeleter.accept(List.of(volume.id()));
+    }
+    return true;
   }
 
   @Override
@@ -179,22 +216,28 @@ public final class DiskVolumeStore implements VolumeStore, AutoCloseable {
     }
   }
 
-  /** Leaves out the volumes that it cannot read. Also resumes the deletions of an earlier agent. */
+  /**
+   * Leaves out the volumes that it cannot read, and repeats the last result of an unresponsive one.
+   * Also resumes the deletions of an earlier agent.
+   */
   private VolumeInventory scanVolumes() {
     VolumeInventory.Builder inventory = VolumeInventory.newBuilder();
     Set<Long> deletionIds = new HashSet<>();
-    for (Path path : listPaths()) {
-      VolumeDirectory volume = VolumeDirectory.parse(path);
+    List<Path> paths = listPaths();
+    heldByPath.keySet().retainAll(Set.copyOf(paths));
+    for (Path path : paths) {
       String name = path.getFileName().toString();
-      try {
-        HeldVolume held = volume == null ? null : volume.scanDirectory();
-        if (held != null && inventory.getVolumesCount() < Volumes.MAX_HELD_COUNT) {
-          inventory.addVolumes(held);
-        } else if (name.startsWith(DELETED_PREFIX + "-")) {
-          deletionIds.add(Long.parseLong(name.substring(DELETED_PREFIX.length())));
-        }
-      } catch (IOException | RuntimeException e) {
-        logger.warn("cannot read {}: {}", path, e.toString());
+      if (name.startsWith(DELETED_PREFIX + "-")) {
+        Optional.ofNullable(Longs.tryParse(name.substring(DELETED_PREFIX.length())))
+            .ifPresent(deletionIds::add);
+      }
+      if (!operations.isStalled(path)) {
+        handleResult(
+            operations.runOperation(path, () -> scanDirectory(path)),
+            held -> heldByPath.put(path, held));
+      }
+      if (inventory.getVolumesCount() < Volumes.MAX_HELD_COUNT) {
+        heldByPath.getOrDefault(path, Optional.empty()).ifPresent(inventory::addVolumes);
       }
     }
     if (!requestedDeletionIds.containsAll(deletionIds)) {
@@ -202,6 +245,16 @@ public final class DiskVolumeStore implements VolumeStore, AutoCloseable {
     }
     requestedDeletionIds = deletionIds;
     return inventory.build();
+  }
+
+  private static Optional<HeldVolume> scanDirectory(Path path) {
+    try {
+      VolumeDirectory volume = VolumeDirectory.parse(path);
+      return Optional.ofNullable(volume == null ? null : volume.scanDirectory());
+    } catch (IOException | RuntimeException e) {
+      logger.warn("cannot read {}: {}", path, e.toString());
+      return Optional.empty();
+    }
   }
 
   private List<Path> listPaths() {

@@ -7,15 +7,20 @@ import dev.tiller.core.model.TaskReport;
 import dev.tiller.core.model.VolumeManifest;
 import dev.tiller.core.model.VolumeMount;
 import dev.tiller.protocol.wire.TaskLaunch;
+import dev.tiller.protocol.wire.VolumeInventory;
+import dev.tiller.worker.supervisor.Programs;
 import dev.tiller.worker.supervisor.WorkerDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Each step uses a store of its own, as after a restart of the agent. */
@@ -142,6 +147,32 @@ class DiskVolumeStoreTest {
         .containsExactlyInAnyOrder(prefix + "a", prefix + "b");
     useStore(store -> store.deleteVolumes(List.of(5L)));
     assertThat(deletedIds).hasSize(2);
+  }
+
+  /** The read of a FIFO blocks like that of a file on an unresponsive mount. */
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void unresponsiveDirectoryDelaysOnlyItsOwnTasks() throws Exception {
+    prepareVolume(false);
+    Path stalled = Files.createDirectory(volume.resolveSibling("team+db.1.4"));
+    Path fifo = stalled.resolve(".manifest");
+    Programs.runProgram(List.of("mkfifo", fifo.toString()));
+    var stalledReport = new CompletableFuture<TaskReport>();
+    var otherReport = new CompletableFuture<TaskReport>();
+    var inventories = new LinkedBlockingQueue<VolumeInventory>();
+
+    try (var store = new DiskVolumeStore(directory, Runnable::run, deletedIds::addAll)) {
+      store.attachListener(inventories::add);
+      store.prepareVolume(launch.clone().setVolumeId(4).build(), stalledReport::complete);
+      store.prepareVolume(launch.build(), otherReport::complete);
+      assertThat(otherReport.get()).isEqualTo(TaskReport.getDefaultInstance());
+      assertThat(stalledReport).isNotDone();
+
+      Files.newOutputStream(Files.move(fifo, stalled.resolve("fifo"))).close();
+
+      assertThat(stalledReport.get()).isEqualTo(TaskReport.getDefaultInstance());
+      while (inventories.take().getVolumesCount() < 2) {}
+    }
   }
 
   private TaskReport prepareVolume(boolean created) {
