@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tiller.core.model.InlineFile;
+import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskReport;
 import dev.tiller.core.model.VolumeMount;
 import dev.tiller.protocol.wire.TaskLaunch;
@@ -284,6 +285,33 @@ record SandboxTest(User user) {
 
     gateway.waitForEnd(lastTaskId);
     assertThat(gateway.readStdout(lastTaskId)).isEqualTo("visible\n");
+  }
+
+  @Test
+  void unresponsiveHiddenPathDelaysNoOtherOne() throws Exception {
+    assumeTrue(Linux.isRoot() && Files.exists(Path.of("/dev/fuse")));
+    runOnMachine("mkdir -p stalled; cd 'read only'; rm -rf 'hidden directory'; touch 'hidden file'");
+    String script =
+        "touch started; while [ -e started ] || [ -s 'maps/hidden file' ]; do sleep .05; done";
+    // Nothing answers the requests of this mount until the end of the shell's input.
+    String mountScript =
+        "exec 3<>/dev/fuse; mount -i -t fuse -o fd=3,rootmode=40000,user_id=0,group_id=0,allow_other"
+            + " stalled \"$0\"; echo mounted; read _";
+    Process fuseServer =
+        new ProcessBuilder("sh", "-ec", mountScript, workerDirectory + "/stalled").start();
+    try (var _ = fuseServer.getOutputStream()) {
+      assumeTrue("mounted".equals(fuseServer.inputReader(UTF_8).readLine()));
+      gateway.launchTask(addHostVolume(createTask("", script)));
+
+      runWhileTaskWaits(
+          "cd 'read only'; ln -s ../stalled/x 'hidden directory'; sleep 1;"
+              + " echo secret >new; mv new 'hidden file'");
+
+      assertThat(gateway.waitForEnd(lastTaskId).getStopReason()).isEqualTo(StopReason.COMPLETED);
+    } finally {
+      fuseServer.waitFor();
+      runOnMachine("umount -cl \"$0/stalled\" || :; rm -f 'read only/hidden directory'");
+    }
   }
 
   @Test

@@ -1,5 +1,9 @@
 package dev.tiller.worker.supervisor;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tiller.core.model.TaskPaths;
 import dev.tiller.worker.supervisor.TaskProcesses.Step;
@@ -14,7 +18,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +33,7 @@ import org.slf4j.LoggerFactory;
 final class HiddenPathMonitor {
   private static final Logger logger = LoggerFactory.getLogger(HiddenPathMonitor.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final int MAX_THREADS_PER_PATH = 8;
 
   /** {@code versionsByPath} has the hidden paths' attributes at their last check. */
   private record Command(
@@ -37,51 +45,76 @@ final class HiddenPathMonitor {
 
   private final Queue<Command> commands = new ConcurrentLinkedQueue<>();
 
+  private final Executor blockingExecutor;
+
+  /** The checks that have not finished. Confined to the polling thread. */
+  private final Map<String, CompletableFuture<?>> checksByPath = new HashMap<>();
+
+  HiddenPathMonitor(Executor blockingExecutor) {
+    this.blockingExecutor = blockingExecutor;
+  }
+
   void startPolling() {
     Thread.ofPlatform().daemon().name("hidden-paths").start(this::pollPaths);
   }
 
   /** The command is forgotten once it has exited. */
   void addCommand(TaskContext task, Step step) {
-    commands.add(new Command(task, step, /* isWaiting= */ false, new HashMap<>()));
+    commands.add(new Command(task, step, /* isWaiting= */ false, new ConcurrentHashMap<>()));
   }
 
   /** Monitors the sandbox of {@code step} until its start is allowed. */
   void addWaitingCommand(TaskContext task, Step step) {
-    commands.add(new Command(task, step, /* isWaiting= */ true, new HashMap<>()));
+    commands.add(new Command(task, step, /* isWaiting= */ true, new ConcurrentHashMap<>()));
   }
 
   private void pollPaths() {
     while (true) {
       Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
       commands.removeIf(Command::isObsolete);
-      Map<String, Object> versionsByPath = new HashMap<>();
+      ListMultimap<String, Command> commandsByPath = ArrayListMultimap.create();
       for (Command command : commands) {
         if (command.isWaiting() || command.step().process().whenStarted().getNow(false)) {
-          checkCommand(command, versionsByPath);
+          List<String> paths = command.task().settings().getHiddenPathsList();
+          // The owned paths come last. They are many, and the agent lists them only at its start.
+          int count = paths.size() - command.task().settings().getOwnedPathsCount();
+          paths.subList(0, count).forEach(path -> commandsByPath.put(path, command));
         }
       }
+      checksByPath.values().removeIf(CompletableFuture::isDone);
+      Multimaps.asMap(commandsByPath)
+          .forEach((path, pathCommands) ->
+              checksByPath.computeIfAbsent(path, _ -> startCheck(path, pathCommands)));
     }
   }
 
-  private static void checkCommand(Command command, Map<String, Object> versionsByPath) {
-    List<String> paths = command.task().settings().getHiddenPathsList();
-    // The owned paths come last. They are many, and the agent lists them only at its start.
-    int count = paths.size() - command.task().settings().getOwnedPathsCount();
-    for (String path : paths.subList(0, count)) {
-      Object version = versionsByPath.computeIfAbsent(path, HiddenPathMonitor::readVersion);
-      if (version.equals(command.versionsByPath().get(path))) {
-        continue;
-      }
-      try {
-        coverPath(command, HostPaths.resolveLinks(Path.of(path)));
-        command.versionsByPath().put(path, version);
-      } catch (IOException | RuntimeException e) {
-        // Another value makes the next poll retry, and marks the failure as logged.
-        if (!Boolean.FALSE.equals(command.versionsByPath().put(path, false))) {
-          logger.warn(
-              "cannot hide {} from task {}: {}", path, command.task().getId(), e.toString());
-        }
+  /** An unresponsive {@code path} blocks only the threads of its own check. */
+  private CompletableFuture<?> startCheck(String path, List<Command> pathCommands) {
+    return CompletableFuture.supplyAsync(() -> readVersion(path), blockingExecutor)
+        .thenCompose(version -> {
+          List<Command> outdated =
+              pathCommands.stream()
+                  .filter(command -> !version.equals(command.versionsByPath().get(path)))
+                  .toList();
+          int batchSize = Math.max(1, Math.ceilDiv(outdated.size(), MAX_THREADS_PER_PATH));
+          return CompletableFuture.allOf(
+              Lists.partition(outdated, batchSize).stream()
+                  .map(batch ->
+                      CompletableFuture.runAsync(
+                          () -> batch.forEach(command -> updateCommand(command, path, version)),
+                          blockingExecutor))
+                  .toArray(CompletableFuture[]::new));
+        });
+  }
+
+  private static void updateCommand(Command command, String path, Object version) {
+    try {
+      coverPath(command, HostPaths.resolveLinks(Path.of(path)));
+      command.versionsByPath().put(path, version);
+    } catch (IOException | RuntimeException e) {
+      // Another value makes the next poll retry, and marks the failure as logged.
+      if (!Boolean.FALSE.equals(command.versionsByPath().put(path, false))) {
+        logger.warn("cannot hide {} from task {}: {}", path, command.task().getId(), e.toString());
       }
     }
   }
@@ -130,7 +163,7 @@ final class HiddenPathMonitor {
             : command.task().getWorkDirectory();
     List<Path> targets = new ArrayList<>();
     boolean seesMachinePath = !isContainer;
-    for (Volume volume : TaskVolumes.listVolumes(command.task(), command.step().command())) {
+    for (Volume volume : TaskVolumes.listVolumes(command.task(), command.step().command(), /* findsHiddenPaths= */ false)) {
       Path mountPoint = workDirectory.resolve(volume.path());
       seesMachinePath &= !hidden.startsWith(mountPoint);
       if (hidden.startsWith(volume.source()) && !hidden.equals(volume.source())) {

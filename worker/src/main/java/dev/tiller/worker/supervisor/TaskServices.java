@@ -27,7 +27,7 @@ record TaskServices(
   static TaskServices create(Executor loop, WorkerDirectory directory) {
     Executor blockingExecutor =
         Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("task-io").factory());
-    var hiddenPaths = new HiddenPathMonitor();
+    var hiddenPaths = new HiddenPathMonitor(blockingExecutor);
     hiddenPaths.startPolling();
     return new TaskServices(
         loop,

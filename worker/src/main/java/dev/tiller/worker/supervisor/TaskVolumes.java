@@ -41,6 +41,12 @@ final class TaskVolumes {
   }
 
   static List<Volume> listVolumes(TaskContext task, TaskCommand command) throws IOException {
+    return listVolumes(task, command, /* findsHiddenPaths= */ true);
+  }
+
+  /** Without {@code findsHiddenPaths}, no hidden path is accessed, and the volumes list none. */
+  static List<Volume> listVolumes(TaskContext task, TaskCommand command, boolean findsHiddenPaths)
+      throws IOException {
     checkPaths(task.getTemplate());
     List<Volume> volumes = new ArrayList<>();
     for (VolumeMount mount : task.getTemplate().getVolumesList()) {
@@ -60,7 +66,9 @@ final class TaskVolumes {
         }
         boolean readOnly = declared.getReadOnly() || mount.getReadOnly();
         Path source = HostPaths.getSource(declared);
-        volumes.add(new Volume(source, path, readOnly, HostPaths.listHiddenPaths(task, source)));
+        List<Path> hiddenPaths =
+            findsHiddenPaths ? HostPaths.listHiddenPaths(task, source) : List.of();
+        volumes.add(new Volume(source, path, readOnly, hiddenPaths));
       } else {
         volumes.add(new Volume(getSlotVolume(task, mount), path, mount.getReadOnly(), List.of()));
       }
