@@ -17,9 +17,24 @@ public final class Submissions {
       return spec;
     }
     int count = command.getKeepCount() ? job.getSpec().getCount() : spec.getCount();
-    long restartId = job.getSpec().getRestartId();
+    long restartId =
+        overridesImageStopSignal(job.getSpec(), spec)
+            ? job.job().getVersion() + 1
+            : job.getSpec().getRestartId();
     return count == spec.getCount() && restartId == spec.getRestartId()
         ? spec
         : spec.toBuilder().setCount(count).setRestartId(restartId).build();
+  }
+
+  /**
+   * Returns whether {@code spec} makes the default stop signal explicit. Running tasks have the
+   * image's signal, and the revision does not cover that difference.
+   */
+  private static boolean overridesImageStopSignal(JobSpec current, JobSpec spec) {
+    return current.getUsesImageStopSignal()
+        && !spec.getUsesImageStopSignal()
+        && spec.getTask().getCommandCount() == 0
+        && spec.getTask().getImage().equals(current.getTask().getImage())
+        && spec.getTask().getStopSignal().equals(current.getTask().getStopSignal());
   }
 }

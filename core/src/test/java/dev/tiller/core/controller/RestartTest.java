@@ -13,6 +13,7 @@ import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.StopTask;
 import dev.tiller.core.model.Task;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,6 +27,24 @@ class RestartTest {
   @BeforeEach
   void registerWorker() {
     fixture.registerWorker("w1", 100_000, 1);
+  }
+
+  @Test
+  void explicitDefaultStopSignalReplacesTheTasksThatHaveTheImagesSignal() {
+    JobSpec.Builder spec = createSpec("job", 1, 100);
+    spec.getTaskBuilder().clearCommand().setImage("app");
+    List<Long> lastTaskIds = new ArrayList<>();
+
+    for (boolean usesImageSignal : List.of(false, true, false, false)) {
+      fixture.putJob(spec.setUsesImageStopSignal(usesImageSignal));
+      for (int round = 0; round < 3; round++) {
+        fixture.reportAssignedChanges();
+      }
+      lastTaskIds.add(fixture.getState().getLastTaskId());
+    }
+
+    long firstId = lastTaskIds.getFirst();
+    assertThat(lastTaskIds).containsExactly(firstId, firstId, firstId + 1, firstId + 1);
   }
 
   @Test
