@@ -16,12 +16,16 @@ Wrong results in 100 tasks on real processes, on a busy machine, without and wit
 | The main command exits with 0, then the sidecar with 1 | 18, 19 | 1, 0 |
 | The sidecar exits with 1, then the main command with 0 | 56, 33 | 3, 0 |
 
-**Open.** The last two rows remain inexact when one exit causes the other at once. An exact order needs an event from before the pipes
-close, such as a `ptrace` stop, which would route every signal through the supervisor and lock out debuggers. Even that would miss a program that closes
-its output before it exits, as those of coreutils do. Sampling whether the sidecar has begun to exit cannot tell the last two rows apart: in both, each process has
-by the time that the supervisor looks. `ContainerTest.sidecarWhoseFailureEndsTheMainCommandsInputFailsTheTask` prolongs the sidecar's exit, and is expected to fail.
+**Second fix.** The last two rows need an event from before the pipes close. A `ptrace` stop would route every signal through the supervisor and lock
+out debuggers. A performance event that counts nothing has neither drawback: the kernel ends it at the beginning of an exit, and its descriptor joins the same
+epoll queue. The exit code of a sidecar that is still exiting comes from `/proc`. In 100 tasks for each of the last two rows, without an image, 12 and 17
+results were wrong before, and none afterwards. With an image, none was in either run.
+
+**Limits.** The order is that of the first fix where the kernel refuses the event, as `kernel.perf_event_paranoid` above 2 can for a worker that is not
+root, or where it ends the event only after the files. Only Linux 7.3 on x86-64 was run. A program that closes its output before it exits, as those of
+coreutils do, can really exit after its reader.
 
 **Test.** `TaskEndTest.sidecarThatExitsWithTheMainCommandDoesNotFailTheTask` and `orderOfExitsDecidesAlthoughTheSupervisorSeesThemTogether`
-failed without the fix. The tester's reproduction on real processes passes.
+failed without the first fix, and `ContainerTest.sidecarWhoseFailureEndsTheMainCommandsInputFailsTheTask` without the second.
 
-**Cost.** For a task with sidecars, one descriptor, and one or two for each command.
+**Cost.** For a task with sidecars, one descriptor. For each of its commands, two descriptors and a locked page, or twice that in a container.

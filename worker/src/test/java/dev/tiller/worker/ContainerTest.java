@@ -476,7 +476,6 @@ record ContainerTest(User user) {
   }
 
   @Test
-  @ExpectedToFail("W21: the kernel reports an exit only after it has closed the process's pipes")
   void sidecarWhoseFailureEndsTheMainCommandsInputFailsTheTask() throws Exception {
     assumeTrue(user == User.ROOT);
     String script = "exec 3>/task/pipe; read _ </task/trigger; exit 1";
@@ -515,6 +514,19 @@ record ContainerTest(User user) {
     }
 
     assertThat(gateway.waitForEnd(lastTaskId).getDetail()).isEqualTo("sidecar source: exit code 1");
+  }
+
+  @Test
+  @ExpectedToFail("N296: runc reports the start before it executes the program")
+  void scriptWithAMissingInterpreterFailsToStart() throws Exception {
+    TaskLaunch.Builder launch = createLaunch(++lastTaskId, "/task/script");
+    launch
+        .getTemplateBuilder()
+        .setImage(getImage("tools"))
+        .addInitCommands(
+            createAuxiliaryCommand("create", "echo '#!/absent' >script; chmod 755 script"));
+
+    assertThat(gateway.runTask(launch).getStopReason()).isEqualTo(StopReason.START_FAILED);
   }
 
   /** A full disk would fail a check that did. */

@@ -204,6 +204,32 @@ record ExecDriverTest(User user) {
   }
 
   @Test
+  void scriptWithAMissingInterpreterFailsToStart() {
+    TaskLaunch.Builder launch = createTask("./script");
+    launch
+        .getTemplateBuilder()
+        .addInitCommands(
+            Launches.createAuxiliaryCommand("create", "echo '#!/absent' >script; chmod +x script"));
+
+    TaskReport report = gateway.runTask(launch);
+
+    assertThat(report.getStopReason()).isEqualTo(StopReason.START_FAILED);
+    assertThat(report.getExitCode()).isEqualTo(127);
+    assertThat(report.getDetail()).contains("./script: cannot be executed");
+    assertThat(gateway.runTask(createTask("sh", "-c", "exit 127")).getStopReason())
+        .isEqualTo(StopReason.FAILED);
+  }
+
+  @Test
+  void variableThatAShellInterpretsReachesTheProgram() throws Exception {
+    TaskLaunch.Builder launch = createTask("printenv", "OPTIND", "TILLER_OPTIND");
+
+    gateway.runTask(Launches.addVariable(launch, "OPTIND", "a 'b' $c"));
+
+    assertThat(gateway.readStdout(lastTaskId)).isEqualTo("a 'b' $c\n");
+  }
+
+  @Test
   void stopSendsTheJobsSignalAndKillsAfterTheTimeout() throws Exception {
     TaskLaunch.Builder launch =
         createTask(

@@ -119,6 +119,22 @@ record TaskEndTest(User user) {
   }
 
   @Test
+  void sidecarFailsTheTaskAfterTheFirstThreadOfTheMainCommandHasExited() {
+    int exitCallNumber = System.getProperty("os.arch").equals("amd64") ? 60 : 93;
+    String script =
+        "use threads; threads->create(sub {"
+            + " sleep 1 until `cat /proc/$$/stat` =~ /\\) Z/; mkdir q(exited); sleep 1000 });"
+            + " syscall(%d, 0)".formatted(exitCallNumber);
+    TaskLaunch.Builder launch = createLaunch(++lastTaskId, "perl", "-e", script);
+    launch
+        .getTemplateBuilder()
+        .addSidecars(createAuxiliaryCommand("proxy", "until [ -e exited ]; do sleep .05; done"));
+
+    assertThat(gateway.runTask(launch).getDetail())
+        .isEqualTo("sidecar proxy: exited before the task");
+  }
+
+  @Test
   void signalToTheProcessGroupOfAnExecCommandReachesNothingElse() throws Exception {
     long otherTaskId = startWaitingTask();
     long taskId = startWaitingTask();

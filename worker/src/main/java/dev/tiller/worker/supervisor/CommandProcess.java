@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -182,6 +183,13 @@ final class CommandProcess {
     return hasProgramExited() || ProcessTable.hasBegunExit(programPid);
   }
 
+  /** Requires {@link #hasProgramBegunExit}. Does not wait for a slow exit of the program. */
+  int getProgramExitCode() {
+    OptionalInt status =
+        hasProgramExited() ? OptionalInt.empty() : ProcessTable.findWaitStatus(programPid);
+    return status.isPresent() ? TaskExit.convertWaitStatus(status.getAsInt()) : exited.join();
+  }
+
   /** Completes with false if the command ends before its program starts. */
   CompletableFuture<Boolean> whenStarted() {
     return started;
@@ -275,11 +283,7 @@ final class CommandProcess {
     Thread stderrCopier = startThread(() -> copyOutput(stderrPipe.getInput(), stderr::copyFrom));
     try {
       if (startFile == null) {
-        boolean isStarting = stdoutPipe.getInput().read() >= 0;
-        if (isStarting) {
-          LaunchShell.waitForExec(mainPid);
-        }
-        started.complete(isStarting);
+        started.complete(stdoutPipe.getInput().read() >= 0 && LaunchShell.waitForExec(mainPid));
       }
     } catch (IOException e) {
       logger.warn("cannot read the output of pid={}: {}", mainPid, e.toString());

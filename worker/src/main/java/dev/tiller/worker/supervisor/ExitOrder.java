@@ -9,13 +9,16 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
  * The order in which processes exited, however late the supervisor looks: the kernel queues their
- * pidfds in an epoll instance as they become ready. A process has no recorded exit if its pidfd
- * could not be opened, as before Linux 5.3. Thread-safe.
+ * descriptors in an epoll instance as they become ready. Each process has an {@link ExitEvent},
+ * which precedes the end of its pipes, and a pidfd, which follows it. Either may be unavailable.
+ * The exit of a process's first thread counts as that of the process. Thread-safe.
  */
 final class ExitOrder<K> implements AutoCloseable {
   private static final long SYS_PIDFD_OPEN = 434;
@@ -38,6 +41,7 @@ final class ExitOrder<K> implements AutoCloseable {
       linkFunction("epoll_wait", JAVA_INT, ADDRESS, JAVA_INT, JAVA_INT);
 
   private final Map<Integer, K> keysByDescriptor = new HashMap<>();
+  private final List<Runnable> closeActions = new ArrayList<>();
   private int epollDescriptor = -1;
 
   /** Several processes may have one {@code key}, whose exit is then the first of theirs. */
@@ -45,10 +49,19 @@ final class ExitOrder<K> implements AutoCloseable {
     if (epollDescriptor < 0) {
       epollDescriptor = callFunction(EPOLL_CREATE1, EPOLL_CLOEXEC);
     }
-    int descriptor = callFunction(SYSCALL, SYS_PIDFD_OPEN, pid, 0L);
-    if (descriptor < 0) {
-      return;
+    ExitEvent event = ExitEvent.openEvent(pid);
+    if (event != null) {
+      closeActions.add(event::close);
+      addDescriptor(key, event.descriptor());
     }
+    int descriptor = callFunction(SYSCALL, SYS_PIDFD_OPEN, pid, 0L);
+    if (descriptor >= 0) {
+      closeActions.add(() -> Linux.closeDescriptor(descriptor));
+      addDescriptor(key, descriptor);
+    }
+  }
+
+  private void addDescriptor(K key, int descriptor) {
     keysByDescriptor.put(descriptor, key);
     try (var arena = Arena.ofConfined()) {
       MemorySegment event = arena.allocate(EVENT_BYTES, Long.BYTES);
@@ -78,7 +91,8 @@ final class ExitOrder<K> implements AutoCloseable {
 
   @Override
   public synchronized void close() {
-    keysByDescriptor.keySet().forEach(Linux::closeDescriptor);
+    closeActions.forEach(Runnable::run);
+    closeActions.clear();
     keysByDescriptor.clear();
     if (epollDescriptor >= 0) {
       Linux.closeDescriptor(epollDescriptor);

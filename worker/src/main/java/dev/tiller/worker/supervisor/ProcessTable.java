@@ -4,12 +4,15 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.Splitter;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.Stream;
 
 /** Reads the state of the supervisor's descendants from /proc. */
 final class ProcessTable {
@@ -21,6 +24,7 @@ final class ProcessTable {
   private static final int STATE_INDEX = 0;
 
   private static final int FLAGS_INDEX = 6;
+  private static final int WAIT_STATUS_INDEX = 49;
 
   private static final long PF_EXITING = 4;
 
@@ -64,26 +68,47 @@ final class ProcessTable {
     return children;
   }
 
-  /** Returns true from before the kernel closes the files of an exiting process. */
+  /**
+   * Returns whether every thread of {@code pid} is exiting, which is so before the kernel closes the
+   * files of the process.
+   */
   static boolean hasBegunExit(long pid) {
-    try {
-      return (Long.parseLong(readStatFields(pid).get(FLAGS_INDEX)) & PF_EXITING) != 0;
-    } catch (IOException _) {
+    try (Stream<Path> threads = Files.list(Path.of("/proc/" + pid + "/task"))) {
+      return threads.allMatch(ProcessTable::isThreadExiting);
+    } catch (IOException | UncheckedIOException _) {
       return !Linux.isProcessPresent(pid);
+    }
+  }
+
+  /** Returns the wait status of an exiting process, or nothing once it has been reaped. */
+  static OptionalInt findWaitStatus(long pid) {
+    try {
+      String status = readStatFields(Path.of("/proc/" + pid)).get(WAIT_STATUS_INDEX);
+      return OptionalInt.of(Integer.parseInt(status.strip()));
+    } catch (IOException _) {
+      return OptionalInt.empty();
+    }
+  }
+
+  private static boolean isThreadExiting(Path threadDirectory) {
+    try {
+      return (Long.parseLong(readStatFields(threadDirectory).get(FLAGS_INDEX)) & PF_EXITING) != 0;
+    } catch (IOException _) {
+      return !Files.exists(threadDirectory);
     }
   }
 
   /** Returns whether the main thread runs, or sleeps so that a signal would wake it. */
   static boolean isRunnable(long pid) {
     try {
-      return List.of("R", "S").contains(readStatFields(pid).get(STATE_INDEX));
+      return List.of("R", "S").contains(readStatFields(Path.of("/proc/" + pid)).get(STATE_INDEX));
     } catch (IOException _) {
       return false;
     }
   }
 
-  private static List<String> readStatFields(long pid) throws IOException {
-    String stat = Files.readString(Path.of("/proc/" + pid + "/stat"), ISO_8859_1);
+  private static List<String> readStatFields(Path directory) throws IOException {
+    String stat = Files.readString(directory.resolve("stat"), ISO_8859_1);
     return FIELDS.splitToList(stat.substring(stat.lastIndexOf(')') + 1));
   }
 }

@@ -23,6 +23,9 @@ final class TaskEnvironment {
   private static final Pattern NAME = Pattern.compile("[A-Za-z_][A-Za-z0-9_]*");
   private static final Pattern REFERENCE = Pattern.compile("(\\$?)\\$\\{(" + NAME + ")}");
 
+  private static final String OPTION_INDEX = "OPTIND";
+  private static final String OPTION_INDEX_ALIAS = "TILLER_OPTIND";
+
   /** The kernel's usual limit for the arguments of a program. */
   private static final int MAX_EXPANSION_LENGTH = 2 << 20;
 
@@ -80,17 +83,38 @@ final class TaskEnvironment {
    * job's variables and no value appears in a process list.
    */
   String createScript(List<String> command) throws IOException {
-    return createPreamble(expandCommand(command)) + "echo\nexec \"$@\" </dev/null 3<&-\n";
+    return createScript(command, "");
+  }
+
+  private String createScript(List<String> command, String trap) throws IOException {
+    return createPreamble(expandCommand(command)) + "echo\n" + trap + formatExec("</dev/null");
+  }
+
+  /** The same for a shell that {@link LaunchShell#waitForExec} observes. */
+  String createLaunchScript(List<String> command) throws IOException {
+    return createScript(command, LaunchShell.EXEC_FAILURE_TRAP);
   }
 
   /** The same for {@link Sandbox#prepareExec}, without the empty line. */
   String createExecScript(List<String> command) throws IOException {
-    return createPreamble(command) + "exec \"$@\" <&3 3<&-\n";
+    return createPreamble(command) + formatExec("<&3");
+  }
+
+  /** A shell interprets OPTIND, so env sets it, from a variable that no process list shows. */
+  private String formatExec(String inputRedirection) {
+    String prefix =
+        variables.containsKey(OPTION_INDEX)
+            ? "/usr/bin/env -S '-u %1$s %2$s=${%1$s}' ".formatted(OPTION_INDEX_ALIAS, OPTION_INDEX)
+            : "";
+    return "exec %s\"$@\" %s 3<&-\n".formatted(prefix, inputRedirection);
   }
 
   private String createPreamble(List<String> command) throws IOException {
     if (command.isEmpty()) {
       throw new IOException("command is empty");
+    }
+    if (variables.containsKey(OPTION_INDEX) && command.getFirst().contains("=")) {
+      throw new IOException("with the variable OPTIND, the program's path cannot contain \"=\"");
     }
     var script = new StringBuilder();
     for (Map.Entry<String, String> variable : variables.entrySet()) {
@@ -99,7 +123,8 @@ final class TaskEnvironment {
             "environment variable name \"%s\" does not match %s"
                 .formatted(variable.getKey(), NAME));
       }
-      script.append(formatExport(variable.getKey(), variable.getValue()));
+      String name = variable.getKey().equals(OPTION_INDEX) ? OPTION_INDEX_ALIAS : variable.getKey();
+      script.append(formatExport(name, variable.getValue()));
     }
     script.append("cd \"$TILLER_TASK_DIR\" || exit\nunset OLDPWD\n");
     // The change of directory has overwritten these.

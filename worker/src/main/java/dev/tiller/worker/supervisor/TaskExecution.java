@@ -340,8 +340,8 @@ final class TaskExecution implements TaskProcess {
     return failure.join();
   }
 
-  private void recordSidecarFailure(Step sidecar) {
-    TaskExit exit = classifier.classifyExit(sidecar);
+  private void recordSidecarFailure(Step sidecar, int exitCode) {
+    TaskExit exit = classifier.classifyExit(sidecar, exitCode);
     if (exit.reason() == StopReason.COMPLETED) {
       recordFailure(0, sidecar.command().getMessagePrefix() + "exited before the task");
     } else {

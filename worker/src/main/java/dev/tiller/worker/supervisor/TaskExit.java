@@ -12,11 +12,20 @@ record TaskExit(StopReason reason, int exitCode, String detail) {
 
   private static final int SIGNAL_EXIT_CODE_BASE = 128;
 
+  /** Returns the exit code that a shell reports for {@code waitStatus}. */
+  static int convertWaitStatus(int waitStatus) {
+    int signal = waitStatus & 0x7f;
+    return signal == 0 ? waitStatus >> 8 : SIGNAL_EXIT_CODE_BASE + signal;
+  }
+
   /** Explains the exits of one task's commands. */
   record Classifier(TaskContext task, TaskCgroup cgroup, TaskLogs logs, TaskSecrets secrets) {
     /** Waits for the exit. */
     TaskExit classifyExit(Step step) {
-      int exitCode = step.process().whenExited().join();
+      return classifyExit(step, step.process().whenExited().join());
+    }
+
+    TaskExit classifyExit(Step step, int exitCode) {
       boolean started = step.process().whenStarted().join();
       if (started && exitCode == 0) {
         return new TaskExit(StopReason.COMPLETED, 0, "");

@@ -3,18 +3,18 @@ package dev.tiller.worker.supervisor;
 import dev.tiller.worker.supervisor.TaskProcesses.Step;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 
 /** Finds the sidecars of one task that exit before its main command. Thread-safe. */
 final class TaskSidecars implements AutoCloseable {
   private final Step main;
   private final boolean hasSidecars;
-  private final Consumer<Step> earlyExitListener;
+  private final ObjIntConsumer<Step> earlyExitListener;
   private final List<Step> sidecars = new CopyOnWriteArrayList<>();
   private final ExitOrder<CommandProcess> exitOrder = new ExitOrder<>();
 
-  /** {@code earlyExitListener} may get a sidecar twice. */
-  TaskSidecars(Step main, boolean hasSidecars, Consumer<Step> earlyExitListener) {
+  /** {@code earlyExitListener} gets a sidecar and its exit code, possibly twice. */
+  TaskSidecars(Step main, boolean hasSidecars, ObjIntConsumer<Step> earlyExitListener) {
     this.main = main;
     this.hasSidecars = hasSidecars;
     this.earlyExitListener = earlyExitListener;
@@ -32,7 +32,7 @@ final class TaskSidecars implements AutoCloseable {
 
   void addSidecar(Step sidecar) {
     sidecars.add(sidecar);
-    Thread.startVirtualThread(() -> checkExit(sidecar));
+    Thread.startVirtualThread(() -> checkExit(sidecar, sidecar.process().whenExited().join()));
   }
 
   List<CommandProcess> listProcesses() {
@@ -42,8 +42,8 @@ final class TaskSidecars implements AutoCloseable {
   /** Call it at the main command's exit, which can be noticed before an earlier one. */
   void checkEarlierExits() {
     sidecars.stream()
-        .filter(sidecar -> exitOrder.hasExitedBefore(sidecar.process(), main.process()))
-        .forEach(this::checkExit);
+        .filter(sidecar -> hasExitedBefore(sidecar, main))
+        .forEach(sidecar -> checkExit(sidecar, sidecar.process().getProgramExitCode()));
   }
 
   @Override
@@ -51,14 +51,19 @@ final class TaskSidecars implements AutoCloseable {
     exitOrder.close();
   }
 
-  private void checkExit(Step sidecar) {
-    int exitCode = sidecar.process().whenExited().join();
-    // An exiting process closes its pipes first, so a sidecar at their other end can overtake it.
+  private void checkExit(Step sidecar, int exitCode) {
+    // Without an ExitEvent, a sidecar at the other end of a pipe can overtake the main program.
     boolean mayHaveOvertaken =
         (exitCode == 0 || exitCode == TaskExit.SIGPIPE_EXIT_CODE)
             && main.process().hasProgramBegunExit();
-    if (!mayHaveOvertaken && !exitOrder.hasExitedBefore(main.process(), sidecar.process())) {
-      earlyExitListener.accept(sidecar);
+    if (!mayHaveOvertaken && !hasExitedBefore(main, sidecar)) {
+      earlyExitListener.accept(sidecar, exitCode);
     }
+  }
+
+  /** A program can outlive its first thread, whose exit the order records. */
+  private boolean hasExitedBefore(Step first, Step second) {
+    return exitOrder.hasExitedBefore(first.process(), second.process())
+        && first.process().hasProgramBegunExit();
   }
 }
