@@ -7,3 +7,5 @@
 **Fix.** The manual names the exception.
 
 **Test.** `SystemRolloutTest.versionThatMatchesOnlyADrainedWorkerIsRevertedWhileOthersKeepTheirTasks` shows the behaviour.
+
+**Cost.** None: only the manual changed.

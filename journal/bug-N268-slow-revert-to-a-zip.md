@@ -6,6 +6,6 @@
 
 **Fix.** That of N265.
 
-**Test.** The tester's reproduction on real processes passes. No test measures it.
+**Test.** The tester's reproduction on real processes passes. `TaskFeaturesTest.zipIsNotComparedForARestorationOrARevert` was added later. It checks that no existing file is read.
 
 **Cost.** None.

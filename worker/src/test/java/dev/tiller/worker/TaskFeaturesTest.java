@@ -22,14 +22,18 @@ import dev.tiller.protocol.wire.TaskInputs;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.TestWorker.User;
 import dev.tiller.worker.supervisor.Programs;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.AfterParameterizedClassInvocation;
@@ -670,6 +674,62 @@ record TaskFeaturesTest(User user) {
     gateway.runTask(launch);
 
     assertThat(gateway.readStdout(lastTaskId)).isEqualTo("app-2\nrows\n");
+  }
+
+  @Test
+  void taskWithoutArtifactsWaitsForAnUnpackingIntoASecondVolume(@TempDir Path directory)
+      throws Exception {
+    var hostVolume = VolumeMount.newBuilder().setHostVolume("shared").setPath("shared");
+    TaskLaunch.Builder setup = createTask("mkdir shared/lock; mkfifo -m 666 shared/lock/fifo");
+    setup.getTemplateBuilder().addVolumes(hostVolume);
+    gateway.runTask(setup);
+    TaskLaunch.Builder unpacking = createTask("true").setJobName("lock").setVolumeId(1950);
+    // The comparison of the last artifact with the FIFO blocks the unpacking.
+    unpacking
+        .getTemplateBuilder()
+        .addVolumes(VolumeMount.newBuilder().setName("d").setPath("data"))
+        .addVolumes(hostVolume)
+        .addArtifacts(serveArchive(directory, "touch seed"))
+        .addArtifacts(serveArchive(directory, "touch app").setPath("shared/lock"))
+        .addArtifacts(server.serveArtifact("fifo", new byte[1]).setPath("shared/lock/fifo"));
+    gateway.launchTask(unpacking);
+    waitUntil("the comparison", () -> findProgram("cmp").isPresent());
+    TaskLaunch.Builder reader = createTask("ls shared/lock/app").setJobName("lock");
+    reader.getTemplateBuilder().addVolumes(hostVolume);
+
+    gateway.launchTask(reader);
+    waitUntil("the reader's wait for the lock", () -> findProgram("flock").isPresent());
+    findProgram("cmp").orElseThrow().destroyForcibly();
+
+    assertThat(gateway.waitForEnd(unpacking.getTaskId()).getDetail()).isEmpty();
+    assertThat(gateway.waitForEnd(reader.getTaskId()).getStopReason())
+        .isEqualTo(StopReason.COMPLETED);
+  }
+
+  @Test
+  void zipIsNotComparedForARestorationOrARevert() throws Exception {
+    var content = new ByteArrayOutputStream();
+    try (var zip = new ZipOutputStream(content)) {
+      zip.putNextEntry(new ZipEntry("kept"));
+      zip.putNextEntry(new ZipEntry("deleted"));
+    }
+    Artifact.Builder artifact =
+        server.serveArtifact("compared.zip", content.toByteArray()).setPath("data");
+    // A read of the file would advance its access time, which is older than its ctime.
+    runWithVolume(1951, "rm data/deleted; echo mine >data/kept; touch -a -d @1 data/kept", artifact);
+    String script = "stat -c %X data/kept; ls data/deleted";
+
+    assertThat(runWithVolume(1951, script, artifact)).isEqualTo("1\ndata/deleted\n");
+    runWithVolume(1951, "true");
+    assertThat(runWithVolume(1951, script, artifact)).isEqualTo("1\ndata/deleted\n");
+  }
+
+  private static Optional<ProcessHandle> findProgram(String name) {
+    return worker
+        .getSupervisor()
+        .descendants()
+        .filter(process -> process.info().command().orElse("").endsWith("/" + name))
+        .findAny();
   }
 
   /** Returns an archive of the files that {@code script} writes, with the path {@code data}. */

@@ -51,7 +51,7 @@ final class HostSandbox implements Sandbox {
   public Launch prepareLaunch() throws IOException {
     Path directory = Files.createDirectories(task.getSandboxDirectory(command));
     TaskEnvironment environment = createEnvironment();
-    Files.writeString(directory.resolve("input"), environment.createScript(command.arguments()));
+    Files.writeString(directory.resolve("input"), environment.createLaunchScript(command.arguments()));
     List<String> check = task.getTemplate().getHealthCheck().getCommandList();
     if (command.role() == TaskCommand.Role.MAIN && !check.isEmpty()) {
       Files.writeString(directory.resolve("check"), environment.createScript(check));
@@ -81,6 +81,10 @@ final class HostSandbox implements Sandbox {
     inputFiles.forEach(file -> root.addHostPath(file, file, true));
     if (command.role() == TaskCommand.Role.ARTIFACT) {
       TaskArtifacts.listLegacyDownloads(task).forEach(file -> root.addHostPath(file, file, true));
+      Path lockFile = TaskArtifacts.createJobLockFile(task);
+      if (lockFile != null) {
+        root.addHostPath(lockFile, lockFile, true);
+      }
     }
     for (Volume volume : volumes) {
       root.addVolume(volume, task.getWorkDirectory().resolve(volume.path()));

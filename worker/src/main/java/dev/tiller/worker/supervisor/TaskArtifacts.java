@@ -76,7 +76,8 @@ final class TaskArtifacts {
     }
     List<String> arguments = new ArrayList<>(List.of("/bin/sh", "-c", SCRIPT, "tiller-artifacts"));
     arguments.add(getJobKey(task));
-    // The job's tasks on this worker share a host volume, and the cached download.
+    arguments.add(Objects.toString(createJobLockFile(task), ""));
+    // Other jobs may unpack the same download into a host volume.
     arguments.add(
         targetVolumes.stream().anyMatch(VolumeMount::hasHostVolume) ? "" + files.getFirst() : "");
     arguments.add(task.directory().getCacheDirectory().toString());
@@ -114,6 +115,20 @@ final class TaskArtifacts {
       }
     }
     return volumes;
+  }
+
+  /**
+   * Returns the file whose lock excludes the job's other tasks on this worker, whichever artifacts
+   * and volumes they have. Returns null if the task has no writable host volume.
+   */
+  static @Nullable Path createJobLockFile(TaskContext task) throws IOException {
+    if (task.getTemplate().getVolumesList().stream()
+        .noneMatch(volume -> volume.hasHostVolume() && !volume.getReadOnly())) {
+      return null;
+    }
+    Path file = task.directory().getRunDirectory().resolve("artifacts-" + getJobKey(task) + ".lock");
+    Files.write(file, new byte[0]);
+    return Files.setAttribute(file, "unix:mode", 0644);
   }
 
   private static boolean hasRecords(TaskContext task, Volume volume) {

@@ -1,8 +1,8 @@
 # Puts a task's artifacts in the current directory, and replaces those of an earlier version in its
 # volumes.
 #
-# Arguments: JOB_KEY LOCK_FILE CACHE_DIRECTORY VOLUME... -- (ID KIND FILE TARGET)...
-# LOCK_FILE may be empty. KIND is tar, zip or file. Each VOLUME and TARGET is "." or begins with "./".
+# Arguments: JOB_KEY JOB_LOCK_FILE LOCK_FILE CACHE_DIRECTORY VOLUME... -- (ID KIND FILE TARGET)...
+# Both lock files may be empty. KIND is tar, zip or file. Each VOLUME and TARGET is "." or begins with "./".
 # An ID is "HASH_OF_TARGET.SHA256".
 #
 # Unpacking keeps every existing file, so what is outdated is deleted first. For that, a volume has a
@@ -16,8 +16,8 @@
 # A task without artifacts runs this script too if a volume has records. Such a VOLUME may be absolute.
 set -eu
 umask 022
-job_key=$1 lock_file=$2 cache_directory=$3
-shift 3
+job_key=$1 job_lock_file=$2 lock_file=$3 cache_directory=$4
+shift 4
 backup_directory=.tiller-artifacts/replaced
 
 # Calls the function $1 with $volume, $records and $volume_ids set, for each volume.
@@ -200,7 +200,7 @@ prepare_restoration() {
   filter_restored_files "$id" <"$records/$id" | cat - "$records/$id.pending" >"$records/$id.restored.files"
 }
 
-# Excludes the job's other tasks that share a host volume, whichever artifacts they have.
+# Excludes the job's tasks on other workers that share the first volume.
 lock_records() {
   if ! $has_record_lock && [ -r "$records" ]; then
     exec 8<"$records"
@@ -400,6 +400,10 @@ commit_volume() {
   sync -- "$records"
 }
 
+if [ -n "$job_lock_file" ]; then
+  exec 6<"$job_lock_file"
+  flock 6
+fi
 if [ -n "$lock_file" ]; then
   exec 9<"$lock_file"
   flock 9
