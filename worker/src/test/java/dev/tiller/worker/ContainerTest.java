@@ -478,6 +478,10 @@ record ContainerTest(User user) {
   @Test
   void sidecarWhoseFailureEndsTheMainCommandsInputFailsTheTask() throws Exception {
     assumeTrue(user == User.ROOT);
+    assumeTrue(
+        Files.exists(Path.of("/proc/sys/kernel/perf_event_paranoid"))
+            && !System.getProperty("os.version").matches("([0-5]|6\\.(\\d|1[0-5]))\\..*"),
+        "the kernel may report no exit before it closes the process's pipes");
     String script = "exec 3>/task/pipe; read _ </task/trigger; exit 1";
     TaskLaunch.Builder launch = createLaunch(++lastTaskId, "cat", "pipe");
     launch

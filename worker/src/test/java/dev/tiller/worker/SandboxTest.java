@@ -290,7 +290,8 @@ record SandboxTest(User user) {
   @Test
   void unresponsiveHiddenPathDelaysNoOtherOne() throws Exception {
     assumeTrue(Linux.isRoot() && Files.exists(Path.of("/dev/fuse")));
-    runOnMachine("mkdir -p stalled; cd 'read only'; rm -rf 'hidden directory'; touch 'hidden file'");
+    runOnMachine(
+        "mkdir -p stalled; cd 'read only'; rm -rf 'hidden directory'; touch 'hidden file'");
     String script =
         "touch started; while [ -e started ] || [ -s 'maps/hidden file' ]; do sleep .05; done";
     // Nothing answers the requests of this mount until the end of the shell's input.

@@ -105,8 +105,7 @@ final class SupervisorReplacementTest {
         new FutureTask<>(() -> {
           try (lock) {
             waitUntil(
-                "two refused supervisors",
-                () -> hasLockError(previousLog) && hasLockError(log));
+                "two refused supervisors", () -> hasLockError(previousLog) && hasLockError(log));
           }
           return true;
         });

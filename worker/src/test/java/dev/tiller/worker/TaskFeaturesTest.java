@@ -716,7 +716,8 @@ record TaskFeaturesTest(User user) {
     Artifact.Builder artifact =
         server.serveArtifact("compared.zip", content.toByteArray()).setPath("data");
     // A read of the file would advance its access time, which is older than its ctime.
-    runWithVolume(1951, "rm data/deleted; echo mine >data/kept; touch -a -d @1 data/kept", artifact);
+    runWithVolume(
+        1951, "rm data/deleted; echo mine >data/kept; touch -a -d @1 data/kept", artifact);
     String script = "stat -c %X data/kept; ls data/deleted";
 
     assertThat(runWithVolume(1951, script, artifact)).isEqualTo("1\ndata/deleted\n");

@@ -63,7 +63,8 @@ record ExitEvent(int descriptor, long mappingAddress) implements AutoCloseable {
       }
       // An event without a mapping always reports a hangup.
       long address =
-          (long) Linux.invokeFunction(MMAP, 0L, MAPPING_BYTES, PROT_READ, MAP_SHARED, descriptor, 0L);
+          (long)
+              Linux.invokeFunction(MMAP, 0L, MAPPING_BYTES, PROT_READ, MAP_SHARED, descriptor, 0L);
       if (address == MAP_FAILED) {
         Linux.closeDescriptor(descriptor);
         return null;

@@ -163,7 +163,9 @@ final class HiddenPathMonitor {
             : command.task().getWorkDirectory();
     List<Path> targets = new ArrayList<>();
     boolean seesMachinePath = !isContainer;
-    for (Volume volume : TaskVolumes.listVolumes(command.task(), command.step().command(), /* findsHiddenPaths= */ false)) {
+    for (Volume volume :
+        TaskVolumes.listVolumes(
+            command.task(), command.step().command(), /* findsHiddenPaths= */ false)) {
       Path mountPoint = workDirectory.resolve(volume.path());
       seesMachinePath &= !hidden.startsWith(mountPoint);
       if (hidden.startsWith(volume.source()) && !hidden.equals(volume.source())) {

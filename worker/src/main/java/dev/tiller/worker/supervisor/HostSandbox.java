@@ -51,7 +51,8 @@ final class HostSandbox implements Sandbox {
   public Launch prepareLaunch() throws IOException {
     Path directory = Files.createDirectories(task.getSandboxDirectory(command));
     TaskEnvironment environment = createEnvironment();
-    Files.writeString(directory.resolve("input"), environment.createLaunchScript(command.arguments()));
+    Files.writeString(
+        directory.resolve("input"), environment.createLaunchScript(command.arguments()));
     List<String> check = task.getTemplate().getHealthCheck().getCommandList();
     if (command.role() == TaskCommand.Role.MAIN && !check.isEmpty()) {
       Files.writeString(directory.resolve("check"), environment.createScript(check));

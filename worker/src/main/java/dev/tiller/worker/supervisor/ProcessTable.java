@@ -69,8 +69,8 @@ final class ProcessTable {
   }
 
   /**
-   * Returns whether every thread of {@code pid} is exiting, which is so before the kernel closes the
-   * files of the process.
+   * Returns whether every thread of {@code pid} is exiting, which is so before the kernel closes
+   * the files of the process.
    */
   static boolean hasBegunExit(long pid) {
     try (Stream<Path> threads = Files.list(Path.of("/proc/" + pid + "/task"))) {

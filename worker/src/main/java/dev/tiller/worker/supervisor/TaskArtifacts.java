@@ -126,7 +126,8 @@ final class TaskArtifacts {
         .noneMatch(volume -> volume.hasHostVolume() && !volume.getReadOnly())) {
       return null;
     }
-    Path file = task.directory().getRunDirectory().resolve("artifacts-" + getJobKey(task) + ".lock");
+    Path file =
+        task.directory().getRunDirectory().resolve("artifacts-" + getJobKey(task) + ".lock");
     Files.write(file, new byte[0]);
     return Files.setAttribute(file, "unix:mode", 0644);
   }

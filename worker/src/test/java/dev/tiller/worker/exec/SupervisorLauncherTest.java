@@ -14,7 +14,8 @@ final class SupervisorLauncherTest {
   @Test
   void exitingSupervisorHasNoDataDirectory() throws Exception {
     Process parent =
-        new ProcessBuilder("perl", "-e", "$| = 1; print fork || exit, qq(\\n); <STDIN>; wait").start();
+        new ProcessBuilder("perl", "-e", "$| = 1; print fork || exit, qq(\\n); <STDIN>; wait")
+            .start();
     try (var _ = parent.getOutputStream()) {
       long pid = Long.parseLong(parent.inputReader(UTF_8).readLine());
       await()
@@ -22,7 +23,8 @@ final class SupervisorLauncherTest {
           .until(() -> Files.readString(Path.of("/proc/" + pid + "/cmdline")).isEmpty());
 
       assertThatIOException()
-          .isThrownBy(() -> SupervisorLauncher.readDataDirectory(ProcessHandle.of(pid).orElseThrow()));
+          .isThrownBy(
+              () -> SupervisorLauncher.readDataDirectory(ProcessHandle.of(pid).orElseThrow()));
     }
   }
 }
