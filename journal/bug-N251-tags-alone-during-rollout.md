@@ -10,4 +10,4 @@
 
 **Test.** `StateViewsApiTest.taskKeepsItsTagsUntilACanarysVersionReplacesIt`.
 
-**Cost.** The change is computed from the retained versions. At first it was lost with the version before it: [N284](bug-N284-tags-return-after-scalings.md).
+**Cost.** At first the change was computed from the retained versions, and was lost with them: [N284](bug-N284-tags-return-after-scalings.md).

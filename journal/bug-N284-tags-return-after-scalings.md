@@ -6,9 +6,12 @@
 
 **Cause.** The fix of [N251](bug-N251-tags-alone-during-rollout.md) derives the change from adjacent versions, and the history had deleted the one before the change.
 
-**Fix.** Among consecutive versions of one revision that are newer than the stable version, the history retains the first if the next has other tags.
+**Fix.** From feature level 3 the job's record has the last such change of each tag, so discovery needs no adjacent versions.
 
-**Test.** `StateViewsApiTest.changeOfTagsAloneOutlastsThePruningOfTheHistory` failed without the fix.
+**Incomplete attempt.** The first fix retained the version before the change. The tag still returned once that whole release had left the history.
 
-**Cost.** At most one more version for each such sequence. Several deleted changes count as their net difference. So, by the code, a tag that only the old tasks had,
-and that was added and then removed again, still returns to them. So does a change whose whole release leaves the history.
+**Test.** `StateViewsApiTest.changeOfTagsAloneOutlastsThePruningOfTheHistory` failed without the first fix, and
+`EarlierVersionsApiTest.removalOfATagOutlastsTheReleaseInWhichItWasSubmitted` without the second.
+
+**Cost.** One entry for each tag in which the change differs from an earlier revision in the history. The state budget charges for it. Below feature level 3,
+the change does not reach the tasks of earlier revisions.

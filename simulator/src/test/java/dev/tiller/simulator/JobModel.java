@@ -15,6 +15,7 @@ import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.PackedSpec;
 import dev.tiller.core.model.PutJob;
+import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.UpdatePolicy;
 import dev.tiller.core.model.Volumes;
@@ -201,6 +202,12 @@ final class JobModel {
       JobVersion version = write.getPutVersions(0);
       long restoredVersion = version.getRevertedToVersion();
       if (restoredVersion != 0 && job.getSpec().getUpdate().getAutoRevert()) {
+        if (restoredVersion != oldRecord.getStableVersion()
+            || oldRecord.getRollout().getStatus() == Rollout.Status.SUCCEEDED) {
+          throw new Violation(
+              "job=%s with record={%s} is reverted to version=%d without a command",
+              write.getName(), CommittedLog.formatMessage(oldRecord), restoredVersion);
+        }
         job.addVersion(
             restoredVersion <= job.lastUnknownVersion
                 ? version.getSpec()

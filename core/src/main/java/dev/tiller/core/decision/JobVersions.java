@@ -124,6 +124,9 @@ public final class JobVersions {
         }
       }
     }
+    if (hasLevel3 && sameRevision) {
+      job.clearTagChanges().addAllTagChanges(TagChanges.mergeChanges(old, spec));
+    }
     if (hasLevel3 && old.isVisible() && !sameRevision) {
       job.clearUnpromotedRevisions().addAllUnpromotedRevisions(listUnpromotedRevisions(old));
     }
@@ -333,29 +336,11 @@ public final class JobVersions {
                       || isNeededByTask(old, version)));
       if (!keptForRevision
           && index <= versions.size() - HISTORY_LENGTH
-          && version.getVersion() != job.getStableVersion()
-          && !(version.getVersion() > job.getStableVersion()
-              && precedesTagChange(versions, index))) {
+          && version.getVersion() != job.getStableVersion()) {
         write.addDeletedVersions(version.getVersion());
       }
     }
     return write;
-  }
-
-  /**
-   * Returns whether the version at {@code index} is the first of consecutive ones with its
-   * revision, and the next has other tags. Discovery applies that difference to the tasks of older
-   * revisions.
-   */
-  private static boolean precedesTagChange(List<JobVersion> versions, int index) {
-    if (index == 0 || index == versions.size() - 1) {
-      return false;
-    }
-    JobVersion version = versions.get(index);
-    JobVersion next = versions.get(index + 1);
-    return versions.get(index - 1).getRevision() != version.getRevision()
-        && next.getRevision() == version.getRevision()
-        && !next.getSpec().getTagsList().equals(version.getSpec().getTagsList());
   }
 
   private static CountOrigin inheritCountOrigin(JobVersion source) {

@@ -53,11 +53,8 @@ public record JobGoal(
     boolean held = !rollout.getPromoted() || rollout.getStatus() == Rollout.Status.FAILED;
     JobVersion stored =
         held || rollout.getStatus() != Rollout.Status.SUCCEEDED
-            ? job.findVersion(record.getStableVersion())
+            ? job.findStableOrFallbackVersion()
             : null;
-    if (stored == null && rollout.getFallbackRevision() != 0 && !rollout.getPromoted()) {
-      stored = job.findRevision(rollout.getFallbackRevision());
-    }
     JobVersion stable =
         stored != null && (stored.getSpec().getType() == spec.getType() || !rollout.getPromoted())
             ? withPriority(withType(stored, spec.getType()), spec.getPriority())

@@ -96,6 +96,15 @@ public record JobState(
     return null;
   }
 
+  /** Returns the stable version, or without one the fallback version of an unpromoted rollout. */
+  public @Nullable JobVersion findStableOrFallbackVersion() {
+    JobVersion stable = findVersion(job.getStableVersion());
+    long fallbackRevision = job.getRollout().getFallbackRevision();
+    return stable != null || fallbackRevision == 0 || job.getRollout().getPromoted()
+        ? stable
+        : findRevision(fallbackRevision);
+  }
+
   public JobSummary getSummary() {
     return storedSummary == null ? JobSummary.countSlots(slots) : storedSummary;
   }

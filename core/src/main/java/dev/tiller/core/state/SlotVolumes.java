@@ -121,7 +121,7 @@ public final class SlotVolumes {
     return job.versions().stream()
         .filter(version ->
             version.getVersion() == record.getVersion()
-                || (isHeld && version.getVersion() == record.getStableVersion()))
+                || (isHeld && Objects.equals(version, job.findStableOrFallbackVersion())))
         .flatMap(version -> version.getSpec().getTask().getVolumesList().stream())
         .anyMatch(mount -> held.getMissingNamesList().contains(mount.getName()));
   }

@@ -12,8 +12,10 @@ import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Namespaces;
+import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
+import dev.tiller.core.model.TagChange;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.Worker;
 import java.util.List;
@@ -223,19 +225,68 @@ public final class StateBudget {
     }
     Job record = job.job();
     JobSpec spec = job.isVisible() ? job.getSpec() : JobSpec.getDefaultInstance();
-    long slotBytes = SLOT_BYTES + PORT_BYTES * spec.getTask().getResources().getPortNamesCount();
     boolean active =
         !record.getStopped() && record.getFinishedAtMs() == 0 && !JobSpecs.isTemplate(spec);
-    int extraCount =
-        spec.getUpdate().getMaxSurge() + (spec.getSurgeAfterMs() > 0 ? spec.getCount() : 0);
-    int slotCount = Math.max(job.slots().size(), active ? spec.getCount() + extraCount : 0);
-    return active && spec.getType() == JobType.SYSTEM
-        ? new NamespaceCharge(JOB_BYTES, slotBytes)
-        : new NamespaceCharge(
-            JOB_BYTES
-                + slotCount * slotBytes
-                + 2L * Long.BYTES * record.getWaitingLaunchesAtMsCount(),
-            0);
+    boolean isSystemJob = active && spec.getType() == JobType.SYSTEM;
+    long slotCount = Math.max(job.slots().size(), active ? countSlots(record, spec) : 0);
+    long bytes = isSystemJob ? 0 : slotCount * chargeAdmittedSlot(spec);
+    long bytesPerWorker = isSystemJob ? chargeAdmittedSlot(spec) : 0;
+    JobVersion stable = active ? findRevertVersion(job, spec) : null;
+    if (stable != null && stable.getSpec().getType() == JobType.SYSTEM) {
+      bytesPerWorker = Math.max(bytesPerWorker, chargeAdmittedSlot(stable.getSpec()));
+    } else if (stable != null) {
+      bytes = Math.max(bytes, countRevertSlots(job, stable) * chargeAdmittedSlot(stable.getSpec()));
+    }
+    for (TagChange change : record.getTagChangesList()) {
+      bytes += 2L * (ELEMENT_BYTES + change.getTag().length());
+    }
+    return new NamespaceCharge(
+        JOB_BYTES + bytes + 2L * Long.BYTES * record.getWaitingLaunchesAtMsCount(), bytesPerWorker);
+  }
+
+  /** An automatic revert cannot be refused, so the job is charged for it while it may happen. */
+  private static @Nullable JobVersion findRevertVersion(JobState job, JobSpec spec) {
+    Rollout.Status status = job.job().getRollout().getStatus();
+    if (!spec.getUpdate().getAutoRevert()
+        || status == Rollout.Status.SUCCEEDED
+        || status == Rollout.Status.FAILED) {
+      return null;
+    }
+    JobVersion stable = job.findVersion(job.job().getStableVersion());
+    return stable == null || stable.getRevision() == job.getCurrentVersion().getRevision()
+        ? null
+        : stable;
+  }
+
+  /** A revert takes each setting from {@code stable} or from a later version. */
+  private static long countRevertSlots(JobState job, JobVersion stable) {
+    int count = 0;
+    int maxSurge = 0;
+    boolean surgesAfterSilence = false;
+    for (JobVersion version : job.versions()) {
+      if (version.getVersion() >= stable.getVersion()) {
+        count = Math.max(count, version.getSpec().getCount());
+        maxSurge = Math.max(maxSurge, version.getSpec().getUpdate().getMaxSurge());
+        surgesAfterSilence |= version.getSpec().getSurgeAfterMs() > 0;
+      }
+    }
+    return countSlots(count, maxSurge, surgesAfterSilence);
+  }
+
+  /** Includes the slots that a revert restores once the quota allows it. */
+  private static long countSlots(Job record, JobSpec spec) {
+    return countSlots(
+        Math.max(spec.getCount(), record.getDeferredCount()),
+        Math.max(spec.getUpdate().getMaxSurge(), record.getDeferredMaxSurge()),
+        spec.getSurgeAfterMs() > 0);
+  }
+
+  private static long countSlots(int count, int maxSurge, boolean surgesAfterSilence) {
+    return (surgesAfterSilence ? 2L : 1L) * count + maxSurge;
+  }
+
+  private static long chargeAdmittedSlot(JobSpec spec) {
+    return SLOT_BYTES + PORT_BYTES * spec.getTask().getResources().getPortNamesCount();
   }
 
   /** A string takes up to two bytes of heap for each serialized one. */

@@ -13,8 +13,10 @@ import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.RestartJob;
+import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.UpdatePolicy;
+import dev.tiller.core.state.StateBudget;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +43,22 @@ class AutomaticRevertTest {
 
   private void setLimits(Namespace.Builder limits) {
     fixture.decideCommand(Command.newBuilder().setPutNamespace(limits.setName("default")));
+  }
+
+  @Test
+  void stateBudgetKeepsRoomForTheRevertOfALowerCount() {
+    long budgetBytes = 1 << 20;
+    fixture.controller.recordStateBudget(budgetBytes);
+    spec.getTaskBuilder().getResourcesBuilder().setCpuMillis(1);
+    spec.setCount(1_500).getUpdateBuilder().setMaxParallel(0);
+    job.runRelease("v1");
+    spec.setCount(1);
+    job.submitRelease("v2");
+    fleet.reportEnds(fixture.findTasks(Slots::isStopping), StopReason.SCALED_DOWN);
+    fixture.putJob(createSpec("other", 1_500, 1));
+
+    assertThat(failRollout().getCount()).isEqualTo(1_500);
+    assertThat(StateBudget.getChargeBytes(fixture.getState())).isLessThan(budgetBytes);
   }
 
   private long getCpuUsage() {

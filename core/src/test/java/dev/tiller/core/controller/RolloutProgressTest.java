@@ -271,6 +271,30 @@ class RolloutProgressTest {
 
   @Test
   void rolloutDoesNotPassSlotsThatWereOnlyAwaitingTheirRestart() {
+    failVersionThatFillsTheOnlyWorker();
+
+    assertThat(job.getRollout().getFailedVersion()).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail("N295: the empty slots use up max_parallel, so the oversized task cannot stop")
+  void revertReplacesAHealthyTaskThatFillsTheOnlyWorker() {
+    failVersionThatFillsTheOnlyWorker();
+
+    assertThat(job.listCommands()).containsExactly("v1", "v1", "v1");
+  }
+
+  @Test
+  void higherMaxParallelReplacesAHealthyTaskThatFillsTheOnlyWorker() {
+    failVersionThatFillsTheOnlyWorker();
+    JobSpec.Builder reverted = job.getJob().getSpec().toBuilder();
+    reverted.getUpdateBuilder().setMaxParallel(0);
+    fleet.runJob(reverted);
+
+    assertThat(job.listCommands()).containsExactly("v1", "v1", "v1");
+  }
+
+  private void failVersionThatFillsTheOnlyWorker() {
     fleet.addWorkers(1, 1000, "dc1");
     job.runRelease("v1");
     fleet.reportEnds(fixture.getTasks(NAME), StopReason.FAILED);
@@ -278,8 +302,6 @@ class RolloutProgressTest {
     spec.getTaskBuilder().getResourcesBuilder().setCpuMillis(1000);
     job.submitRelease("v2");
     job.runSeconds(100);
-
-    assertThat(job.getRollout().getFailedVersion()).isEqualTo(2);
   }
 
   @Test

@@ -149,8 +149,8 @@ class StateViewsApiTest {
           .extracting(JsonNode::toString)
           .containsExactly("[\"" + tag + "\"]", "[\"" + tag + "\"]");
     }
-    // The last six, the stable one, and the one before the change of tags.
-    assertThat(readJson("/v1/jobs/pruned/versions").path("items")).hasSize(8);
+    // The last six and the stable one.
+    assertThat(readJson("/v1/jobs/pruned/versions").path("items")).hasSize(7);
   }
 
   @Test

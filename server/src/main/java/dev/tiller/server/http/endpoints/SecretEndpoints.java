@@ -27,6 +27,7 @@ import dev.tiller.server.templates.FileTemplate;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -149,12 +150,12 @@ public final class SecretEndpoints {
             .findAny();
   }
 
-  /** During a rollout, a job also starts tasks of its stable version. */
+  /** During a rollout, a job also starts tasks of its stable or fallback version. */
   private static boolean usesSecret(ClusterState state, JobState job, String localName) {
     return job.versions().stream()
         .filter(version ->
             version.getVersion() == job.job().getVersion()
-                || version.getVersion() == job.job().getStableVersion())
+                || Objects.equals(version, job.findStableOrFallbackVersion()))
         .map(JobVersion::getSpec)
         .anyMatch(spec ->
             spec.getTask().getSecretsList().stream()

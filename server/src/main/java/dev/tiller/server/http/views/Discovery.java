@@ -1,6 +1,7 @@
 package dev.tiller.server.http.views;
 
 import dev.tiller.client.model.TaskAddress;
+import dev.tiller.core.decision.TagChanges;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Task;
@@ -10,10 +11,8 @@ import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Which tasks of one state may receive traffic, and where. Not thread-safe. */
@@ -85,19 +84,7 @@ public final class Discovery {
     if (version == null || version.getVersion() == job.job().getVersion()) {
       return job.getSpec().getTagsList();
     }
-    Set<String> tags = new LinkedHashSet<>(version.getSpec().getTagsList());
-    for (int index = 1; index < job.versions().size(); index++) {
-      JobVersion before = job.versions().get(index - 1);
-      JobVersion after = job.versions().get(index);
-      if (after.getVersion() > version.getVersion()
-          && after.getRevision() == before.getRevision()) {
-        List<String> oldTags = before.getSpec().getTagsList();
-        List<String> newTags = after.getSpec().getTagsList();
-        tags.removeIf(tag -> oldTags.contains(tag) && !newTags.contains(tag));
-        newTags.stream().filter(tag -> !oldTags.contains(tag)).forEach(tags::add);
-      }
-    }
-    return tags.stream().sorted().toList();
+    return TagChanges.listTags(job, version);
   }
 
   private boolean isMajoritySilent() {

@@ -1,0 +1,12 @@
+# N360: a secret of the fallback version could be deleted without force
+
+**Found by** a reading of the code. It was not run on real processes.
+
+**Cause.** Without a stable version, the slots outside the canaries start the fallback version. The search for a secret's users examined only the
+current and the stable version. So did the search for a volume's missing directories.
+
+**Fix.** Both use `JobState.findStableOrFallbackVersion`, as the reconciler does.
+
+**Test.** `EarlierVersionsApiTest.secretOfTheFallbackVersionIsDeletedOnlyByForce` failed without the fix. The change for volumes has no test of its own.
+
+**Cost.** None measured: it is one more search of the job's history.
