@@ -16,6 +16,9 @@ The count is of received frames, because a count of time or of sent frames would
 It is kept for each peer, because an independent tester (a model) pointed out that a single count catches up through a peer that is no witness.
 It is signed with a key that only its server has, so a peer's false report stops nobody (P5).
 
+At first a peer kept the signed counts in its heap, so a restart of its process made it forget them. It now keeps them in `/dev/shm` too.
+On real processes with a restarted witness, the job got 404 before that change and 200 after it.
+
 **Not built.**
 
 | Evidence | Why not |
@@ -23,12 +26,12 @@ It is signed with a key that only its server has, so a peer's false report stops
 | The wall clock jumps against the monotonic one | The guest's clock is corrected some time after it resumes, and the vote can come first. With one server down, recovery after each step would end the quorum, and a recovery that times out protects nothing |
 | The hypervisor's generation id | Linux passes it to its random generator and logs one line, which an unprivileged server usually cannot read. It also changes when a snapshot is resumed and nothing was lost |
 
-**What stays open.** A restored server that reaches only peers that have heard nothing from it since the snapshot, or have restarted
-since. All of them then have the state of a run in which that server was merely suspended, and in which they must elect a leader.
+**What stays open.** A restored server that reaches only peers that have heard nothing from it since the snapshot, or have rebooted
+since. The first have the state of a run in which that server was merely suspended, and in which they must elect a leader. For the second, the counts would have to be written to disk, which was not attempted.
 
 **Tests.** `RecoveryTest.serverRestoredWithItsMemoryExitsAndThenRecovers` in `server`, and `FrameCounterTest`. On real processes the
 job got 404 before the fix, and 200 after it; two of three servers kept their quorum across three pauses of 8 s with clock steps under
 libfaketime. `RecoveryTest.serverRestoredWithItsMemoryElectsNoOneWhileTheOtherHolderIsCutOff` in `raft` has no witness, and is expected to fail.
 
-**Cost.** About 15 bytes in each ping, and one more page in `/dev/shm`. A cluster whose machines are all restored from snapshots of
+**Cost.** About 15 bytes in each ping, and two more pages in `/dev/shm`. A cluster whose machines are all restored from snapshots of
 different moments can need `tiller cluster recover --survivors`.

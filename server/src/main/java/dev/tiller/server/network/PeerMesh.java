@@ -12,7 +12,6 @@ import dev.tiller.protocol.transport.Transport;
 import dev.tiller.raft.model.Peer;
 import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.consensus.Peers;
-import dev.tiller.server.consensus.model.FrameCount;
 import dev.tiller.server.consensus.model.PeerFrame;
 import dev.tiller.server.consensus.storage.FrameCounter;
 import dev.tiller.server.jvm.PeriodicTasks;
@@ -20,7 +19,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
@@ -78,9 +76,6 @@ public final class PeerMesh implements AutoCloseable {
   private final Map<Endpoint, Link> links = new ConcurrentHashMap<>();
   private final long startNanos = System.nanoTime();
   private final FrameCounter frameCounter;
-
-  /** Outlasts the links, because a server may be restored long after its last contact. */
-  private final Map<Identity, FrameCount> lastCountsByPeer = new HashMap<>();
 
   private boolean isMemoryRestored;
   private @Nullable Receiver receiver;
@@ -324,9 +319,8 @@ public final class PeerMesh implements AutoCloseable {
       this.connection = connection;
       this.dialler = dialler;
       PeerFrame.Builder hello = PeerFrame.newBuilder().setHello(self);
-      FrameCount lastCount = lastCountsByPeer.get(connection.getPeer());
-      if (lastCount != null) {
-        hello.setReceiverCount(lastCount);
+      if (connection.getPeer() instanceof Identity.Server(int peerId)) {
+        hello.setReceiverCount(frameCounter.readPeerCount(peerId));
       }
       connection.sendMessage(hello.build());
     }
@@ -355,7 +349,7 @@ public final class PeerMesh implements AutoCloseable {
       }
       frameCounter.countFrame(peer.getId());
       if (frame.hasSenderCount()) {
-        lastCountsByPeer.put(connection.getPeer(), frame.getSenderCount());
+        frameCounter.recordPeerCount(peer.getId(), frame.getSenderCount());
       }
       if (receiver != null
           && link != null

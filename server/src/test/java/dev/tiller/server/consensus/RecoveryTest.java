@@ -18,6 +18,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The tests mostly wait, to show that no leader is elected, so they run concurrently. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -93,8 +94,9 @@ class RecoveryTest {
   }
 
   /** The witness lacks the entries too, so the two would elect a leader without them. */
-  @Test
-  void serverRestoredWithItsMemoryExitsAndThenRecovers() throws Exception {
+  @ParameterizedTest(name = "the witness restarts: {0}")
+  @ValueSource(booleans = {false, true})
+  void serverRestoredWithItsMemoryExitsAndThenRecovers(boolean restartsWitness) throws Exception {
     try (var cluster = TestCluster.start(directory, 3)) {
       cluster.assertConverged();
       Server restored = cluster.getServers().get(0);
@@ -109,6 +111,10 @@ class RecoveryTest {
       holder.start();
       cluster.commitValues(10);
       cluster.stopServers(List.of(restored, holder));
+      if (restartsWitness) {
+        witness.stop();
+        witness.start();
+      }
       cluster.healNetwork();
 
       restored.restoreMachine();

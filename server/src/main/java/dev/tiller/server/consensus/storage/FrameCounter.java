@@ -10,7 +10,7 @@ import java.security.SecureRandom;
  * process. The count decreases only if the machine is restored from a snapshot with its memory,
  * which also restores the {@link HighWaterMark}. A peer that returns a higher count therefore
  * proves such a restore. Counts are signed, so a peer cannot report one that this counter never
- * had.
+ * had. The same memory holds the peers' signed counts, so a restarted server remains a witness.
  */
 public final class FrameCounter {
   /**
@@ -19,9 +19,14 @@ public final class FrameCounter {
    */
   private static final int SLOT_COUNT = 256;
 
-  static final int SIZE_BYTES = (1 + SLOT_COUNT) * Long.BYTES;
-
   private static final int KEY_OFFSET = 0;
+
+  // Within a slot, which starts with this server's own count.
+  private static final int PEER_COUNT_OFFSET = Long.BYTES;
+  private static final int PEER_SIGNATURE_OFFSET = 2 * Long.BYTES;
+  private static final int SLOT_BYTES = 3 * Long.BYTES;
+
+  static final int SIZE_BYTES = Long.BYTES + SLOT_COUNT * SLOT_BYTES;
 
   private final ByteBuffer fields;
 
@@ -50,6 +55,20 @@ public final class FrameCounter {
         .build();
   }
 
+  /** Stores the count that {@code peerId} has signed for this server. */
+  public synchronized void recordPeerCount(int peerId, FrameCount count) {
+    fields.putLong(computeOffset(peerId) + PEER_COUNT_OFFSET, count.getCount());
+    fields.putLong(computeOffset(peerId) + PEER_SIGNATURE_OFFSET, count.getSignature());
+  }
+
+  /** Returns the last recorded count of {@code peerId}, or a count of 0. */
+  public synchronized FrameCount readPeerCount(int peerId) {
+    return FrameCount.newBuilder()
+        .setCount(fields.getLong(computeOffset(peerId) + PEER_COUNT_OFFSET))
+        .setSignature(fields.getLong(computeOffset(peerId) + PEER_SIGNATURE_OFFSET))
+        .build();
+  }
+
   /** Returns whether this counter has signed {@code reported}, and is now lower. */
   public synchronized boolean isRolledBack(int peerId, FrameCount reported) {
     return reported.getCount() > readCount(peerId)
@@ -66,7 +85,7 @@ public final class FrameCounter {
   }
 
   private static int computeOffset(int peerId) {
-    return (1 + Math.floorMod(peerId, SLOT_COUNT)) * Long.BYTES;
+    return Long.BYTES + Math.floorMod(peerId, SLOT_COUNT) * SLOT_BYTES;
   }
 
   private long computeSignature(int peerId, long count) {
