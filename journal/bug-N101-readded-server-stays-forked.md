@@ -12,3 +12,5 @@ epoch, in case that query was missed. A fork that is not a member is forgotten a
 
 **Tests.** In `RecoveryCommandsTest`: `emptiedForkThatIsAddedAgainIsNoForkForAnyServer`, `followerForgetsAForkThatSendsAFrameOfItsOwnEpoch`
 and `forkThatIsNoMemberIsReportedForFiveMinutesAfterItsLastMessage`.
+
+**Cost.** None measured: no message was added. The alert for a fork that is no member ends after 5 minutes of silence, although its directory may still exist.

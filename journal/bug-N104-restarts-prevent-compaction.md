@@ -10,3 +10,5 @@
 time. A wrong wall clock can only delay that by 36 s, or make a lagging follower fetch a snapshot.
 
 **Test.** `CompactionTest.restartDeletesTheCoveredSegmentsThatAreOlderThanTheRetention`.
+
+**Cost.** A start reads the modification time of each segment that the snapshot covers. That was not measured.

@@ -8,3 +8,5 @@
 unverified. `--trust-disk` still fails, because its only effect is the mark.
 
 **Test.** `LocalDiskTest.onlyARunningServerKeepsAMarkThatItCannotStore`.
+
+**Cost.** After a start with a full `/dev/shm`, the next restart counts as a reboot, and needs the answers of peers. Nothing changes otherwise, so nothing was measured.

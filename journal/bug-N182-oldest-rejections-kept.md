@@ -9,3 +9,5 @@
 **Fix.** It drops the oldest.
 
 **Test.** `DamagedStateTest.successorReportsTheLatest500Rejections`.
+
+**Cost.** None measured, because the bound is the same. Beyond 500 unreported rejections the first is lost, which may be the one that explains the others.

@@ -1,4 +1,4 @@
-# T5: a membership test read once from a server that could be excluded
+# N371: a membership test read once from a server that could be excluded
 
 **Found by.** A run of the server's tests at a load average of 65.
 
