@@ -16,6 +16,7 @@ import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import java.util.OptionalLong;
 
 /** The members, and the latest that this server has heard from each of the others. */
 public final class PeerTable {
@@ -51,6 +52,10 @@ public final class PeerTable {
   private long confirmedNanos;
   // That of the latest entry that this process has applied, or 0.
   private long loggedWallMillis;
+  // While every known clock is behind the log: the wall time less the monotonic one.
+  private long loggedOffsetMillis = Long.MIN_VALUE;
+  // The end of the last pause that was long enough to outdate the peers' wall times.
+  private OptionalLong resumedNanos = OptionalLong.empty();
 
   public PeerTable(int serverId, Supplier<HealthView> health) {
     this.serverId = serverId;
@@ -85,6 +90,9 @@ public final class PeerTable {
 
   /** Peers were not silent during a time in which this server did not run. */
   public void discountPause(long pauseNanos, long nowNanos) {
+    if (pauseNanos >= Timeouts.RESPONSIVE_NANOS) {
+      resumedNanos = OptionalLong.of(nowNanos);
+    }
     for (Peer peer : peers.values()) {
       peer.heardNanos += Math.min(pauseNanos, nowNanos - peer.heardNanos);
     }
@@ -152,7 +160,7 @@ public final class PeerTable {
   }
 
   /** Counts the responsive peers whose status passes. */
-  int countPeers(Predicate<PeerStatus> test, long nowNanos) {
+  public int countPeers(Predicate<PeerStatus> test, long nowNanos) {
     int count = 0;
     for (Peer peer : peers.values()) {
       count += peer.status != null && peer.isResponsive(nowNanos) && test.test(peer.status) ? 1 : 0;
@@ -202,9 +210,11 @@ public final class PeerTable {
         status ->
             status.getWallTimeMs() != 0
                 && Math.abs(status.getWallTimeMs() - ownMillis) > MAX_WALL_CLOCK_SKEW_MILLIS;
+    boolean mayBeOutdated =
+        resumedNanos.isPresent() && nowNanos - resumedNanos.getAsLong() < Timeouts.RESPONSIVE_NANOS;
     if (isSharedByMajority(true, contradicts.negate(), nowNanos)) {
       confirmedWallMillis = ownMillis;
-    } else if (isSharedByMajority(false, contradicts, nowNanos)) {
+    } else if (!mayBeOutdated && isSharedByMajority(false, contradicts, nowNanos)) {
       confirmedWallMillis = getMedian(PeerStatus::getWallTimeMs, nowNanos);
     } else if (confirmedWallMillis == 0) {
       return selectUnconfirmedWallMillis(ownMillis, nowNanos);
@@ -220,18 +230,24 @@ public final class PeerTable {
 
   /**
    * Returns the earliest of the known clocks that is not behind the log. The log bounds the error
-   * of a time that is too early, whereas nothing bounds that of one that is too late.
+   * of a time that is too early, whereas nothing bounds that of one that is too late. Without such a
+   * clock, the log's time continues at the rate of the monotonic clock.
    */
   private long selectUnconfirmedWallMillis(long ownMillis, long nowNanos) {
     LongStream peerMillis =
         peers.values().stream()
             .filter(peer -> peer.isResponsive(nowNanos))
             .mapToLong(peer -> peer.status == null ? 0 : peer.status.getWallTimeMs());
-    long earliestMillis =
+    OptionalLong knownMillis =
         LongStream.concat(LongStream.of(ownMillis), peerMillis)
             .filter(millis -> millis > Math.max(0, loggedWallMillis - MAX_WALL_CLOCK_SKEW_MILLIS))
-            .min()
-            .orElse(loggedWallMillis);
+            .min();
+    long monotonicMillis = nowNanos / 1_000_000;
+    loggedOffsetMillis =
+        knownMillis.isPresent()
+            ? Long.MIN_VALUE
+            : Math.max(loggedOffsetMillis, loggedWallMillis - monotonicMillis);
+    long earliestMillis = knownMillis.orElseGet(() -> loggedOffsetMillis + monotonicMillis);
     return Math.abs(earliestMillis - ownMillis) > MAX_WALL_CLOCK_SKEW_MILLIS
         ? earliestMillis
         : ownMillis;

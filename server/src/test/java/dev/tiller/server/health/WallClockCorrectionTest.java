@@ -84,6 +84,35 @@ class WallClockCorrectionTest {
   }
 
   @Test
+  void timeOfTheLogAdvancesWhileAllClocksAreBehindItAndDisagree() {
+    reportWallTime(WALL_MILLIS - 200_000);
+    peers.findPeer(3).status = null;
+    peers.recordLoggedWallMillis(WALL_MILLIS);
+    assertThat(peers.correctLeaderWallMillis(WALL_MILLIS - 100_000, 0)).isEqualTo(WALL_MILLIS);
+
+    // An entry applies some time after it got its timestamp.
+    peers.recordLoggedWallMillis(WALL_MILLIS + 300);
+
+    assertThat(peers.correctLeaderWallMillis(WALL_MILLIS - 99_500, 500_000_000))
+        .isEqualTo(WALL_MILLIS + 500);
+  }
+
+  /** Statuses from before or during the pause may be the latest that this server has handled. */
+  @Test
+  void peersContradictNoClockJustAfterAPause() {
+    long pauseNanos = 60_000_000_000L;
+    peers.correctWallMillis(WALL_MILLIS, 0);
+
+    peers.discountPause(pauseNanos, pauseNanos);
+    assertThat(peers.correctWallMillis(WALL_MILLIS + 60_000, pauseNanos))
+        .isEqualTo(WALL_MILLIS + 60_000);
+
+    peers.getPeers().forEach(peer -> peer.heardNanos = pauseNanos + SILENCE_NANOS);
+    assertThat(peers.correctWallMillis(WALL_MILLIS + 61_000, pauseNanos + SILENCE_NANOS))
+        .isEqualTo(WALL_MILLIS);
+  }
+
+  @Test
   void stepThatAMajoritySharesCounts() {
     peers.correctWallMillis(WALL_MILLIS, 0);
     reportWallTime(WALL_MILLIS + 70_000);
