@@ -6,7 +6,8 @@
 after the hold each can run a copy of a slot.
 
 **What is fixed.** The survivors' hold ran out although the partition had healed and they heard the former leader, which was granting
-leases. Their leader now starts an unfinished hold anew each second in which it hears a leader of another epoch. That stops no server and no
+leases. Their leader now starts an unfinished hold anew each second in which it or a follower hears a leader of another epoch. At first a follower did not count:
+on real processes the hold then ended while only the follower heard the former leader, and now it lasts. That stops no server and no
 task, and `release-hold` overrides it. A hold that has ended is not imposed again: the former cluster would start its own copies regardless.
 A worker cannot show that the former cluster still runs, only that it once did, so nothing is fenced through workers.
 
@@ -24,4 +25,6 @@ Both sides have acknowledged writes by then, and only the operator knows which t
 `tiller_log_forked_peers` and as `history_forked` repairs, and a worker never returns to the earlier epoch. The cases with contact at the
 start are closed: [K3](bug-K3-former-majority.md) and [O18](bug-O18-recovery-of-a-removed-server.md).
 
-**Tests.** `RecoveryScheduleTest.holdStartsAnewWhileTheFormerClusterHasALeader` shows the fix. `ForkTest.forcedRecoveryBesideACutOffMajorityLeavesOneLeader` is expected to fail.
+**Tests.** `RecoveryScheduleTest.holdStartsAnewWhileTheFormerClusterHasALeader` and `holdStartsAnewIfOnlyAFollowerHearsTheFormerLeader` show the fix. `ForkTest.forcedRecoveryBesideACutOffMajorityLeavesOneLeader` is expected to fail.
+
+**Cost.** A hold lasts until the former servers are stopped or `release-hold` is run. One survivor that falsely reports a former leader prolongs it in the same way.

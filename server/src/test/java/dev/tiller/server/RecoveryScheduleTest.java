@@ -214,6 +214,27 @@ class RecoveryScheduleTest {
   }
 
   @Test
+  void holdStartsAnewIfOnlyAFollowerHearsTheFormerLeader() throws Exception {
+    try (var script = ClusterScript.start(directory, 5)) {
+      script.faults.cutLinks(List.of(1, 2, 3), List.of(4, 5));
+      script.killServers(4, 5);
+      script.cluster.recoverServer(4, Set.of(4, 5));
+      script.cluster.recoverServer(5, Set.of(4, 5));
+      script.startServers(4, 5);
+      script.submitJob(4, "held");
+      script.moveLeadership(4);
+      ServerNode survivor = script.cluster.getServer(4).getNode();
+      long holdSequence = survivor.getLocalState().getClusterInfo().getHoldSequence();
+
+      script.faults.restoreLinksOf(5);
+
+      waitUntil(
+          "a later start of the hold",
+          () -> survivor.getLocalState().getClusterInfo().getHoldSequence() > holdSequence);
+    }
+  }
+
+  @Test
   void formerMajorityThatStartsTogetherWithTheSurvivorsRefuses() throws Exception {
     try (var script = ClusterScript.start(directory, 5)) {
       script.killServers(1, 2, 3, 4, 5);

@@ -59,6 +59,10 @@ final class TestFaults {
     remoteIds.forEach(remoteId -> cutLinks.add(List.of(localId, remoteId)));
   }
 
+  void restoreLinksOf(int serverId) {
+    cutLinks.removeIf(link -> link.contains(serverId));
+  }
+
   void healNetwork() {
     cutLinks.clear();
   }

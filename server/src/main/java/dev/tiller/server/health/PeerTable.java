@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -16,7 +17,6 @@ import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import java.util.OptionalLong;
 
 /** The members, and the latest that this server has heard from each of the others. */
 public final class PeerTable {
@@ -230,8 +230,8 @@ public final class PeerTable {
 
   /**
    * Returns the earliest of the known clocks that is not behind the log. The log bounds the error
-   * of a time that is too early, whereas nothing bounds that of one that is too late. Without such a
-   * clock, the log's time continues at the rate of the monotonic clock.
+   * of a time that is too early, whereas nothing bounds that of one that is too late. Without such
+   * a clock, the log's time continues at the rate of the monotonic clock.
    */
   private long selectUnconfirmedWallMillis(long ownMillis, long nowNanos) {
     LongStream peerMillis =

@@ -17,6 +17,7 @@ import dev.tiller.protocol.wire.Decisions;
 import dev.tiller.protocol.wire.ForwardedCommand;
 import dev.tiller.protocol.wire.ForwardedCommands;
 import dev.tiller.protocol.wire.PeerMessage;
+import dev.tiller.protocol.wire.PeerStatus;
 import dev.tiller.protocol.wire.Plans;
 import dev.tiller.server.admission.QueuedCommand;
 import dev.tiller.server.concurrent.CoalescedTask;
@@ -165,8 +166,11 @@ public final class Leadership {
   }
 
   private void restartHoldIfDue() {
-    if (context.getLog().getStatus().hearsForkedLeader()
-        && holdPacer.tryAcquire(context.readNanos())) {
+    long nowNanos = context.readNanos();
+    boolean isForkedLeaderHeard =
+        context.getLog().getStatus().hearsForkedLeader()
+            || peers.countPeers(PeerStatus::getHearsForkedLeader, nowNanos) > 0;
+    if (isForkedLeaderHeard && holdPacer.tryAcquire(nowNanos)) {
       Epochs.restartHold(tip);
     }
   }

@@ -432,6 +432,7 @@ final class PeerProtocol {
         .setSentNanos(nowNanos)
         .setWriteNanos(MILLISECONDS.toNanos(context.getLog().getStatus().recentWriteMillis()))
         .setThreadSlowdown((float) slowdown)
+        .setHearsForkedLeader(context.getLog().getStatus().hearsForkedLeader())
         .setSnapshotIndex(context.getLog().getStatus().snapshotIndex());
     if (replica.getReloadReason() == null) {
       status
