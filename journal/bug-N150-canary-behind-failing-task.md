@@ -8,6 +8,6 @@ that task, and none ran before it had failed.
 
 **Fix.** A pass that leaves an outdated, unavailable task before a promotion is followed by another.
 
-**Test.** `CanaryTest.canaryReplacesAPinnedTaskThatFailsBeforeItsFirstReport` failed without the fix.
+**Test.** `CanaryTest.canaryReplacesAPinnedTaskThatFailsBeforeItsFirstReport` failed without the fix. On real processes, the canary started in 5 of 5 such jobs; that run cannot force the simulator's timing.
 
 **Cost.** One more pass.

@@ -7,6 +7,6 @@ tasks kept running under a rollout.
 
 **Fix.** From feature level 3 the new run stores the stop's version, and each task of an earlier version is stopped as `job_stopped`.
 
-**Test.** `RolloutProgressTest.stopEndsEveryTaskAlthoughTheJobRunsAgainAtOnce` failed without the fix.
+**Test.** `RolloutProgressTest.stopEndsEveryTaskAlthoughTheJobRunsAgainAtOnce` failed without the fix. A tester's script of stops and submissions without a pause passes on real processes.
 
 **Cost.** One field in the job's record.

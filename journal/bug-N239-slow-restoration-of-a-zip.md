@@ -6,6 +6,6 @@
 
 **Fix.** That of N238: a restoration compares nothing.
 
-**Test.** The tester's reproduction on real processes passes. `TaskFeaturesTest.zipIsNotComparedForARestorationOrARevert` was added later. It checks that no existing file is read.
+**Test.** The tester's reproduction on real processes passes. `TaskFeaturesTest.zipIsNotComparedForARestorationOrARevert` was added later. It checks that no existing file is read, and fails with the script from before the fix.
 
 **Cost.** The first unpacking of a zip over its existing files, as after the upgrade from 0.2.0, still takes that time, once.

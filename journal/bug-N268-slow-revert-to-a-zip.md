@@ -6,6 +6,6 @@
 
 **Fix.** That of N265.
 
-**Test.** The tester's reproduction on real processes passes. `TaskFeaturesTest.zipIsNotComparedForARestorationOrARevert` was added later. It checks that no existing file is read.
+**Test.** The tester's reproduction on real processes passes. `TaskFeaturesTest.zipIsNotComparedForARestorationOrARevert` was added later. It checks that no existing file is read, and fails with the script from before the fix.
 
 **Cost.** None.

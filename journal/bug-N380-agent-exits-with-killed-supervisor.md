@@ -10,6 +10,6 @@ By reading, the empty command line of an exiting supervisor also caused an unche
 
 **Fix.** Five attempts over 6 s. An empty command line is an `IOException`.
 
-**Test.** `SupervisorReplacementTest.startingAgentOutlastsASupervisorThatIsStillExiting` failed without the fix. `SupervisorLauncherTest` covers the command line.
+**Test.** `SupervisorReplacementTest.startingAgentOutlastsASupervisorThatIsStillExiting` failed without the fix. So did `SupervisorLauncherTest`, for the command line.
 
 **Cost.** An agent on a machine that can start no supervisor reports that at least 6 s later.

@@ -7,5 +7,6 @@
 **Fix.** Each path has its own check, which accesses no other hidden path, and covers up to 8 commands at a time.
 
 **Test.** `SandboxTest.unresponsiveHiddenPathDelaysNoOtherOne` failed without the fix. It runs a real agent and supervisor beside a FUSE mount that never answers.
+The tester's measurement now gives 0.4 s.
 
 **Cost.** Up to one pooled thread for each hidden path, and 8 after its replacement. An unresponsive hidden path still blocks the start of tasks, which must hide it.

@@ -4,7 +4,7 @@
 
 **Cause.** The flag of [K34](bug-K34-valid-images.md) lies outside the revision, so that the upgrade replaces no task. Clearing it replaced none either.
 
-**Fix.** A submission that clears the flag also restarts the job, as any other change of `stop_signal` replaces its tasks. On real processes, the task then gets SIGTERM.
+**Fix.** A submission that clears the flag also restarts the job, as any other change of `stop_signal` replaces its tasks. On real processes, the task got SIGQUIT before, and gets SIGTERM now.
 
 **Test.** `RestartTest.explicitDefaultStopSignalReplacesTheTasksThatHaveTheImagesSignal` failed without the fix.
 

@@ -691,7 +691,8 @@ record TaskFeaturesTest(User user) {
         .addVolumes(hostVolume)
         .addArtifacts(serveArchive(directory, "touch seed"))
         .addArtifacts(serveArchive(directory, "touch app").setPath("shared/lock"))
-        .addArtifacts(server.serveArtifact("fifo", new byte[1]).setPath("shared/lock/fifo"));
+        .addArtifacts(
+            server.serveArtifact("fifo", "fifo".getBytes(UTF_8)).setPath("shared/lock/fifo"));
     gateway.launchTask(unpacking);
     waitUntil("the comparison", () -> findProgram("cmp").isPresent());
     TaskLaunch.Builder reader = createTask("ls shared/lock/app").setJobName("lock");
@@ -704,6 +705,9 @@ record TaskFeaturesTest(User user) {
     assertThat(gateway.waitForEnd(unpacking.getTaskId()).getDetail()).isEmpty();
     assertThat(gateway.waitForEnd(reader.getTaskId()).getStopReason())
         .isEqualTo(StopReason.COMPLETED);
+    TaskLaunch.Builder cleanup = createTask("rm -r shared/lock shared/.tiller-artifacts");
+    cleanup.getTemplateBuilder().addVolumes(hostVolume);
+    assertThat(gateway.runTask(cleanup).getStopReason()).isEqualTo(StopReason.COMPLETED);
   }
 
   @Test
