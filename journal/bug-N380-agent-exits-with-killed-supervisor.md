@@ -8,7 +8,7 @@ that this was the same failure is an inference.
 **Cause.** The first attachment was repeated once, without a delay. A killed supervisor keeps its socket and its lock while it exits, so both attempts could fail.
 By reading, the empty command line of an exiting supervisor also caused an unchecked exception, which no attachment repeats after.
 
-**Fix.** Five attempts over 6 s. An empty command line is an `IOException`.
+**Fix.** Five attempts over 6 s. An empty command line is an `IOException`. The same loop then made 97 kills without an exit.
 
 **Test.** `SupervisorReplacementTest.startingAgentOutlastsASupervisorThatIsStillExiting` failed without the fix. So did `SupervisorLauncherTest`, for the command line.
 
