@@ -69,7 +69,7 @@ public final class CertificateClient {
     ByteString current = ByteString.copyFrom(Pem.encodeDer(credentials.certificate()));
     return credentials.withCertificate(
         requestCertificate(
-            new PinnedTrustManager(credentials.caCertificate()),
+            new PinnedTrustManager(credentials),
             CertificateRequest.newBuilder().setCurrentCertificate(current).build()));
   }
 

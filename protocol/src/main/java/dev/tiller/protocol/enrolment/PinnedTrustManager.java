@@ -1,9 +1,12 @@
 package dev.tiller.protocol.enrolment;
 
 import dev.tiller.protocol.tls.CertificateAuthority;
+import dev.tiller.protocol.tls.Credentials;
 import dev.tiller.protocol.tls.JoinToken;
 import java.security.cert.CertificateException;
+import java.security.cert.CertificateExpiredException;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.Objects;
 import java.util.function.Predicate;
 import javax.net.ssl.X509TrustManager;
@@ -12,14 +15,25 @@ import org.jspecify.annotations.Nullable;
 /** Trusts a certificate signed by the CA that the server presents, if that is the pinned one. */
 final class PinnedTrustManager implements X509TrustManager {
   private final Predicate<X509Certificate> isPinnedCa;
+
+  /** A time that has passed by a server's clock, whatever the worker's own clock says. */
+  private final Instant issueTime;
+
   private volatile @Nullable X509Certificate caCertificate;
 
   PinnedTrustManager(JoinToken token) {
     this.isPinnedCa = token::matchesCa;
+    this.issueTime = Instant.MAX;
   }
 
-  PinnedTrustManager(X509Certificate caCertificate) {
-    this.isPinnedCa = caCertificate::equals;
+  PinnedTrustManager(Credentials credentials) {
+    this.isPinnedCa = credentials.caCertificate()::equals;
+    this.issueTime =
+        credentials
+            .certificate()
+            .getNotAfter()
+            .toInstant()
+            .minus(CertificateAuthority.CERTIFICATE_LIFETIME);
   }
 
   /** Returns the CA certificate of the latest successful handshake. */
@@ -34,7 +48,11 @@ final class PinnedTrustManager implements X509TrustManager {
       throw new CertificateException(
           "the server belongs to another cluster, or this is not its worker port (7401 by default)");
     }
-    chain[0].checkValidity();
+    // A wrong wall clock must not cut off a worker, and so end its leases.
+    Instant expiry = chain[0].getNotAfter().toInstant();
+    if (expiry.isBefore(Instant.now()) && expiry.isBefore(issueTime)) {
+      throw new CertificateExpiredException("the server's certificate expired at " + expiry);
+    }
     // A token pins only the CA's key. The self-signature authenticates the rest of its certificate.
     if (!CertificateAuthority.isSignedBy(chain[0], chain[1])
         || !CertificateAuthority.isSignedBy(chain[1], chain[1])) {

@@ -46,7 +46,7 @@ public final class WorkerCredentials implements AutoCloseable {
     this.client = client;
     this.token = token;
     this.credentials = credentials;
-    this.tlsContext = new TlsContext(credentials);
+    this.tlsContext = new TlsContext(credentials, new PinnedTrustManager(credentials));
     this.renewalThread =
         Thread.ofVirtual().name("certificate-renewal").unstarted(this::renewPeriodically);
   }
@@ -150,7 +150,7 @@ public final class WorkerCredentials implements AutoCloseable {
   private void replaceCredentials(Request request) throws InterruptedException {
     try {
       credentials = retryUntilAnswered(request);
-      tlsContext.updateCredentials(credentials);
+      tlsContext.updateCredentials(credentials, new PinnedTrustManager(credentials));
       credentials.writeTo(directory);
     } catch (IOException | RuntimeException e) {
       logger

@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManager;
+import org.jspecify.annotations.Nullable;
 
 /** The TLS 1.3 configuration of one identity, shared by all its connections. Thread-safe. */
 public final class TlsContext {
@@ -21,8 +22,13 @@ public final class TlsContext {
   private volatile Supplier<SslContext> serverContext;
 
   public TlsContext(Credentials credentials) {
+    this(credentials, null);
+  }
+
+  /** Checks servers with {@code serverTrustManager}, or if that is null by PKIX. */
+  public TlsContext(Credentials credentials, @Nullable TrustManager serverTrustManager) {
     this.identity = credentials.getIdentity();
-    this.clientContext = buildClientContext(credentials);
+    this.clientContext = buildClientContext(credentials, serverTrustManager);
     this.serverContext = Suppliers.memoize(() -> buildServerContext(credentials));
   }
 
@@ -38,7 +44,12 @@ public final class TlsContext {
 
   /** Presents a renewed certificate in later handshakes. Open connections are unaffected. */
   public void updateCredentials(Credentials credentials) {
-    clientContext = buildClientContext(credentials);
+    updateCredentials(credentials, null);
+  }
+
+  /** Also replaces the {@code serverTrustManager}. */
+  public void updateCredentials(Credentials credentials, @Nullable TrustManager serverTrustManager) {
+    clientContext = buildClientContext(credentials, serverTrustManager);
     serverContext = Suppliers.memoize(() -> buildServerContext(credentials));
   }
 
@@ -54,11 +65,12 @@ public final class TlsContext {
     return serverContext.get();
   }
 
-  private static SslContext buildClientContext(Credentials credentials) {
+  private static SslContext buildClientContext(Credentials credentials, @Nullable TrustManager serverTrustManager) {
+    SslContextBuilder builder = createClientBuilder().keyManager(new ClientKeyManager(credentials));
     return buildContext(
-        createClientBuilder()
-            .keyManager(new ClientKeyManager(credentials))
-            .trustManager(credentials.caCertificate()));
+        serverTrustManager == null
+            ? builder.trustManager(credentials.caCertificate())
+            : builder.trustManager(serverTrustManager));
   }
 
   private static SslContextBuilder createClientBuilder() {
