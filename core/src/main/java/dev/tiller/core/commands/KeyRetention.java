@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.tiller.core.decision.Tip;
 import dev.tiller.core.model.IdempotencyRecord;
+import dev.tiller.core.model.Leases;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.FeatureLevels;
@@ -92,7 +93,7 @@ public final class KeyRetention {
     if (FeatureLevels.hasLevel3(state)
         && protectedBytesByNamespace.count(namespace) < allowanceBytes) {
       protectedBytesByNamespace.add(namespace, (int) StateBudget.chargeIdempotencyRecord(record));
-      record.setKeepUntilMs(tip.getWallMillis() + RETENTION_MILLIS);
+      record.setKeepUntilMs(tip.getWallMillis() + Leases.addMaxSlew(RETENTION_MILLIS));
     }
     return record.build();
   }
@@ -161,7 +162,8 @@ public final class KeyRetention {
         (long) LARGE_GENERATION_SIZE * StateBudget.IDEMPOTENCY_RECORD_BYTES);
   }
 
+  /** NTP can make the leader's clock run fast. */
   private boolean hasElapsed(long startNanos, long millis) {
-    return tip.getNowNanos() - startNanos >= millis * NANOS_PER_MILLI;
+    return tip.getNowNanos() - startNanos >= Leases.addMaxSlew(millis * NANOS_PER_MILLI);
   }
 }

@@ -88,6 +88,27 @@ class IdempotencyTest {
     assertThat(fixture.getState().findIdempotencyRecord(key)).isNull();
   }
 
+  @Test
+  void keyLastsFiveMinutesAlthoughTheLeadersClockIsATenthFast() {
+    IdempotencyKey key = createPut(1).getIdempotencyKey();
+    // The last key of a generation lasts only as long as the next generation.
+    while (fixture.getState().getPreviousGeneration().firstSequence() == 0) {
+      fixture.advanceClock(1_000);
+      fixture.applyOpenEntry();
+    }
+    long sequence = fixture.getState().getCurrentGeneration().firstSequence();
+    int generationSeconds = 0;
+    fixture.decideCommand(createPut(1));
+    while (fixture.getState().getCurrentGeneration().firstSequence() == sequence) {
+      fixture.advanceClock(1_100);
+      fixture.applyOpenEntry();
+      generationSeconds++;
+    }
+
+    assertThat(fixture.getState().findIdempotencyRecord(key)).isNotNull();
+    assertThat(generationSeconds).isBetween(300, 310);
+  }
+
   private static Command.Builder createPut(int cpuMillis) {
     return Command.newBuilder()
         .setIdempotencyKey(IdempotencyKey.newBuilder().setHigh(1))

@@ -1,6 +1,7 @@
 package dev.tiller.server.http.routing;
 
 import dev.tiller.core.commands.KeyRetention;
+import dev.tiller.core.model.Leases;
 import dev.tiller.core.state.ClusterState;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -9,6 +10,9 @@ import java.util.function.LongSupplier;
 
 /** Tells how far back the cluster still has the record of every idempotency key. Thread-safe. */
 public final class KeyHorizon {
+  /** Longer than any uptime, and far from an overflow. */
+  private static final long MAX_AGE_MILLIS = TimeUnit.DAYS.toMillis(100 * 365);
+
   private final LongSupplier clock;
 
   /** When this server first saw each retained generation, by the generation's first sequence. */
@@ -28,8 +32,10 @@ public final class KeyHorizon {
    * Returns whether {@code state} may have dropped a key that was first sent {@code ageMillis} ago.
    */
   boolean mayHaveExpired(ClusterState state, long ageMillis) {
-    return ageMillis >= KeyRetention.getMinRetentionMillis(state)
-        && ageMillis >= getObservedMillis(state);
+    // NTP can slow the client's clock, and speed up this server's.
+    long maxAgeMillis = Leases.addMaxSlew(Math.min(ageMillis, MAX_AGE_MILLIS));
+    return maxAgeMillis >= KeyRetention.getMinRetentionMillis(state)
+        && maxAgeMillis >= Leases.subtractMaxSlew(getObservedMillis(state));
   }
 
   private synchronized long getObservedMillis(ClusterState state) {
