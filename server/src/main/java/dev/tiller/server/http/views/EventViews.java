@@ -47,6 +47,7 @@ public final class EventViews {
   private final Map<Long, Runnable> stoppingEventsByTaskId = new LinkedHashMap<>();
 
   private final List<Runnable> failedRolloutEvents = new ArrayList<>();
+  private final List<Runnable> blockedRolloutEvents = new ArrayList<>();
 
   private EventViews(
       ClusterState state, RemovedWorkers removedWorkers, Entry entry, Visibility visibility) {
@@ -63,6 +64,7 @@ public final class EventViews {
     entry.getTransactionsList().forEach(views::addTransaction);
     views.stoppingEventsByTaskId.values().forEach(Runnable::run);
     views.failedRolloutEvents.forEach(Runnable::run);
+    views.blockedRolloutEvents.forEach(Runnable::run);
     return views.events;
   }
 
@@ -231,6 +233,7 @@ public final class EventViews {
       detail = job.getBlockedReason();
     } else if (!job.getBlockedReason().isEmpty()
         && job.getRollout().getStatus() != Rollout.Status.FAILED) {
+      addBlockedRollout(write);
       type = "job.blocked";
       detail = job.getBlockedReason();
     } else if (job.getRebalanceSequence() != 0
@@ -249,6 +252,16 @@ public final class EventViews {
         null,
         null,
         "version " + job.getVersion() + (detail.isEmpty() ? "" : ": " + detail));
+  }
+
+  /** A rollout can await promotion or succeed while some slots fit nowhere. */
+  private void addBlockedRollout(JobWrite write) {
+    Rollout.Status status = write.getJob().getRollout().getStatus();
+    if (status != Rollout.Status.RUNNING) {
+      String message = "version " + write.getJob().getVersion();
+      blockedRolloutEvents.add(
+          () -> addEvent("rollout." + formatEnum(status), write.getName(), null, null, message));
+    }
   }
 
   /** An automatic revert replaces the failed rollout before any record has that status. */

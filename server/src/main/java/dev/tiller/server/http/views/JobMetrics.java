@@ -82,9 +82,9 @@ public final class JobMetrics {
     Map<String, Row> rowsByName = new HashMap<>();
     for (JobState job : state.getJobs()) {
       String templateName = JobSpecs.findTemplateName(job.name());
-      JobState owner = templateName == null ? job : state.findVisibleJob(templateName);
+      JobState template = templateName == null ? null : state.findVisibleJob(templateName);
+      JobState owner = template == null ? job : template;
       if (job.isVisible()
-          && owner != null
           && (templateName == null || job.job().getFinishedAtMs() == 0)
           && isCovered.test(Namespaces.getNamespace(job.name()))) {
         rowsByName.computeIfAbsent(owner.name(), _ -> new Row(owner)).addTasks(job);
