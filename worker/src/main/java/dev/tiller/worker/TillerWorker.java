@@ -70,10 +70,13 @@ public final class TillerWorker implements AutoCloseable {
     }
     resources.register(lock);
     diskMonitor = new DiskMonitor(directory);
-    ExecSettings detected =
-        MachineDetector.detectSettings(config, HistoryFile.readGateways(directory));
     var transport = new Transport("worker", 1);
     resources.register(transport::close);
+    var storedServers = HistoryFile.readGateways(directory);
+    // One after another, the lookups of a slow name server would outlast a lease.
+    Stream.concat(config.servers().stream(), storedServers.stream())
+        .forEach(server -> transport.prefetchAddress(server.host()));
+    ExecSettings detected = MachineDetector.detectSettings(config, storedServers);
     // The history file can be opened only after the enrolment.
     var historyStore = new AtomicReference<HistoryStore>(new HistoryStore.InMemory());
     Supplier<List<InetSocketAddress>> servers =

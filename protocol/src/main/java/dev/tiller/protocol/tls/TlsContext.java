@@ -48,7 +48,8 @@ public final class TlsContext {
   }
 
   /** Also replaces the {@code serverTrustManager}. */
-  public void updateCredentials(Credentials credentials, @Nullable TrustManager serverTrustManager) {
+  public void updateCredentials(
+      Credentials credentials, @Nullable TrustManager serverTrustManager) {
     clientContext = buildClientContext(credentials, serverTrustManager);
     serverContext = Suppliers.memoize(() -> buildServerContext(credentials));
   }
@@ -65,7 +66,8 @@ public final class TlsContext {
     return serverContext.get();
   }
 
-  private static SslContext buildClientContext(Credentials credentials, @Nullable TrustManager serverTrustManager) {
+  private static SslContext buildClientContext(
+      Credentials credentials, @Nullable TrustManager serverTrustManager) {
     SslContextBuilder builder = createClientBuilder().keyManager(new ClientKeyManager(credentials));
     return buildContext(
         serverTrustManager == null

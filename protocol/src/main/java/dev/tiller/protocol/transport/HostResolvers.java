@@ -13,11 +13,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /**
  * Resolves host names off the event loops. Netty's default blocks the loop, so a slow name server
- * would delay every handshake on it.
+ * would delay every handshake on it. A host's last address stands in for a slow or failed lookup;
+ * the certificate, not the address, identifies the peer.
  */
 final class HostResolvers extends AddressResolverGroup<InetSocketAddress> {
   /** A blocking lookup, such as the operating system's. */
@@ -25,7 +27,11 @@ final class HostResolvers extends AddressResolverGroup<InetSocketAddress> {
     InetAddress findAddress(String host) throws UnknownHostException;
   }
 
+  /** How long a connection to a host with a known address waits for a newer one. */
+  private static final long REFRESH_TIMEOUT_MILLIS = 250;
+
   private final Lookup lookup;
+  private final Map<String, InetAddress> lastAddressesByHost = new ConcurrentHashMap<>();
 
   /** Concurrent attempts share a lookup, which bounds the threads by the number of hosts. */
   private final Map<String, CompletableFuture<InetAddress>> lookupsByHost =
@@ -50,15 +56,25 @@ final class HostResolvers extends AddressResolverGroup<InetSocketAddress> {
     }.asAddressResolver();
   }
 
-  private <T> void resolveHost(String host, Promise<T> promise, Function<InetAddress, T> convert) {
+  CompletableFuture<InetAddress> findAddress(String host) {
     InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
     if (literal != null) {
-      promise.trySuccess(convert.apply(literal));
-      return;
+      return CompletableFuture.completedFuture(literal);
     }
+    CompletableFuture<InetAddress> current =
+        lookupsByHost.compute(
+            host, (_, last) -> last == null || last.isDone() ? startLookup(host) : last);
+    InetAddress lastAddress = lastAddressesByHost.get(host);
+    return lastAddress == null
+        ? current
+        : current
+            .exceptionally(_ -> lastAddress)
+            .completeOnTimeout(lastAddress, REFRESH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private <T> void resolveHost(String host, Promise<T> promise, Function<InetAddress, T> convert) {
     var _ =
-        lookupsByHost
-            .compute(host, (_, last) -> last == null || last.isDone() ? startLookup(host) : last)
+        findAddress(host)
             .handle((address, failure) ->
                 failure == null
                     ? promise.trySuccess(convert.apply(address))
@@ -72,7 +88,9 @@ final class HostResolvers extends AddressResolverGroup<InetSocketAddress> {
         .daemon()
         .start(() -> {
           try {
-            result.complete(lookup.findAddress(host));
+            InetAddress address = lookup.findAddress(host);
+            lastAddressesByHost.put(host, address);
+            result.complete(address);
           } catch (UnknownHostException | RuntimeException failure) {
             result.completeExceptionally(failure);
           }

@@ -76,6 +76,11 @@ public final class Transport implements AutoCloseable {
     loopbackSource = new InetSocketAddress(address, 0);
   }
 
+  /** Starts to look up {@code host}, so that a later connection need not wait for a name server. */
+  public void prefetchAddress(String host) {
+    var _ = resolvers.findAddress(host);
+  }
+
   /** Returns one of the data event loops, for timers and other work that does not block. */
   public ScheduledExecutorService selectEventLoop() {
     return dataLoops.next();

@@ -76,7 +76,8 @@ class WorkerClockTest {
     Credentials server = issueCredentials(CertificateAuthority.generateAuthority(), SERVER, expiry);
 
     assertThatThrownBy(() -> connectWorker(authority, expiry, server))
-        .rootCause().hasMessageContaining("the server belongs to another cluster");
+        .rootCause()
+        .hasMessageContaining("the server belongs to another cluster");
   }
 
   private static Credentials issueCredentials(

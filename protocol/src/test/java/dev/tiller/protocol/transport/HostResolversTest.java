@@ -2,11 +2,14 @@ package dev.tiller.protocol.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.util.concurrent.DefaultEventExecutor;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -43,6 +46,30 @@ class HostResolversTest {
     assertThat(first.get().getPort()).isEqualTo(1);
     assertThat(second.get().getPort()).isEqualTo(2);
     assertThat(lookupCount).hasValue(1);
+  }
+
+  @Test
+  void knownAddressServesWhileALookupHangsOrFailsAndIsThenReplaced() throws Exception {
+    var answers = new LinkedBlockingQueue<Optional<InetAddress>>();
+    HostResolvers.Lookup lookup =
+        host ->
+            Uninterruptibles.takeUninterruptibly(answers)
+                .orElseThrow(() -> new UnknownHostException(host));
+    var resolver = new HostResolvers(lookup).getResolver(executor);
+    var name = InetSocketAddress.createUnresolved("server.invalid", 1);
+    InetAddress first = InetAddress.ofLiteral("127.0.0.1");
+    InetAddress second = InetAddress.ofLiteral("127.0.0.2");
+    answers.add(Optional.of(first));
+    assertThat(resolver.resolve(name).get().getAddress()).isEqualTo(first);
+
+    answers.add(Optional.empty());
+    assertThat(resolver.resolve(name).get().getAddress()).isEqualTo(first);
+    assertThat(resolver.resolve(name).get().getAddress()).isEqualTo(first);
+
+    answers.add(Optional.of(second));
+    while (!resolver.resolve(name).get().getAddress().equals(second)) {
+      Thread.sleep(1);
+    }
   }
 
   @Test
