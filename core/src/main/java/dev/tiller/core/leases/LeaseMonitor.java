@@ -64,9 +64,15 @@ public final class LeaseMonitor {
    */
   private static final long MIN_DEADLINE_RETENTION_NANOS = 2_000_000_000;
 
+  /** Bounds the writes while thousands of workers are slow to reconnect. */
+  private static final int MAX_DISCONNECTIONS_PER_SCAN = 64;
+
   private final Tip tip;
   private final JobQueue queue;
   private final ControllerCounters counters;
+  // No worker could renew during an outage before this entry.
+  private final long firstSequence;
+  private int disconnectionCount;
   private List<Long> requestedElapsedMillis = List.of();
   private LeaseAttestations attestations =
       new LeaseAttestations(ClusterInfo.getDefaultInstance(), List.of());
@@ -89,6 +95,7 @@ public final class LeaseMonitor {
     this.tip = tip;
     this.queue = queue;
     this.counters = counters;
+    this.firstSequence = tip.getSequence();
   }
 
   /** Returns the elapsed times for which servers should send attestations. */
@@ -125,6 +132,7 @@ public final class LeaseMonitor {
     scannedWorkers = tip.getState().getWorkers();
     unscannedCount = scannedWorkers.size();
     nextWorkerId = 0;
+    disconnectionCount = 0;
   }
 
   /** Does a bounded amount of work, and returns whether more is ready. */
@@ -135,6 +143,9 @@ public final class LeaseMonitor {
       WorkerState worker = tip.getState().findWorker(nextWorkerId);
       budget--;
       boolean isOverdue = worker != null && isOverdue(worker);
+      if (worker != null && isOverdue) {
+        worker = disconnectIfSilent(worker);
+      }
       if (!isOverdue && !deadlinesByWorker.isEmpty()) {
         // The deadlines would retain an old version of the worker's slots.
         deadlinesByWorker.remove(nextWorkerId);
@@ -152,6 +163,20 @@ public final class LeaseMonitor {
       }
     }
     return unscannedCount > 0;
+  }
+
+  /** Returns the current {@code worker}. Its gateway, which would report the silence, may have failed too. */
+  private WorkerState disconnectIfSilent(WorkerState worker) {
+    long sequence = Math.max(tip.getState().getRenewalSequence(worker.id()), firstSequence);
+    if (worker.status() != Worker.Status.READY
+        || !attestations.isExpired(sequence, Leases.MIN_LEASE_MILLIS)
+        || attestations.isExpired(sequence, Leases.DEFAULT_LEASE_MILLIS)
+        || disconnectionCount++ >= MAX_DISCONNECTIONS_PER_SCAN) {
+      return worker;
+    }
+    tip.commitTransaction(
+        Transaction.newBuilder().addPutWorkers(worker.worker().toBuilder().setStatus(Worker.Status.DISCONNECTED)).build());
+    return Objects.requireNonNull(tip.getState().findWorker(worker.id()));
   }
 
   /** Returns false, and checks nothing, if all slots of the overdue worker need a check. */

@@ -46,6 +46,29 @@ class LeaseExpiryTest {
     fixture.advanceBy(1_000);
   }
 
+  /** N324. */
+  @Test
+  void silentWorkerIsDisconnectedWithoutAGatewaysReport() {
+    long sequence = fixture.getState().getSequence();
+    long silenceMillis = Leases.getExpiryMillis(Leases.MIN_LEASE_MILLIS);
+    attestElapsedTime(1, sequence, silenceMillis);
+    attestElapsedTime(2, sequence, silenceMillis - 1);
+    assertThat(fixture.getState().findWorker(0).status()).isEqualTo(Worker.Status.READY);
+
+    attestElapsedTime(2, sequence, silenceMillis);
+    assertThat(fixture.getState().findWorker(0).status()).isEqualTo(Worker.Status.DISCONNECTED);
+    assertThat(fixture.findTasks(_ -> true)).containsExactly(task);
+  }
+
+  @Test
+  void silenceBeforeTheLeadersTermDisconnectsNoWorker() {
+    long sequence = fixture.getState().getSequence();
+    fixture.changeLeader();
+    attestElapsedTime(2, sequence, Leases.getExpiryMillis(Leases.MIN_LEASE_MILLIS));
+
+    assertThat(fixture.getState().findWorker(0).status()).isEqualTo(Worker.Status.READY);
+  }
+
   @Test
   void taskIsLostOnlyWithAMajorityForTheWholeLeaseSinceTheLastRenewal() {
     long renewalSequence = fixture.getState().getRenewalSequence(task);
