@@ -213,7 +213,7 @@ public final class Controller {
       case REMOVE_WORKER -> removeWorker(command.getRemoveWorker());
       case PUT_SECRET -> SecretCommands.putSecret(tip, command.getPutSecret());
       case DELETE_SECRET -> SecretCommands.deleteSecret(tip, command.getDeleteSecret());
-      case RELEASE_HOLD -> Epochs.releaseHold(tip);
+      case RELEASE_HOLD -> Epochs.confirmRelease(tip);
       case ENROL_WORKER -> workerCommands.enrolWorker(command.getEnrolWorker());
       case WORKER_BATCH -> recordBatchOrItsParts(command.getWorkerBatch());
       case REVOKE_WORKER -> workerCommands.revokeWorker(command.getRevokeWorker());

@@ -1,6 +1,9 @@
 package dev.tiller.core.leases;
 
 import com.google.common.primitives.Ints;
+import java.util.List;
+import dev.tiller.core.state.WorkerState;
+import dev.tiller.core.model.Worker;
 import dev.tiller.core.decision.Results;
 import dev.tiller.core.decision.Tip;
 import dev.tiller.core.model.ClusterInfo;
@@ -79,13 +82,38 @@ public final class Epochs {
     }
   }
 
-  public static CommandResult releaseHold(Tip tip) {
-    ClusterInfo info = tip.getState().getClusterInfo();
-    if (info.getHoldMs() == 0) {
+  /** Decides an operator's statement that every worker has reconnected or is off. */
+  public static CommandResult confirmRelease(Tip tip) {
+    ClusterState state = tip.getState();
+    if (state.getClusterInfo().getHoldMs() == 0) {
       return Results.UNCHANGED;
     }
-    commitInfo(tip, info.toBuilder().clearHoldMs().clearHoldSequence());
+    List<String> unknownNames =
+        UnknownWorkers.listReportedNames(state, tip.getWallMillis() - UnknownWorkers.RETENTION_MILLIS);
+    if (!unknownNames.isEmpty()) {
+      return Results.createError(
+          CommandResult.Code.CONFLICT,
+          "worker=%s connects but is not a member, so it may run tasks that the cluster does not know;"
+              + " restart it with a join token, or stop it and wait a minute",
+          unknownNames.getLast());
+    }
+    for (WorkerState worker : state.getWorkers().toList()) {
+      if (worker.status() == Worker.Status.READY
+          && state.getRenewalSequence(worker.id()) < state.getClusterInfo().getEpochSequence()) {
+        return Results.createError(
+            CommandResult.Code.CONFLICT,
+            "worker=%s is listed as ready, but has not reconnected since the recovery; check it again"
+                + " in a few seconds",
+            worker.info().getName());
+      }
+    }
+    releaseHold(tip);
     return Results.APPLIED;
+  }
+
+  static void releaseHold(Tip tip) {
+    ClusterInfo info = tip.getState().getClusterInfo();
+    commitInfo(tip, info.toBuilder().clearHoldMs().clearHoldSequence());
   }
 
   private static void commitInfo(Tip tip, ClusterInfo.Builder info) {

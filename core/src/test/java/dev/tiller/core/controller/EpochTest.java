@@ -3,6 +3,8 @@ package dev.tiller.core.controller;
 import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.core.model.CommandResult;
+import dev.tiller.core.leases.UnknownWorkers;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.HistoryPosition;
 import dev.tiller.core.model.JobSpec;
@@ -35,6 +37,40 @@ class EpochTest {
     cluster.runUntilSettled();
   }
 
+  private static CommandResult releaseHold(ControllerFixture cluster) {
+    return cluster.decideCommand(Command.newBuilder().setReleaseHold(ReleaseHold.getDefaultInstance()));
+  }
+
+  /** N323. */
+  @Test
+  void holdIsNotReleasedWhileAWorkerIsReadyOnlyInTheEarlierEpoch() {
+    recordHistory(fixture, 1);
+    assertThat(releaseHold(fixture).getMessage()).contains("worker=a");
+
+    fixture.registerWorker("a", 1000, 1);
+    assertThat(releaseHold(fixture).getCode()).isEqualTo(CommandResult.Code.APPLIED);
+  }
+
+  /** N323. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void holdIsNotReleasedWhileAnUnknownWorkerConnects(boolean enrolsAgain) {
+    assertThat(UnknownWorkers.createIncident(fixture.getState(), "b", 0)).isNull();
+    recordHistory(fixture, 1);
+    fixture.registerWorker("a", 1000, 1);
+    fixture.decideCommand(Command.newBuilder().setRecordIncident(UnknownWorkers.createIncident(fixture.getState(), "b", 0)));
+    assertThat(UnknownWorkers.createIncident(fixture.getState(), "b", 0)).isNull();
+    fixture.advanceBy(59_000);
+    assertThat(releaseHold(fixture).getMessage()).contains("worker=b");
+
+    if (enrolsAgain) {
+      fixture.registerWorker("b", 1000, 1);
+    } else {
+      fixture.advanceBy(1_000);
+    }
+    assertThat(releaseHold(fixture).getCode()).isEqualTo(CommandResult.Code.APPLIED);
+  }
+
   @Test
   void newEpochKeepsRunningTasksAndHoldsNewOnesUntilItIsReleased() {
     var survivor = new ControllerFixture(fixture.getState());
@@ -48,7 +84,8 @@ class EpochTest {
     assertThat(survivor.getTasks("old")).isEqualTo(fixture.getTasks("old"));
     assertThat(survivor.getTasks("new")).isEmpty();
 
-    survivor.decideCommand(Command.newBuilder().setReleaseHold(ReleaseHold.getDefaultInstance()));
+    survivor.registerWorker("a", 1000, 1);
+    releaseHold(survivor);
     survivor.advanceBy(1_000);
     assertThat(survivor.getTasks("new").getFirst().getId()).isGreaterThan(lostTask.getId());
   }
@@ -76,7 +113,8 @@ class EpochTest {
     assertThat(fixture.getJob("new").job().getBlockedReason()).contains("release-hold");
     assertThat(fixture.getJob("system").job().getBlockedReason()).contains("release-hold");
 
-    fixture.decideCommand(Command.newBuilder().setReleaseHold(ReleaseHold.getDefaultInstance()));
+    fixture.registerWorker("a", 1000, 1);
+    releaseHold(fixture);
     fixture.advanceBy(1_000);
     assertThat(fixture.getState().getJobs())
         .allMatch(job -> job.job().getBlockedReason().isEmpty());
@@ -91,6 +129,7 @@ class EpochTest {
       fixture.putJob(createSpec("job" + number, 1, 300).setPriority(number == 7 ? 50 : 40));
     }
 
+    fixture.registerWorker("a", 1000, 1);
     fixture.controller.decideCommand(
         Command.newBuilder().setReleaseHold(ReleaseHold.getDefaultInstance()).build(),
         1,

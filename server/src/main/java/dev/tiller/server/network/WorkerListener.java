@@ -1,5 +1,8 @@
 package dev.tiller.server.network;
 
+import dev.tiller.core.model.Incident;
+import dev.tiller.core.model.Command;
+import dev.tiller.core.leases.UnknownWorkers;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.protocol.tls.Identity;
 import dev.tiller.protocol.transport.Connection;
@@ -139,6 +142,11 @@ record WorkerListener(
         Refusal refusal =
             Refusal.newBuilder().setReason(authorization.describeRevocation()).build();
         sendToWorker(GatewayMessage.newBuilder().setRefusal(refusal).build());
+        Incident incident =
+            UnknownWorkers.createIncident(node.getLocalState(), getWorkerName(), node.readWallMillis());
+        if (incident != null) {
+          var _ = node.submitCommand(Command.newBuilder().setRecordIncident(incident.toBuilder().setServerId(node.getStatus().serverId())).build());
+        }
       }
       connection.close();
     }
