@@ -1,5 +1,7 @@
 package dev.tiller.core.reconcile;
 
+import dev.tiller.core.model.Slots;
+import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.Rollout;
 import org.jspecify.annotations.Nullable;
@@ -184,7 +186,20 @@ final class AvailabilityBudget {
             + countWaitingSlots(SlotFlag.DRAINING)
             + countWaitingSlots(SlotFlag.MISPLACED)
             + countWaitingSlots(SlotFlag.UNBALANCED);
-    return waitingCount == 0 ? 0 : Math.min(maxSurge, waitingCount + getUnavailableCount());
+    return Math.min(maxSurge, waitingCount == 0 ? countSuspendedSurgeSlots(maxSurge) : waitingCount + getUnavailableCount());
+  }
+
+  /** A task that is unreachable keeps the extra task that has started for it, but gets no new one. */
+  private int countSuspendedSurgeSlots(int maxSurge) {
+    int limit = Math.min(maxSurge, table.getCount(SlotFlag.REPLACEMENT_SUSPENDED));
+    int firstIndex = spec.getCount() + table.getCount(SlotFlag.SILENT);
+    for (int count = 0; count < limit; count++) {
+      Slot slot = goal.job().slots().get(firstIndex + count);
+      if (slot == null || !slot.getTask().getExtra() || Slots.isStopping(slot.getTask())) {
+        return count;
+      }
+    }
+    return limit;
   }
 
   private int countWaitingUpdates() {

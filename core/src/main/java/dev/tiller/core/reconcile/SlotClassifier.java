@@ -94,7 +94,8 @@ final class SlotClassifier {
           VACATED_CANDIDATE,
           UPDATE_DEFERRED,
           PRIOR_VACANCY,
-          MOVING);
+          MOVING,
+          SlotFlag.REPLACEMENT_SUSPENDED);
 
   /**
    * Everything that flags depend on, other than the slot, its worker, the counts and the time.
@@ -462,7 +463,10 @@ final class SlotClassifier {
       return flags | EVICTED.mask;
     }
     if (worker == null || !reachable) {
-      return flags | UNBALANCED_UNREACHABLE.maskIf(moves.contains(task.getId()));
+      boolean isUnbalanced = moves.contains(task.getId());
+      boolean isLeaving = !isTarget || isUnbalanced || (worker != null && worker.isDraining());
+      return flags | UNBALANCED_UNREACHABLE.maskIf(isUnbalanced)
+          | SlotFlag.REPLACEMENT_SUSPENDED.maskIf(isLeaving && !isSilent(task));
     }
     if (!isTarget) {
       work += Work.estimateMatch(version.getSpec().getPlacement());

@@ -46,6 +46,8 @@ enum SlotFlag {
   PRIOR_VACANCY,
   /** A rebalance has stopped its task, and it has no new one yet. */
   MOVING,
+  /** Its task is to be replaced or moved once it is reachable, and is not {@link #SILENT}. */
+  REPLACEMENT_SUSPENDED,
 
   // Slots of system jobs.
   /** Only an earlier version matches its worker. It keeps that until the rollout succeeds. */

@@ -194,6 +194,29 @@ class ExtraSlotTest {
   }
 
   /** {@code serverCount} servers attest that only {@code silentIds} have not renewed for a time. */
+  /** N320. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void startingExtraTaskOutlastsTheDisconnectionOfTheOldTasksWorker(boolean drains, boolean changesLeader) {
+    fleet.runJob(spec);
+    int workerId = fleet.getTask("job", 0).getWorkerId();
+    if (drains) {
+      fleet.drainWorker(workerId, HOUR_MILLIS);
+    } else {
+      updateJob();
+    }
+    Task extraTask = fleet.getTask("job", 1);
+
+    fleet.disconnectWorker(workerId);
+    if (changesLeader) {
+      fixture.changeLeader();
+    }
+    assertThat(fleet.getTask("job", 1)).isEqualTo(extraTask);
+
+    fleet.renewWorker(workerId);
+    finishWithin(1, 2);
+  }
+
   private void attestSilence(List<Integer> silentIds, int serverCount, long elapsedMillis) {
     long sequence = fixture.getState().getSequence();
     for (int workerId = 0; workerId < WORKER_COUNT; workerId++) {
