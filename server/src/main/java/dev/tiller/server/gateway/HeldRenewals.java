@@ -25,6 +25,11 @@ final class HeldRenewals {
   private static final long INCIDENT_INTERVAL_NANOS = 60_000_000_000L;
 
   /** {@code position} is the renewal's own; later ones may follow the barrier. */
+  private static final String FORK_REASON =
+        "the worker has followed another history than this server's; one of the two was rolled"
+            + " back, or cut by `cluster recover`. If this server's is the right one, restart the"
+            + " worker once with --reset-history";
+
   private record Hold(Renewal renewal, HistoryPosition position, long sinceNanos) {}
 
   /** The entry {@code sequence} was proposed after {@code startNanos}. */
@@ -67,7 +72,7 @@ final class HeldRenewals {
         refuseWorker(session, state);
         // A forced recovery gives up earlier entries on purpose.
         if (hold.position().getSequence() >= state.getClusterInfo().getEpochSequence()) {
-          host.reportMissingEntries(session.connection.getWorkerName());
+          reportFork(session.connection.getWorkerName());
         }
       } else if (!barrierPending && host.readNanos() - hold.sinceNanos() > BARRIER_INTERVAL_NANOS) {
         startBarrier(state);
@@ -88,19 +93,19 @@ final class HeldRenewals {
   }
 
   private void refuseWorker(Session session, ClusterState state) {
-    String reason =
-        "the worker has followed another history than this server's; one of the two was rolled"
-            + " back, or cut by `cluster recover`. If this server's is the right one, restart the"
-            + " worker once with --reset-history";
     session.reports.clear();
     session.sendMessage(
         GatewayMessage.newBuilder()
             .setRefusal(
-                Refusal.newBuilder().setReason(reason).setPosition(Histories.getPosition(state))));
+                Refusal.newBuilder().setReason(FORK_REASON).setPosition(Histories.getPosition(state))));
+  }
+
+  private void reportFork(String workerName) {
     if (host.readNanos() - nextIncidentNanos >= 0) {
       nextIncidentNanos = host.readNanos() + INCIDENT_INTERVAL_NANOS;
       host.reportIncident(
-          Incident.Kind.HISTORY_FORKED, "worker:" + session.connection.getWorkerName(), reason);
+          Incident.Kind.HISTORY_FORKED, "worker:" + workerName, FORK_REASON);
     }
+    host.reportMissingEntries(workerName);
   }
 }

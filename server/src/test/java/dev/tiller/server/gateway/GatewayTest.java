@@ -196,6 +196,28 @@ class GatewayTest implements GatewayHost {
     assertThat(batches.getLast().getRenewalsList()).hasSize(1);
   }
 
+  /** N322. */
+  @Test
+  void positionThatAForcedRecoveryHasGivenUpIsNoIncident() {
+    Transaction.Builder transaction = Transaction.newBuilder();
+    transaction.getClusterInfoBuilder().setEpochSequence(100);
+    state = TransactionApplier.applyTransaction(state, transaction.build(), 1);
+    state = state.withHead(state.getHead().toBuilder().setSequence(100).build());
+    Connection connection = connectWorker(0);
+    for (int sequence = 99; sequence <= 100; sequence++) {
+      sentMessages.clear();
+      Renew.Builder renew = Renew.newBuilder().setRequestId(sequence);
+      renew.getPositionBuilder().setTermMarkId(7).setSequence(sequence);
+      sendMessage(connection, WorkerMessage.newBuilder().setRenew(renew));
+      nowNanos += 300_000_000;
+      runTasks();
+      applyOldestBatch();
+
+      assertThat(sentMessages).anyMatch(GatewayMessage::hasRefusal);
+      assertThat(incidentCount).isEqualTo(sequence - 99);
+    }
+  }
+
   private Connection connectWorker(int workerId) {
     WorkerInfo info =
         WorkerInfo.newBuilder()
