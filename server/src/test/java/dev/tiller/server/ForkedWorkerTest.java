@@ -5,11 +5,11 @@ import static dev.tiller.server.ClusterScript.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tiller.core.state.ClusterState;
 import dev.tiller.client.Api;
 import dev.tiller.core.model.Incident;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.WorkerInfo;
+import dev.tiller.core.state.ClusterState;
 import dev.tiller.protocol.tls.CertificateAuthority;
 import dev.tiller.protocol.tls.Identity;
 import dev.tiller.protocol.wire.TaskLaunch;
@@ -79,10 +79,12 @@ class ForkedWorkerTest implements TaskObserver {
       script.cluster.recoverServer(1, Set.of(1));
       script.startServers(1);
       waitUntil("the lost task ends", () -> events.size() > 2);
-      waitUntil("the worker renews in the new epoch", () -> {
-        ClusterState state = script.cluster.getServer(1).getNode().getLocalState();
-        return state.getRenewalSequence(0) >= state.getClusterInfo().getEpochSequence();
-      });
+      waitUntil(
+          "the worker renews in the new epoch",
+          () -> {
+            ClusterState state = script.cluster.getServer(1).getNode().getLocalState();
+            return state.getRenewalSequence(0) >= state.getClusterInfo().getEpochSequence();
+          });
       script.execute(1, Api.releaseHold());
       waitUntil("the held task starts", () -> events.size() > 3);
       // Both histories gave one id to "lost" and "forked", so the new epoch orders it to stop.

@@ -1,18 +1,18 @@
 package dev.tiller.core.leases;
 
 import com.google.common.primitives.Ints;
-import java.util.List;
-import dev.tiller.core.state.WorkerState;
-import dev.tiller.core.model.Worker;
 import dev.tiller.core.decision.Results;
 import dev.tiller.core.decision.Tip;
 import dev.tiller.core.model.ClusterInfo;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.TermMark;
 import dev.tiller.core.model.Transaction;
+import dev.tiller.core.model.Worker;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.ForgottenVolumes;
 import dev.tiller.core.state.Histories;
+import dev.tiller.core.state.WorkerState;
+import java.util.List;
 
 /**
  * Records which history the state belongs to. A history that was cut continues in a new epoch,
@@ -89,7 +89,8 @@ public final class Epochs {
       return Results.UNCHANGED;
     }
     List<String> unknownNames =
-        UnknownWorkers.listReportedNames(state, tip.getWallMillis() - UnknownWorkers.RETENTION_MILLIS);
+        UnknownWorkers.listReportedNames(
+            state, tip.getWallMillis() - UnknownWorkers.RETENTION_MILLIS);
     if (!unknownNames.isEmpty()) {
       return Results.createError(
           CommandResult.Code.CONFLICT,

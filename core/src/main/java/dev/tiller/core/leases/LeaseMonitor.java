@@ -165,7 +165,10 @@ public final class LeaseMonitor {
     return unscannedCount > 0;
   }
 
-  /** Returns the current {@code worker}. Its gateway, which would report the silence, may have failed too. */
+  /**
+   * Returns the current {@code worker}. Its gateway, which would report the silence, may have
+   * failed too.
+   */
   private WorkerState disconnectIfSilent(WorkerState worker) {
     long sequence = Math.max(tip.getState().getRenewalSequence(worker.id()), firstSequence);
     if (worker.status() != Worker.Status.READY
@@ -175,7 +178,9 @@ public final class LeaseMonitor {
       return worker;
     }
     tip.commitTransaction(
-        Transaction.newBuilder().addPutWorkers(worker.worker().toBuilder().setStatus(Worker.Status.DISCONNECTED)).build());
+        Transaction.newBuilder()
+            .addPutWorkers(worker.worker().toBuilder().setStatus(Worker.Status.DISCONNECTED))
+            .build());
     return Objects.requireNonNull(tip.getState().findWorker(worker.id()));
   }
 

@@ -1,9 +1,9 @@
 package dev.tiller.core.reconcile;
 
-import dev.tiller.core.model.Slots;
-import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.Rollout;
+import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.Slots;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -186,10 +186,16 @@ final class AvailabilityBudget {
             + countWaitingSlots(SlotFlag.DRAINING)
             + countWaitingSlots(SlotFlag.MISPLACED)
             + countWaitingSlots(SlotFlag.UNBALANCED);
-    return Math.min(maxSurge, waitingCount == 0 ? countSuspendedSurgeSlots(maxSurge) : waitingCount + getUnavailableCount());
+    return Math.min(
+        maxSurge,
+        waitingCount == 0
+            ? countSuspendedSurgeSlots(maxSurge)
+            : waitingCount + getUnavailableCount());
   }
 
-  /** A task that is unreachable keeps the extra task that has started for it, but gets no new one. */
+  /**
+   * A task that is unreachable keeps the extra task that has started for it, but gets no new one.
+   */
   private int countSuspendedSurgeSlots(int maxSurge) {
     int limit = Math.min(maxSurge, table.getCount(SlotFlag.REPLACEMENT_SUSPENDED));
     int firstIndex = spec.getCount() + table.getCount(SlotFlag.SILENT);

@@ -465,7 +465,8 @@ final class SlotClassifier {
     if (worker == null || !reachable) {
       boolean isUnbalanced = moves.contains(task.getId());
       boolean isLeaving = !isTarget || isUnbalanced || (worker != null && worker.isDraining());
-      return flags | UNBALANCED_UNREACHABLE.maskIf(isUnbalanced)
+      return flags
+          | UNBALANCED_UNREACHABLE.maskIf(isUnbalanced)
           | SlotFlag.REPLACEMENT_SUSPENDED.maskIf(isLeaving && !isSilent(task));
     }
     if (!isTarget) {

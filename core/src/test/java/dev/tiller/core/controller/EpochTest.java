@@ -3,9 +3,9 @@ package dev.tiller.core.controller;
 import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.leases.UnknownWorkers;
 import dev.tiller.core.model.Command;
+import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.HistoryPosition;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
@@ -38,7 +38,8 @@ class EpochTest {
   }
 
   private static CommandResult releaseHold(ControllerFixture cluster) {
-    return cluster.decideCommand(Command.newBuilder().setReleaseHold(ReleaseHold.getDefaultInstance()));
+    return cluster.decideCommand(
+        Command.newBuilder().setReleaseHold(ReleaseHold.getDefaultInstance()));
   }
 
   /** N323. */
@@ -58,7 +59,9 @@ class EpochTest {
     assertThat(UnknownWorkers.createIncident(fixture.getState(), "b", 0)).isNull();
     recordHistory(fixture, 1);
     fixture.registerWorker("a", 1000, 1);
-    fixture.decideCommand(Command.newBuilder().setRecordIncident(UnknownWorkers.createIncident(fixture.getState(), "b", 0)));
+    fixture.decideCommand(
+        Command.newBuilder()
+            .setRecordIncident(UnknownWorkers.createIncident(fixture.getState(), "b", 0)));
     assertThat(UnknownWorkers.createIncident(fixture.getState(), "b", 0)).isNull();
     fixture.advanceBy(59_000);
     assertThat(releaseHold(fixture).getMessage()).contains("worker=b");

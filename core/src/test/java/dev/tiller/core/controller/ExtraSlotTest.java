@@ -197,7 +197,8 @@ class ExtraSlotTest {
   /** N320. */
   @ParameterizedTest
   @CsvSource({"false, false", "true, false", "false, true"})
-  void startingExtraTaskOutlastsTheDisconnectionOfTheOldTasksWorker(boolean drains, boolean changesLeader) {
+  void startingExtraTaskOutlastsTheDisconnectionOfTheOldTasksWorker(
+      boolean drains, boolean changesLeader) {
     fleet.runJob(spec);
     int workerId = fleet.getTask("job", 0).getWorkerId();
     if (drains) {

@@ -509,7 +509,9 @@ class VolumeIdentityTest {
 
   private void forceRecovery() {
     fixture.controller.recordHistory(1, 20_000);
-    fixture.getState().getWorkers().toList().stream().filter(worker -> worker.status() == Worker.Status.READY).forEach(worker -> fleet.renewWorker(worker.id()));
+    fixture.getState().getWorkers().toList().stream()
+        .filter(worker -> worker.status() == Worker.Status.READY)
+        .forEach(worker -> fleet.renewWorker(worker.id()));
     fixture.decideCommand(Command.newBuilder().setReleaseHold(ReleaseHold.getDefaultInstance()));
   }
 

@@ -26,9 +26,9 @@ final class HeldRenewals {
 
   /** {@code position} is the renewal's own; later ones may follow the barrier. */
   private static final String FORK_REASON =
-        "the worker has followed another history than this server's; one of the two was rolled"
-            + " back, or cut by `cluster recover`. If this server's is the right one, restart the"
-            + " worker once with --reset-history";
+      "the worker has followed another history than this server's; one of the two was rolled"
+          + " back, or cut by `cluster recover`. If this server's is the right one, restart the"
+          + " worker once with --reset-history";
 
   private record Hold(Renewal renewal, HistoryPosition position, long sinceNanos) {}
 
@@ -97,14 +97,15 @@ final class HeldRenewals {
     session.sendMessage(
         GatewayMessage.newBuilder()
             .setRefusal(
-                Refusal.newBuilder().setReason(FORK_REASON).setPosition(Histories.getPosition(state))));
+                Refusal.newBuilder()
+                    .setReason(FORK_REASON)
+                    .setPosition(Histories.getPosition(state))));
   }
 
   private void reportFork(String workerName) {
     if (host.readNanos() - nextIncidentNanos >= 0) {
       nextIncidentNanos = host.readNanos() + INCIDENT_INTERVAL_NANOS;
-      host.reportIncident(
-          Incident.Kind.HISTORY_FORKED, "worker:" + workerName, FORK_REASON);
+      host.reportIncident(Incident.Kind.HISTORY_FORKED, "worker:" + workerName, FORK_REASON);
     }
     host.reportMissingEntries(workerName);
   }

@@ -100,7 +100,7 @@ public final class InputService {
   private void queueChanges() {
     answerRequests();
     long nowNanos = node.getShares().clock().getAsLong();
-    staleTasks.restartJobs(nowNanos);
+    staleTasks.restartJobs(subscriptions, nowNanos);
     subscriptions.queueChanges(node.getLocalState(), nowNanos);
     sendTask.scheduleRun();
   }

@@ -74,6 +74,9 @@ final class InputSubscriptions {
     int[] sourceHashes = {};
     int byteCount;
     boolean awaitsKey;
+    @Nullable HashCode digest;
+    // The job's version when digest last changed.
+    long changeVersion;
     // Those whose inputs may have changed, the longest waiting first.
     final SequencedSet<Subscription> outdated = new LinkedHashSet<>(0);
     boolean invalidated;
@@ -167,6 +170,12 @@ final class InputSubscriptions {
       }
       queueSubscription(subscription);
     }
+  }
+
+  /** Returns the job's version when the inputs of {@code revision} last changed here, or 0. */
+  long getChangeVersion(String jobName, long revision) {
+    Group group = groups.get(new Revision(jobName, revision));
+    return group == null ? 0 : group.changeVersion;
   }
 
   void removeConnection(InputConnection connection) {
@@ -318,6 +327,11 @@ final class InputSubscriptions {
         group.sourceHashes = rendering.sources().getHashes();
         group.byteCount = rendering.inputs().getSerializedSize();
         group.awaitsKey = rendering.awaitsKey();
+        JobState job = state.findJob(group.revision.jobName());
+        if (job != null && !rendering.digest().equals(group.digest)) {
+          group.digest = rendering.digest();
+          group.changeVersion = job.job().getVersion();
+        }
       }
       (small ? smallQueue : largeQueue)
           .chargeBytes(

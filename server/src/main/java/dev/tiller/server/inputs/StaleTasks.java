@@ -3,6 +3,7 @@ package dev.tiller.server.inputs;
 import dev.tiller.core.fairness.FairQueue;
 import dev.tiller.core.fairness.Flow;
 import dev.tiller.core.model.Command;
+import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.RestartJob;
 import dev.tiller.core.model.Rollout;
@@ -54,7 +55,7 @@ final class StaleTasks {
   }
 
   /** Repeats until each task has ended. The expected version makes all but one request fail. */
-  void restartJobs(long nowNanos) {
+  void restartJobs(InputSubscriptions subscriptions, long nowNanos) {
     if (nowNanos - checkedNanos < INTERVAL_NANOS) {
       return;
     }
@@ -71,7 +72,8 @@ final class StaleTasks {
       JobState job = assigned == null ? null : state.findVisibleJob(assigned.jobName());
       if (assigned == null || job == null) {
         tasks.remove(stale);
-      } else if (needsRestart(job, assigned.slot().getTask(), stale)
+      } else if (assigned.slot().getTask().getId() == stale.taskId()
+          && needsRestart(job, assigned.slot().getTask(), subscriptions)
           && staleNames.add(job.name())) {
         restarts.addItem(new Flow(Namespaces.getNamespace(job.name()), ""), "", job);
       }
@@ -92,11 +94,23 @@ final class StaleTasks {
   }
 
   /** A rollout that has not succeeded is left alone, so that no restart hides its failure. */
-  private static boolean needsRestart(JobState job, Task newestTask, StaleTask stale) {
-    return newestTask.getId() == stale.taskId()
-        && !Slots.isStopping(newestTask)
+  static boolean needsRestart(JobState job, Task newestTask, InputSubscriptions subscriptions) {
+    return !Slots.isStopping(newestTask)
         && newestTask.getRevision() == job.getCurrentVersion().getRevision()
-        && job.job().getRollout().getStatus() == Rollout.Status.SUCCEEDED;
+        && job.job().getRollout().getStatus() == Rollout.Status.SUCCEEDED
+        && !hasRevertedRestart(
+            job, subscriptions.getChangeVersion(job.name(), newestTask.getRevision()));
+  }
+
+  /**
+   * Returns whether a restart after {@code changeVersion} has failed. If it did so in an extra
+   * slot, its revert succeeds with the stale tasks.
+   */
+  private static boolean hasRevertedRestart(JobState job, long changeVersion) {
+    JobVersion failed = job.findVersion(job.job().getRollout().getFailedVersion());
+    return failed != null
+        && failed.getVersion() > changeVersion
+        && failed.getSpec().getRestartId() == failed.getVersion();
   }
 
   private static @Nullable AssignedSlot findSlot(ClusterState state, StaleTask stale) {

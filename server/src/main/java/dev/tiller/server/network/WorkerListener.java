@@ -1,8 +1,8 @@
 package dev.tiller.server.network;
 
-import dev.tiller.core.model.Incident;
-import dev.tiller.core.model.Command;
 import dev.tiller.core.leases.UnknownWorkers;
+import dev.tiller.core.model.Command;
+import dev.tiller.core.model.Incident;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.protocol.tls.Identity;
 import dev.tiller.protocol.transport.Connection;
@@ -143,9 +143,15 @@ record WorkerListener(
             Refusal.newBuilder().setReason(authorization.describeRevocation()).build();
         sendToWorker(GatewayMessage.newBuilder().setRefusal(refusal).build());
         Incident incident =
-            UnknownWorkers.createIncident(node.getLocalState(), getWorkerName(), node.readWallMillis());
+            UnknownWorkers.createIncident(
+                node.getLocalState(), getWorkerName(), node.readWallMillis());
         if (incident != null) {
-          var _ = node.submitCommand(Command.newBuilder().setRecordIncident(incident.toBuilder().setServerId(node.getStatus().serverId())).build());
+          var _ =
+              node.submitCommand(
+                  Command.newBuilder()
+                      .setRecordIncident(
+                          incident.toBuilder().setServerId(node.getStatus().serverId()))
+                      .build());
         }
       }
       connection.close();
