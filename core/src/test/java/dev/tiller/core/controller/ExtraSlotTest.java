@@ -193,7 +193,6 @@ class ExtraSlotTest {
     return fleet.getTask("job", 0).getWorkerId();
   }
 
-  /** {@code serverCount} servers attest that only {@code silentIds} have not renewed for a time. */
   /** N320. */
   @ParameterizedTest
   @CsvSource({"false, false", "true, false", "false, true"})
@@ -218,6 +217,7 @@ class ExtraSlotTest {
     finishWithin(1, 2);
   }
 
+  /** {@code serverCount} servers attest that only {@code silentIds} have not renewed for a time. */
   private void attestSilence(List<Integer> silentIds, int serverCount, long elapsedMillis) {
     long sequence = fixture.getState().getSequence();
     for (int workerId = 0; workerId < WORKER_COUNT; workerId++) {
