@@ -12,7 +12,10 @@ The fix of [N283](bug-N283-oversized-version-after-drain.md) limited that to ver
 version is now tested at `progress_deadline`: it succeeds if the workers, without the job's tasks and those that it can preempt, have room
 for no more tasks of the stable version than it has healthy ones.
 
-**Test.** In `RolloutProgressTest`, `rolloutPassesOnlyASlotThatDidNotFitBefore` and `largerVersionPassesASlotThatFitsWithNeitherVersion`
+The reproduction on real processes also failed again, with a submission right after the scale-up. A slot had counted only if the job was
+already recorded as blocked. Now it counts if it was empty.
+
+**Test.** In `RolloutProgressTest`, `rolloutPassesOnlyASlotThatDidNotFitBefore`, `rolloutPassesASlotThatWasAddedJustBeforeIt` and `largerVersionPassesASlotThatFitsWithNeitherVersion`
 failed without the fix.
 
 **Cost.** A version with higher requirements succeeds only at the deadline. The test visits the slots of all matching workers once, which was

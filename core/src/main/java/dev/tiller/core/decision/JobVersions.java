@@ -136,7 +136,9 @@ public final class JobVersions {
   /** See {@code Rollout.stable_blocked}. {@code revision} is that of the new rollout. */
   private static boolean isStableBlocked(ClusterState state, JobState job, long revision) {
     Job record = job.job();
-    return record.getWaitingSinceUs() != 0
+    // The search for a worker may not have ended yet. Rollouts tests later whether the slot fits.
+    boolean hasEmptySlot = job.getSummary().getLiveSlotCount() < job.getSpec().getCount();
+    return (record.getWaitingSinceUs() != 0 || hasEmptySlot)
         && state.getClusterInfo().getHoldMs() == 0
         && (isStable(job, revision)
             || isStable(job, job.getCurrentVersion().getRevision())

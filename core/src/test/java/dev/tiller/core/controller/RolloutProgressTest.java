@@ -357,6 +357,18 @@ class RolloutProgressTest {
   }
 
   @Test
+  void rolloutPassesASlotThatWasAddedJustBeforeIt() {
+    fleet.addWorkers(1, 300, "dc1");
+    spec.getUpdateBuilder().setMaxParallel(2);
+    job.runRelease("v1");
+    fleet.submitJob(spec.setCount(4));
+    job.submitRelease("v2");
+    job.runSeconds(100);
+
+    assertThat(job.listCommands()).containsExactly("v2", "v2", "v2");
+  }
+
+  @Test
   void stopEndsEveryTaskAlthoughTheJobRunsAgainAtOnce() {
     fleet.addWorkers(1, 1000, "dc1");
     job.runRelease("v1");
