@@ -148,7 +148,7 @@ async function stopChildren({ name, namespace }) {
   }
 }
 
-/** The subject of these actions is `{job, revisions}`. */
+/** The subject of these actions is `{job, revisions, hasChildren}`. */
 function defineJobActions(path, title) {
   const sendChange = (job, method, suffix, body) =>
     sendRequest(method, path + suffix, {
@@ -208,18 +208,26 @@ function defineJobActions(path, title) {
     { label: "Revert", isAvailable: ({ revisions }) => revisions.length > 1, prepare: prepareRevert },
     {
       label: "Stop",
-      isAvailable: ({ job }) => !isStopped(job),
-      prepare: ({ job }) => ({
-        question:
-          `Stop every task of ${title}${job.status === "template" ? " and of its children" : ""}? ` +
-          "Its definition and history are kept.",
-        send: async () => {
-          await sendChange(job, "DELETE", "");
-          if (job.type === "batch") {
-            await stopChildren(job);
-          }
-        },
-      }),
+      // A stopped template can still have children, for example after an interrupted stop.
+      isAvailable: ({ job, hasChildren }) => !isStopped(job) || hasChildren,
+      prepare: ({ job, hasChildren }) => {
+        let hasStoppedJob = isStopped(job);
+        return {
+          question:
+            `Stop every task of ${title}` +
+            `${job.status === "template" || hasChildren ? " and of its children" : ""}? ` +
+            "Its definition and history are kept.",
+          send: async () => {
+            if (!hasStoppedJob) {
+              await sendChange(job, "DELETE", "");
+              hasStoppedJob = true;
+            }
+            if (job.type === "batch") {
+              await stopChildren(job);
+            }
+          },
+        };
+      },
     },
   ];
 }
@@ -261,7 +269,7 @@ export function createJobPage(context, name) {
     // A compressing proxy marks the tag as weak, and If-Match matches no weak tag.
     const entityTag = response.headers.get("etag").replace("W/", "");
     const job = { ...detail.summary, entityTag };
-    actions.showSubject({ job, revisions });
+    actions.showSubject({ job, revisions, hasChildren: Boolean(detail.last_child) });
     patchChildren(definition, JSON.stringify(detail.definition, null, 2));
     // Comparing long files is slow, so only a changed history is rendered.
     const historyKey = revisions.map((item) => [item.version, item.created_at, item.stable]).join();

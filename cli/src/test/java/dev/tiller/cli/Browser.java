@@ -15,6 +15,7 @@ import org.awaitility.Awaitility;
 import org.awaitility.core.ThrowingRunnable;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
+import org.openqa.selenium.StaleElementReferenceException;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
@@ -80,7 +81,12 @@ final class Browser implements AutoCloseable {
   }
 
   void clickLink(String text) {
-    driver.findElement(By.linkText(text)).click();
+    // A refresh can replace the link between the search and the click.
+    Awaitility.await()
+        .pollDelay(Duration.ZERO)
+        .atMost(TIMEOUT)
+        .ignoreException(StaleElementReferenceException.class)
+        .untilAsserted(() -> driver.findElement(By.linkText(text)).click());
   }
 
   void clickButton(String label) {

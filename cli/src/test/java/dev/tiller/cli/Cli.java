@@ -6,6 +6,7 @@ import dev.tiller.cli.dev.JavaCommand;
 import dev.tiller.cli.dev.JvmProfile;
 import dev.tiller.client.json.ApiJson;
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -47,6 +48,15 @@ final class Cli {
   }
 
   Invocation startCommand(Object... arguments) throws IOException {
+    return startProcess(/* pipesOutput= */ false, arguments);
+  }
+
+  /** The command blocks once it has filled the pipe of its standard output. */
+  Invocation startWithUnreadOutput(Object... arguments) throws IOException {
+    return startProcess(/* pipesOutput= */ true, arguments);
+  }
+
+  private Invocation startProcess(boolean pipesOutput, Object... arguments) throws IOException {
     Path stdout = Files.createTempFile(directory, "stdout", "");
     Path stderr = Files.createTempFile(directory, "stderr", "");
     ProcessBuilder builder =
@@ -54,7 +64,7 @@ final class Cli {
                 JvmProfile.CLI, Stream.of(arguments).map(Object::toString).toArray(String[]::new))
             .withCommandPrefix(commandPrefix)
             .createProcessBuilder()
-            .redirectOutput(stdout.toFile())
+            .redirectOutput(pipesOutput ? Redirect.PIPE : Redirect.to(stdout.toFile()))
             .redirectError(stderr.toFile());
     builder.environment().keySet().removeIf(name -> name.startsWith("TILLER_"));
     return new Invocation(builder.start(), stdout, stderr);

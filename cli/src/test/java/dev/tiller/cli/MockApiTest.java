@@ -204,6 +204,27 @@ class MockApiTest {
   }
 
   @Test
+  void execKeepsItsSessionAliveWhileItsOutputIsNotRead() throws Exception {
+    var keepAlive = new CompletableFuture<Boolean>();
+    String response =
+        "{'session':'one','stdout':'%s','stderr':'','stdin_offset':0}"
+            .formatted("AAAA".repeat(20_000));
+    Cli cli =
+        createCli(request ->
+            request.bodyHandler(body -> {
+              if (body.toJsonObject().getString("session") != null
+                  && body.toJsonObject().getLong("stdin_offset") != null) {
+                keepAlive.complete(true);
+              }
+              sendJson(request, response);
+            }));
+
+    try (Cli.Invocation _ = cli.startWithUnreadOutput("task", "exec", 1, "yes")) {
+      assertThat(keepAlive).succeedsWithin(Cli.TIMEOUT);
+    }
+  }
+
+  @Test
   void logsWithoutFollowEndAlthoughTheTaskKeepsWriting() throws Exception {
     Cli cli = createCli(request -> sendLog(request, requestCount.incrementAndGet(), 100));
 

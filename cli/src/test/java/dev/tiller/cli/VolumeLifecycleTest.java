@@ -87,6 +87,21 @@ class VolumeLifecycleTest {
   }
 
   @Test
+  void repeatedDeletionOfAllVolumesDeletesNoNewerOne() throws Exception {
+    Object[] deletion = {"volume", "delete", "db", "--all", "--idempotency-key=key"};
+    runJob("name: db");
+    cli.runSuccessfully("job", "stop", "db");
+    cli.runSuccessfully(deletion);
+    cli.runSuccessfully(deletion);
+    runJob("name: db, count: 2");
+    cli.runSuccessfully("job", "stop", "db");
+
+    assertThat(cli.runCommand(deletion).stderr()).contains("nothing was deleted");
+
+    assertThat(listVolumes()).hasSize(2);
+  }
+
+  @Test
   void volumeThatARestoreForgotReturnsToItsSlot() throws Exception {
     cli.runSuccessfully("cluster", "backup", directory.resolve("backup"));
     runJob("name: db");

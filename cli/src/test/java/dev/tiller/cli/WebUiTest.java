@@ -336,6 +336,25 @@ class WebUiTest {
   }
 
   @Test
+  void stopOfATemplateCanBeRepeatedForTheRemainingChildren() throws Exception {
+    submitJobs(
+        "{name: export, type: batch, parameters: {}, command: ['true'], datacenters: [none]}");
+    cluster.cli.runSuccessfully("job", "dispatch", "-d", "export");
+    cluster.cli.runSuccessfully("job", "stop", "export");
+    browser.driver.get(address + "/ui/#/jobs/export");
+    browser.waitForText(".heading", "export stopped");
+
+    confirmAction("Stop");
+
+    browser.clickLink("List children");
+    waitForAssertion(() ->
+        assertThat(browser.readTexts("tbody tr"))
+            .singleElement()
+            .asString()
+            .matches("export@\\d+ stopped .*"));
+  }
+
+  @Test
   void searchAcceptsTheDisplayedNameOfAJob() throws Exception {
     cluster.cli.runSuccessfully("namespace", "put", "billing");
     submitJobs("{name: invoices, namespace: billing, count: 0, command: ['true']}");

@@ -17,6 +17,13 @@ record AttemptFailure(String message, @Nullable Problem problem) {
     return FOREIGN_TITLE.equals(problem.title());
   }
 
+  /** Returns whether any other request could have failed in the same way. */
+  boolean isOfServer() {
+    return problem == null
+        || (problem.status() >= 500 && isForeign(problem))
+        || (problem.status() >= 503 && problem.field() == null);
+  }
+
   static AttemptFailure fromException(ServerRoute route, Throwable cause) {
     return new AttemptFailure(
         route.name + ": " + Objects.requireNonNullElse(cause.getMessage(), cause.toString()), null);

@@ -419,7 +419,7 @@ final class Call {
       inFlight.forEach(other -> other.abandoned = false);
       backoff.recordOwnRefusal(nowNanos);
     } else if (status == 429) {
-      flow.lastFailure = getLastFailure();
+      flow.lastFailure = Objects.requireNonNull(lastFailure);
       if (isWindowed() && !backoff.hasOwnRefusals()) {
         flow.window.recordRefusal(attempt.sentNanos, nowNanos);
       }
@@ -559,7 +559,10 @@ final class Call {
   }
 
   private void recordServerFailure(Attempt attempt, long nowNanos) {
-    flow.lastFailure = getLastFailure();
+    // Calls that are never sent report this failure, so it must not be this request's own refusal.
+    if (lastFailure != null && lastFailure.isOfServer()) {
+      flow.lastFailure = lastFailure;
+    }
     // The failure of an attempt from before the server's last avoidance is already accounted for.
     if (attempt.sentNanos >= attempt.route.getAvoidedNanos()) {
       dispatcher.pool.markFailed(attempt.route, nowNanos);

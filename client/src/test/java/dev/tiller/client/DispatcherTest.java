@@ -627,6 +627,23 @@ class DispatcherTest {
   }
 
   @Test
+  void writeThatIsNeverSentDoesNotReportAnotherWritesRefusal() {
+    FakeServer first = startWriteOnPausedServer(409);
+    Transport.Listener cancelled = first.pending.getFirst().listener();
+    runLoad(200, 0);
+    cancelled.onFailure(new IOException("the stream was reset"), true);
+    servers.forEach(server -> server.paused = true);
+    var replies = Stream.generate(CompletableFuture<HttpReply>::new).limit(200).toList();
+
+    for (int index = 0; index < replies.size(); index++) {
+      dispatcher.start(Api.scaleJob("web", index), "key-" + index, replies.get(index));
+    }
+    runLoad(TIMEOUT_MILLIS + 10, 0);
+
+    assertThat(((TillerException) replies.getLast().exceptionNow()).getStatus()).isNotEqualTo(409);
+  }
+
+  @Test
   void writeThatTimesOutCancelsItsAttempts() {
     servers.forEach(server -> server.latencyMillis = 2 * TIMEOUT_MILLIS);
     servers.forEach(server -> server.answersProbesAtOnce = true);

@@ -1,5 +1,6 @@
 package dev.tiller.cli.job;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tiller.cli.support.ClientOptions;
 import dev.tiller.cli.support.ExitCodes;
 import dev.tiller.cli.support.Failures;
@@ -9,6 +10,7 @@ import dev.tiller.client.TillerException;
 import dev.tiller.client.model.ExecRequest;
 import dev.tiller.client.model.ExecResponse;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,10 +21,12 @@ import java.util.concurrent.TimeUnit;
 final class ExecClient {
   private static final int INPUT_CHUNK_BYTES = 64 << 10;
   private static final int KILL_TIMEOUT_SECONDS = 10;
+  private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(5);
 
   private final ClientOptions client;
   private final long taskId;
   private volatile boolean exited;
+  private volatile boolean isWritingOutput;
 
   ExecClient(ClientOptions client, long taskId) {
     this.client = client;
@@ -38,13 +42,16 @@ final class ExecClient {
     if (forwardInput) {
       Thread.ofPlatform().daemon().name("stdin").start(() -> forwardInput(session));
     }
+    Thread.ofPlatform().daemon().name("keep-alive").start(() -> keepSessionAlive(session));
     long stdoutOffset = 0;
     long stderrOffset = 0;
     while (true) {
       ExecResponse response =
           sendRequest(ExecRequest.readOutput(session, stdoutOffset, stderrOffset));
+      isWritingOutput = true;
       Output.writeBytes(response.stdout());
       System.err.writeBytes(response.stderr());
+      isWritingOutput = false;
       if (response.exitCode() != null) {
         exited = true;
         return response.exitCode();
@@ -65,6 +72,20 @@ final class ExecClient {
     } catch (RuntimeException failure) {
       exited = true;
       throw failure;
+    }
+  }
+
+  /** A worker kills a command after a minute without a request, and a slow reader blocks those. */
+  private void keepSessionAlive(String session) {
+    while (!exited) {
+      Uninterruptibles.sleepUninterruptibly(KEEP_ALIVE_INTERVAL);
+      try {
+        if (isWritingOutput) {
+          sendRequest(ExecRequest.sendInput(session, 0, new byte[0], false));
+        }
+      } catch (TillerException _) {
+        // The next read of the output reports a lasting failure.
+      }
     }
   }
 

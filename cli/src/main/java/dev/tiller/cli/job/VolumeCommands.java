@@ -1,15 +1,19 @@
 package dev.tiller.cli.job;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tiller.cli.support.ClientOptions;
 import dev.tiller.cli.support.CommandException;
 import dev.tiller.cli.support.Output;
 import dev.tiller.cli.support.Table;
 import dev.tiller.client.Api;
+import dev.tiller.client.TillerException;
 import dev.tiller.client.model.VolumeInfo;
 import dev.tiller.client.model.VolumeStatus;
 import dev.tiller.client.model.WorkerRemoval;
 import dev.tiller.core.model.Namespaces;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -65,7 +69,11 @@ public final class VolumeCommands {
     }
     List<Integer> slots = slot != null ? List.of(slot) : listIdleSlots(client, job);
     slots.forEach(index -> client.execute(Api.deleteVolume(job, index)));
-    output.printMessage(slots, "%s: deleted the volumes of slots %s".formatted(job, slots));
+    output.printMessage(
+        slots,
+        slots.isEmpty()
+            ? job + ": an earlier attempt has deleted its volumes"
+            : "%s: deleted the volumes of slots %s".formatted(job, slots));
   }
 
   @Command(
@@ -109,12 +117,43 @@ public final class VolumeCommands {
         + " `tiller volume delete --id ID` gives it up.\n";
   }
 
+  /**
+   * Records {@code volumeId} under the command's key, by a write that names no valid worker, and so
+   * is always refused. The newest volume is deleted last, so an unfinished command finds it again.
+   *
+   * @return false if an earlier attempt recorded another volume
+   */
+  private static boolean bindKeyToNewestVolume(ClientOptions client, String job, long volumeId) {
+    String keyText =
+        "%s\n%s/%s".formatted(client.idempotency.getKey(), client.findNamespace(), job);
+    try {
+      client.execute(
+          Api.deleteVolumeById(volumeId, "-")
+              .withIdempotencyKey(UUID.nameUUIDFromBytes(keyText.getBytes(UTF_8)).toString()));
+    } catch (TillerException refusal) {
+      int status = refusal.getStatus();
+      if (refusal.isOutcomeUnknown() || status < 400 || status >= 429) {
+        throw refusal;
+      }
+      return status != 400;
+    }
+    return true;
+  }
+
   /** Throws if any is in use, so that the command deletes all or none. */
   private static List<Integer> listIdleSlots(ClientOptions client, String job) {
     List<VolumeInfo> volumes =
         client.listAll(Api.listVolumes(job)).stream()
             .filter(volume -> volume.status() != VolumeStatus.UNCLAIMED)
             .toList();
+    if (!bindKeyToNewestVolume(client, job, volumes.isEmpty() ? 0 : volumes.getLast().id())) {
+      if (volumes.isEmpty()) {
+        return List.of();
+      }
+      throw new CommandException(
+          "job %s had other volumes when --idempotency-key was first used; nothing was deleted"
+              .formatted(job));
+    }
     if (volumes.isEmpty()) {
       throw new CommandException("job %s has no volumes in its slots".formatted(job));
     }
