@@ -9,6 +9,6 @@
 **Fix.** An agent looks up all its servers at once when it starts. Workers and servers also keep each host's last address, and use it if a lookup fails or takes over 250 ms.
 So a running process that has resolved its peers also reconnects while no name server answers.
 
-**Test.** `HostResolversTest.knownAddressServesWhileALookupHangsOrFailsAndIsThenReplaced` failed without the fix. Only the tester's script covers the lookups at the start.
+**Test.** `HostResolversTest.knownAddressServesWhileALookupHangsOrFailsAndIsThenReplaced` failed without the fix. Only the tester's script covers the lookups at the start; it now passes on real processes.
 
 **Cost.** If a server's address changes while lookups are slow, attempts go to the old address until a lookup has ended. The addresses are not stored, so an agent that starts still waits for one lookup.

@@ -9,6 +9,7 @@ import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.core.planner.Fit;
 import dev.tiller.core.planner.WorkLimit;
 import dev.tiller.core.state.WorkerState;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,10 +112,16 @@ public final class Work {
    * Beyond that limit it returns true, which leaves the test to a step of the placement's job.
    */
   public static boolean mayMatchPlacement(Tip tip, WorkerState worker, Placement placement) {
+    return mayMatchPlacement(tip::addWork, worker, placement);
+  }
+
+  /** The same, for an earlier version's placement, whose cost must not quarantine its job. */
+  public static boolean mayMatchPlacement(
+      LongConsumer onCharge, WorkerState worker, Placement placement) {
     boolean[] matches = {false};
     try {
       WorkLimit.runWithinLimit(
-          tip::addWork, () -> matches[0] = Fit.matchesPlacement(worker, placement));
+          onCharge, () -> matches[0] = Fit.matchesPlacement(worker, placement));
     } catch (WorkLimit.ExceededException _) {
       return true;
     }

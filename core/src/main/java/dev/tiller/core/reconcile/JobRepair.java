@@ -13,6 +13,7 @@ import dev.tiller.core.model.Task;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.JobDamage;
 import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.WorkerState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -54,8 +55,11 @@ public final class JobRepair {
     tip.recordIncident(Incident.Kind.JOB_QUARANTINED, "job:" + job.name(), reason);
   }
 
-  /** Completes the stops that were ordered before the quarantine, whose capacity others await. */
-  static void endShutdownDelays(Tip tip, JobQueue queue, JobState job) {
+  /**
+   * Completes the stops that were ordered before the quarantine, whose capacity others await, and
+   * stops the tasks on workers whose drain has reached its deadline.
+   */
+  static void advanceStops(Tip tip, JobQueue queue, JobState job) {
     JobWrite.Builder write = JobWrite.newBuilder().setName(job.name());
     long wallMillis = tip.getWallMillis();
     tip.addWork(job.slots().size());
@@ -64,9 +68,19 @@ public final class JobRepair {
         write,
         tasks -> {
           boolean changed = TaskEnds.endShutdownDelays(tasks, wallMillis);
-          for (Task task : tasks) {
+          for (int index = 0; index < tasks.size(); index++) {
+            Task task = tasks.get(index);
+            WorkerState worker = tip.getState().findWorker(task.getWorkerId());
             if (task.getShutdownDelayMs() > 0) {
               queue.markDirtyAfter(job.name(), TaskEnds.getRemainingDelayMillis(task, wallMillis));
+            } else if (!Slots.isStopping(task) && worker != null && worker.isDraining()) {
+              long remainingMillis = worker.worker().getDrainDeadlineAtMs() - wallMillis;
+              if (remainingMillis > 0) {
+                queue.markDirtyAfter(job.name(), remainingMillis);
+              } else {
+                tasks.set(index, task.toBuilder().setStopReason(StopReason.DRAINED).build());
+                changed = true;
+              }
             }
           }
           return changed;

@@ -104,7 +104,7 @@ public final class Reconciler {
       forgetJob(name);
     } else if (!job.job().getQuarantineReason().isEmpty()) {
       forgetJob(name);
-      JobRepair.endShutdownDelays(tip, queue, job);
+      JobRepair.advanceStops(tip, queue, job);
     } else if (!job.job().getPurged() && !job.isVisible()) {
       JobRepair.repairJob(tip, job);
       queue.markDirty(name);

@@ -53,6 +53,7 @@ import dev.tiller.core.decision.Work;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobVersion;
+import dev.tiller.core.model.Placement;
 import dev.tiller.core.model.RestartPolicy;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
@@ -289,7 +290,14 @@ final class SlotClassifier {
         && worker != null
         && version != null
         && !EVICTED.isIn(classifyActiveTask(index, task, worker, isReachable(worker, task)))
-        && Fit.matchesPlacement(worker, JobSpecs.getEffectivePlacement(version.getSpec()));
+        && mayStayOnWorker(worker, version);
+  }
+
+  private boolean mayStayOnWorker(WorkerState worker, JobVersion version) {
+    Placement placement = JobSpecs.getEffectivePlacement(version.getSpec());
+    return version.getRevision() == inputs.targetRevision()
+        ? Fit.matchesPlacement(worker, placement)
+        : Work.mayMatchPlacement(charge -> work += charge, worker, placement);
   }
 
   private long classifyShutdown(Slot slot) {
@@ -479,8 +487,7 @@ final class SlotClassifier {
     long move = 0;
     if (departure == Departure.NOW || departure == Departure.WITHIN_BUDGET) {
       move = DRAINING.mask;
-    } else if (!strategy.hasSlotPerWorker()
-        && !Fit.matchesPlacement(worker, JobSpecs.getEffectivePlacement(version.getSpec()))) {
+    } else if (!strategy.hasSlotPerWorker() && !mayStayOnWorker(worker, version)) {
       move = MISPLACED.mask;
     } else if (moves.contains(task.getId())) {
       move = UNBALANCED.mask;

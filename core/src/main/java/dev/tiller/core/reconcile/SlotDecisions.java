@@ -5,6 +5,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.tiller.core.decision.JobQueue;
 import dev.tiller.core.decision.Tip;
+import dev.tiller.core.decision.Work;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Rollout;
@@ -14,7 +15,6 @@ import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.placement.Moves;
 import dev.tiller.core.placement.WorkerRequest;
-import dev.tiller.core.planner.Fit;
 import dev.tiller.core.state.WorkerState;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -428,7 +428,7 @@ final class SlotDecisions {
       return StopReason.DRAINED;
     }
     JobVersion version = Objects.requireNonNull(goal.job().findRevision(task.getRevision()));
-    return Fit.matchesPlacement(worker.info(), JobSpecs.getEffectivePlacement(version.getSpec()))
+    return Work.mayMatchPlacement(tip, worker, JobSpecs.getEffectivePlacement(version.getSpec()))
         ? StopReason.REBALANCED
         : StopReason.WORKER_INELIGIBLE;
   }

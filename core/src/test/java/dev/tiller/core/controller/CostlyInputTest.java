@@ -4,16 +4,22 @@ import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import dev.tiller.core.model.Command;
 import dev.tiller.core.model.Constraint;
+import dev.tiller.core.model.DrainWorker;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Registration;
 import dev.tiller.core.model.Schedule;
+import dev.tiller.core.model.StopReason;
+import dev.tiller.core.model.Task;
 import dev.tiller.core.model.Variable;
 import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.model.WorkerInfo;
 import java.lang.management.ManagementFactory;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Allocated bytes stand for a step's cost, because they do not depend on the machine's load. */
 class CostlyInputTest {
@@ -33,15 +39,16 @@ class CostlyInputTest {
   }
 
   private void registerWorkerWithLongAttribute(int index) {
+    registerWorker(index, "gpu" + index + "x".repeat(30_000));
+  }
+
+  private void registerWorker(int index, String tags) {
     WorkerInfo.Builder info =
         WorkerInfo.newBuilder()
             .setName("w" + index)
             .setCpuMillis(1000)
             .setMemoryMib(1024)
-            .addAttributes(
-                Variable.newBuilder()
-                    .setName("meta.tags")
-                    .setValue("gpu" + index + "x".repeat(30_000)));
+            .addAttributes(Variable.newBuilder().setName("meta.tags").setValue(tags));
     fixture.decideBatch(
         WorkerBatch.newBuilder()
             .addRegistrations(Registration.newBuilder().setInfo(info).setIncarnation(index + 1)));
@@ -105,6 +112,49 @@ class CostlyInputTest {
     assertThat(fixture.getJob("service").job().getQuarantineReason()).contains("regexp", "limit");
     assertThat(fixture.getJob("system").job().getQuarantineReason()).contains("regexp", "limit");
     assertThat(fixture.getTasks("other")).hasSize(1);
+  }
+
+  /** Runs a task of {@code spec}, and then gives its worker an attribute that quarantines it. */
+  private Task quarantineRunningJob(JobSpec.Builder spec) {
+    registerWorker(0, "short");
+    fixture.putJob(addRegexp(spec.clone(), "(.?){120}$"));
+    fixture.reportAssignedChanges();
+    Task task = fixture.getTasks(spec.getName()).getFirst();
+    registerWorkerWithLongAttribute(0);
+    assertThat(fixture.getJob(spec.getName()).job().getQuarantineReason()).contains("regexp");
+    assertThat(fixture.getTasks(spec.getName())).containsExactly(task);
+    return task;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SERVICE, 0", "SERVICE, 1", "SYSTEM, 0", "SYSTEM, 1"})
+  void submissionWithoutTheCostlyRegexpEndsTheQuarantine(JobType type, int canaryCount) {
+    JobSpec.Builder spec = createSpec("job", type == JobType.SYSTEM ? 0 : 1, 100).setType(type);
+    spec.getUpdateBuilder().setCanary(canaryCount);
+    Task oldTask = quarantineRunningJob(spec);
+
+    fixture.putJob(spec);
+    fixture.reportAssignedChanges();
+    fixture.reportAssignedChanges();
+
+    assertThat(fixture.getJob("job").job().getQuarantineReason()).isEmpty();
+    assertThat(fixture.getTasks("job"))
+        .singleElement()
+        .matches(task -> task.getHealthy() && task.getRevision() != oldTask.getRevision());
+  }
+
+  @Test
+  void drainStopsTheTaskOfAQuarantinedJobAtItsDeadline() {
+    quarantineRunningJob(createSpec("job", 1, 100));
+    fixture.decideCommand(
+        Command.newBuilder()
+            .setDrainWorker(
+                DrainWorker.newBuilder().setName("w0").setEnable(true).setDeadlineMs(3_000)));
+
+    fixture.advanceBy(2_000);
+    assertThat(fixture.getTasks("job").getFirst().getStopReason()).isEqualTo(StopReason.NONE);
+    fixture.advanceBy(1_100);
+    assertThat(fixture.getTasks("job").getFirst().getStopReason()).isEqualTo(StopReason.DRAINED);
   }
 
   @Test
