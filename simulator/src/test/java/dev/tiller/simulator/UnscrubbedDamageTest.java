@@ -3,9 +3,12 @@ package dev.tiller.simulator;
 import static dev.tiller.simulator.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.state.JobState;
+import java.lang.reflect.Field;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,22 +26,42 @@ class UnscrubbedDamageTest extends DirectedTest {
   }
 
   private static void corruptCount(Server server) {
+    replaceVersion(
+        server,
+        version -> version.toBuilder().setSpec(version.getSpec().toBuilder().setCount(2)).build());
+  }
+
+  private static void replaceVersion(Server server, UnaryOperator<JobVersion> change) {
     server
         .getNode()
         .transformState(state -> {
           JobState job = state.findJob("damaged");
-          JobVersion.Builder version = job.getCurrentVersion().toBuilder();
-          version.getSpecBuilder().setCount(2);
           return state.withJob(
               new JobState(
                   job.name(),
                   job.job(),
-                  List.of(version.build()),
+                  List.of(change.apply(job.getCurrentVersion())),
                   job.slots(),
                   job.storedSummary(),
                   job.volumes(),
                   job.checksum()));
         });
+  }
+
+  @Test
+  void recordWhoseEncodedSizeHasChangedIsReloaded() throws ReflectiveOperationException {
+    JobSpec spec = getJob("damaged").getCurrentVersion().getSpec().toBuilder().build();
+    // Protobuf memoizes the size, and throws if it then writes another number of bytes.
+    var _ = spec.getSerializedSize();
+    Field count = JobSpec.class.getDeclaredField("count_");
+    count.setAccessible(true);
+    count.setInt(spec, spec.getCount() ^ (1 << 14));
+    Server follower = getFollower();
+
+    replaceVersion(follower, version -> version.toBuilder().setSpec(spec).build());
+    cluster.runFor(15 * SECOND);
+
+    assertThat(follower.getNode().getCounters().reloads.sum()).isOne();
   }
 
   @Test

@@ -3,10 +3,15 @@ package dev.tiller.server.apply;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.Scrubber;
 import dev.tiller.server.replica.NodeContext;
+import java.util.List;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs the scrubber in the background, within a share of one core. */
 final class ScrubSchedule {
+  private static final Logger LOG = LoggerFactory.getLogger(ScrubSchedule.class);
+
   private static final long MIN_INTERVAL_NANOS = 1_500_000_000;
   private static final long FULL_PASS_INTERVAL_NANOS = 120_000_000_000L;
 
@@ -21,7 +26,7 @@ final class ScrubSchedule {
   private final NodeContext context;
   private final Consumer<Scrubber.Report> onReport;
   // Used only on the background executor.
-  private final Scrubber scrubber = new Scrubber();
+  private Scrubber scrubber = new Scrubber();
   private boolean running;
   private long nextPassNanos;
   private long nextFullPassNanos;
@@ -41,6 +46,18 @@ final class ScrubSchedule {
     stateGeneration++;
   }
 
+  /** Protobuf memoizes a record's size, so one that has changed in memory can fail to encode. */
+  private Scrubber.Report scrubState(ClusterState state, boolean fullPass) {
+    try {
+      return scrubber.scrubState(state, fullPass);
+    } catch (RuntimeException e) {
+      LOG.error("the scrubber cannot read the state, which therefore counts as damaged", e);
+      scrubber = new Scrubber();
+      return new Scrubber.Report(
+          List.of(), List.of(), false, false, List.of(), List.of(), /* digestMismatch= */ true);
+    }
+  }
+
   void startPassIfDue(ClusterState state, long nowNanos) {
     if (running || nowNanos - nextPassNanos < 0) {
       return;
@@ -50,7 +67,7 @@ final class ScrubSchedule {
 
     long generation = stateGeneration;
     context.runInBackground(() -> {
-      Scrubber.Report report = scrubber.scrubState(state, fullPass);
+      Scrubber.Report report = scrubState(state, fullPass);
       context.runOnReplica(() -> {
         running = false;
         if (fullPass) {

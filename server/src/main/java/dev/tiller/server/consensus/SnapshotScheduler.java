@@ -169,6 +169,11 @@ final class SnapshotScheduler {
         abandonSnapshot(e, wasRequested);
       });
       return;
+    } catch (RuntimeException e) {
+      // A record that has changed in memory can fail to encode. The scrubber then reloads it.
+      logger.error("cannot encode the snapshot at index {}", info.getPosition().getIndex(), e);
+      context.runOnConsensus(() -> abandonSnapshot(e, wasRequested));
+      return;
     }
     context.runOnConsensus(() -> {
       isRunning = false;

@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -238,6 +239,25 @@ class CompactionTest {
 
       cluster.assertConverged();
       assertThat(follower.dataDirectory.resolve("discarded")).isNotEmptyDirectory();
+    }
+  }
+
+  /** Protobuf throws such an exception for a record that has changed in memory. */
+  @Test
+  void snapshotThatCannotBeEncodedIsAbandoned() throws IOException {
+    try (var cluster = new VirtualTimeCluster(directory, 1)) {
+      cluster.commitValue();
+      var failureCount = new AtomicInteger();
+      cluster.getServer(1).diskHook =
+          target -> {
+            if (target == DiskHook.Target.SNAPSHOT && failureCount.getAndIncrement() == 0) {
+              throw new IllegalStateException("Did not write as much data as expected.");
+            }
+          };
+
+      cluster.getServer(1).takeSnapshot();
+
+      assertThat(failureCount).hasValueGreaterThan(1);
     }
   }
 }
