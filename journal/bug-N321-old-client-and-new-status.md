@@ -1,0 +1,9 @@
+# N321: a client of 0.1.0 cannot read a crash-looping job
+
+**Found by** an independent tester of the operator's tools (a model). After the servers' upgrade, `job list` of the old CLI ended with a stack trace. **Open.**
+
+**Cause.** Version 0.2.0 added the status `crash_looping`, and the client refuses a value that it does not know.
+
+**Why the server cannot fix it.** Clients of 0.1.0 and 0.2.0 send no version, and those of 0.2.0 are promised the new status. The upgrade steps now replace the clients right after the servers.
+
+**Test.** Today's client would refuse a further status too. `UnknownStatusTest.clientReadsAStatusOfANewerServer` is expected to fail.
