@@ -20,6 +20,9 @@ log listener that throws in apply, and CI skipped seven worker tests.
 | `FairnessChecker` | No placement during a recovery's hold, before dependencies, or on a draining, exiting, faulty or reserved worker | Placement on ready workers, reservations | Consistent, but it trusts the product's records of faults and reservations |
 | | A delay of 3 entries, and more behind a large job that advances within 8 | Freed capacity is assigned at once; claims of large jobs | Consistent; the numbers are the checker's own |
 | | Any order for a job with a failed slot, a held rollout or no slot without a record; on a worker that joined or changed since the job was blocked; for a job blocked before a leader change | Freed capacity goes to the first blocked job that fits | Closed for a failed slot and for such a worker. **Open** for the rest: `ProgressChecker` requires the placement, but not its order |
+| | Any delay of a job that a hold has blocked | Afterwards the jobs are placed one at a time | Closed: each job's turn has 8 entries, a number that is the checker's own. With the usual 3 for all turns together, 14 of 500 seeds failed |
+| `LogChecker` | Any update of a system task on a draining worker | Such a task is updated once the version is healthy elsewhere, until the deadline | Closed: it checks both conditions |
+| | A second launch of a time after a change of its template | Each scheduled time launches once | Closed. With these three rules, 1,200 seeds showed no violation |
 | `JobModel` | Any result for a job with injected damage, until its next submission | Damage is repaired or quarantined | Consistent; an internal error is still a violation |
 | | Any of several counts after an automatic revert | It keeps every scaling | **Open:** it allows for gaps in the history, and so also accepts the failed version's count where there is no gap |
 | | The collection of a finished job at any age | 24 hours, or beyond 30,000 jobs | Closed |
@@ -57,4 +60,4 @@ CI's own list of seven was not examined.
 **Open:** limits and port mapping of a worker without root are untested on such a machine. So are the limits of cgroup version 2, because that
 machine's controllers are mounted as version 1.
 
-No expected-to-fail test shows the open rows, which are gaps in coverage and not observed failures.
+The open rows are gaps in coverage, not observed failures. `HistoryCheckerTest.preemptionOfMoreTasksThanNeededIsAViolation` is expected to fail, and shows the first of the benchmark's.

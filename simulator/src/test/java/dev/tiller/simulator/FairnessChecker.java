@@ -35,6 +35,9 @@ final class FairnessChecker {
   /** Other bulk work, such as the stop of a large job, takes turns with the placements. */
   private static final int MAX_BULK_IDLE_ENTRY_COUNT = 8;
 
+  /** After a hold, the jobs are planned one at a time. This bounds the turn of each. */
+  private static final int MAX_RELEASE_ENTRY_COUNT = 8;
+
   private static final class BlockedJob {
     final Job record;
 
@@ -57,6 +60,7 @@ final class FairnessChecker {
   private final LargeJobs largeJobs = new LargeJobs();
   private boolean entryChangesSlots;
   private boolean entryPlacesBulkTask;
+  private boolean entryServesHeldJob;
   private int wakeUpCount;
 
   /** Returns how many tasks of blocked jobs have been placed. */
@@ -68,6 +72,7 @@ final class FairnessChecker {
   void beginEntry(Entry entry, ClusterState before) {
     entryChangesSlots = false;
     entryPlacesBulkTask = false;
+    entryServesHeldJob = false;
     if (entry.getTerm() != before.getHead().getTerm()
         || entry.getSequence() != before.getSequence() + 1) {
       blockedJobs.clear();
@@ -80,6 +85,10 @@ final class FairnessChecker {
 
   void checkWrite(JobWrite write, ClusterState before, ClusterState after, long sequence) {
     JobState job = before.findVisibleJob(write.getName());
+    entryServesHeldJob |=
+        job != null
+            && job.job().getBlockedReason().contains("release-hold")
+            && (write.hasJob() || write.getPutSlotsCount() > 0);
     entryPlacesBulkTask |=
         largeJobs.isLarge(write.getName())
             && write.getPutSlotsList().stream()
@@ -140,14 +149,14 @@ final class FairnessChecker {
           workers.stream().filter(worker -> fitsWorker(after, name, worker)).toList();
       blocked.bulkIdleEntryCount =
           fitting.isEmpty() || entryPlacesBulkTask ? 0 : blocked.bulkIdleEntryCount + 1;
-      if (fitting.isEmpty() || blocked.awaitsSearch) {
+      if (fitting.isEmpty() || (blocked.awaitsSearch && entryServesHeldJob)) {
         blocked.fittingEntryCount = 0;
       } else if (!entryChangesSlots
           || blocked.bulkIdleEntryCount > MAX_BULK_IDLE_ENTRY_COUNT
           || !awaitsBulkWork(after, name, fitting)) {
         blocked.fittingEntryCount++;
       }
-      if (blocked.fittingEntryCount > MAX_WAKE_UP_ENTRY_COUNT) {
+      if (blocked.fittingEntryCount > (blocked.awaitsSearch ? MAX_RELEASE_ENTRY_COUNT : MAX_WAKE_UP_ENTRY_COUNT)) {
         throw new Violation("job=%s stays blocked, although it fits", name);
       }
     });

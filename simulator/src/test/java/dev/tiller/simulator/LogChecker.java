@@ -1,5 +1,6 @@
 package dev.tiller.simulator;
 
+import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.EndedTask;
 import dev.tiller.core.model.Entry;
 import dev.tiller.core.model.Incident;
@@ -88,7 +89,7 @@ final class LogChecker {
               : TransactionApplier.applyTransaction(state, transaction, entry.getSequence());
       for (JobWrite write : transaction.getJobWritesList()) {
         if (!transaction.getRepair()) {
-          checkWrite(write, state, next);
+          checkWrite(write, state, next, entry.getProposedAtMs());
           availability.checkWrite(write, state, entry.getProposedAtMs());
         }
         if (!damageInjected) {
@@ -117,7 +118,7 @@ final class LogChecker {
     }
   }
 
-  private void checkWrite(JobWrite write, ClusterState before, ClusterState after) {
+  private void checkWrite(JobWrite write, ClusterState before, ClusterState after, long wallMillis) {
     JobState job = after.findVisibleJob(write.getName());
     Set<Completion> completions =
         completionsByJob.computeIfAbsent(write.getName(), _ -> new HashSet<>());
@@ -142,7 +143,7 @@ final class LogChecker {
           throw new Violation(
               "the completed slot=%d of job=%s runs again", slot.getIndex(), write.getName());
         }
-        checkPlacement(job, slots, oldSlot, slot, after.findWorker(slot.getTask().getWorkerId()));
+        checkPlacement(job, slots, oldSlot, slot, after.findWorker(slot.getTask().getWorkerId()), wallMillis);
       }
     }
     if (write.getPutVersionsCount() > 0) {
@@ -168,7 +169,7 @@ final class LogChecker {
 
   /** {@code slots} are the job's slots at the moment of the placement. */
   private static void checkPlacement(
-      JobState job, IntTrie<Slot> slots, Slot old, Slot slot, WorkerState worker) {
+      JobState job, IntTrie<Slot> slots, Slot old, Slot slot, WorkerState worker, long wallMillis) {
     Task task = slot.getTask();
     JobSpec spec = job.findRevision(task.getRevision()).getSpec();
     boolean sharesWorker =
@@ -177,15 +178,17 @@ final class LogChecker {
                 other.hasTask()
                     && other.getIndex() != slot.getIndex()
                     && other.getTask().getWorkerId() == worker.id());
-    // A system task cannot leave its worker, so an update replaces it there also during a drain.
-
+    // A system task cannot leave its worker, so an update replaces it there until a drain's deadline,
+    // once the new revision is proven.
     boolean updatesSystemTask =
         spec.getType() == JobType.SYSTEM
             && slot.getPredecessorsCount() > 0
             && slot.getPredecessorsList().getLast().getStopReason() == StopReason.UPDATED
             && old != null
             && !Slots.isStopping(old.getTask())
-            && old.getTask().getRevision() != task.getRevision();
+            && old.getTask().getRevision() != task.getRevision()
+            && wallMillis < worker.worker().getDrainDeadlineAtMs()
+            && isProven(job, slots, task.getRevision());
     if (job.job().getStopped()
         || (worker.isDraining() && !updatesSystemTask)
         || worker.worker().getStatus() != Worker.Status.READY
@@ -204,19 +207,19 @@ final class LogChecker {
     }
   }
 
-  /**
-   * Until a user changes its template, no time launches twice, and times decrease only when a clock
-   * that ran ahead is corrected.
-   */
+  private static boolean isProven(JobState job, IntTrie<Slot> slots, long revision) {
+    JobVersion stable = job.findVersion(job.job().getStableVersion());
+    return (stable != null && stable.getRevision() == revision)
+        || slots.toList().stream()
+            .map(Slot::getTask)
+            .anyMatch(task -> task.getRevision() == revision && task.getHealthy());
+  }
+
+  /** No time launches twice, and times decrease only when a clock that ran ahead is corrected. */
   private void checkLaunch(JobWrite write) {
     int separatorIndex = write.getName().indexOf(JobSpecs.CHILD_SEPARATOR);
     long scheduledAtMillis = write.getJob().getScheduledAtMs();
     if (separatorIndex < 0) {
-      if (!write.getPutVersions(0).getSpec().hasSchedule()
-          || getPassedMillis(write.getJob())
-              != launchTimesByTemplate.getOrDefault(write.getName(), 0L)) {
-        launchedNames.removeIf(name -> write.getName().equals(JobSpecs.findTemplateName(name)));
-      }
       launchTimesByTemplate.put(write.getName(), getPassedMillis(write.getJob()));
     } else if (scheduledAtMillis != 0) {
       long previous =

@@ -18,6 +18,7 @@ import static dev.tiller.bench.check.Violation.Kind.WRONG_FINAL_JOB;
 import static dev.tiller.bench.history.HistoryBuilder.stopTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import dev.tiller.bench.history.History;
 import dev.tiller.bench.history.HistoryBuilder;
 import dev.tiller.bench.history.ObservedJob;
@@ -265,6 +266,21 @@ class HistoryCheckerTest {
     HistoryChecker.Result result = checkHistory(builder.build());
     assertThat(result.preemptedCount()).isEqualTo(expectedCount);
     assertThat(result.counts().count(HEALTHY_TASK_STOPPED)).isEqualTo(1 - expectedCount);
+  }
+
+  @Test
+  @ExpectedToFail("L27: the checker accepts any number of victims on one worker")
+  void preemptionOfMoreTasksThanNeededIsAViolation() {
+    builder.submitJob(0, "victim", "'cpu':450,'count':2");
+    builder.submitJob(0, "neighbor", "'priority':90,'cpu':900");
+    builder.submitJob(5_100, "other", "'priority':60,'cpu':500");
+    stopTask(builder.startTask(5, "victim", 0, 1, 0), 5_105);
+    stopTask(builder.startTask(5, "victim", 1, 1, 0), 5_105);
+    builder.startTask(5, "neighbor", 0, 1, 1);
+    builder.startTask(5_110, "other", 0, 1, 0);
+    builder.startTask(5_120, "victim", 0, 1, 0);
+
+    assertThat(checkHistory(builder.build()).counts().count(HEALTHY_TASK_STOPPED)).isEqualTo(1);
   }
 
   /** Worker c stays empty, so the preemption at 5,105 ms is needless if c had joined before. */

@@ -177,6 +177,25 @@ class AssignmentSenderTest implements WorkerConnection {
     assertThat(listedIds).hasSize(90);
   }
 
+  /** A worker of 0.2.0 does not report a task that waits for its predecessor. */
+  @Test
+  @ExpectedToFail("N166: a launch leaves the window only with its worker's first report")
+  void unreportedSuccessorsHoldBackNoLaterTask() {
+    placeTasks(0, 200 << 10);
+    JobWrite.Builder write = JobWrite.newBuilder();
+    for (int index = 0; index < 90; index++) {
+      write.addPutSlots(
+          Slot.newBuilder().setIndex(index)
+              .addPredecessors(Task.newBuilder().setId(index).setStartedAtMs(1).setStopReason(StopReason.UPDATED))
+              .setTask(Task.newBuilder().setId(100 + index)));
+    }
+    writeJob(write.addPutSlots(Slot.newBuilder().setIndex(90).setTask(Task.newBuilder().setId(200))));
+
+    confirmAndSend(createSender(true));
+
+    assertThat(getLaunchedIds()).contains(200L);
+  }
+
   @Test
   @ExpectedToFail("N18: every volume that was recorded below feature level 3 counts as created")
   void volumeOfATaskThatNeverStartedMayBeCreated() {
