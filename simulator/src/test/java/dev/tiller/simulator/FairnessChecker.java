@@ -156,7 +156,8 @@ final class FairnessChecker {
           || !awaitsBulkWork(after, name, fitting)) {
         blocked.fittingEntryCount++;
       }
-      if (blocked.fittingEntryCount > (blocked.awaitsSearch ? MAX_RELEASE_ENTRY_COUNT : MAX_WAKE_UP_ENTRY_COUNT)) {
+      if (blocked.fittingEntryCount
+          > (blocked.awaitsSearch ? MAX_RELEASE_ENTRY_COUNT : MAX_WAKE_UP_ENTRY_COUNT)) {
         throw new Violation("job=%s stays blocked, although it fits", name);
       }
     });

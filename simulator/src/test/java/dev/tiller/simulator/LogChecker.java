@@ -1,6 +1,5 @@
 package dev.tiller.simulator;
 
-import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.EndedTask;
 import dev.tiller.core.model.Entry;
 import dev.tiller.core.model.Incident;
@@ -8,6 +7,7 @@ import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
@@ -118,7 +118,8 @@ final class LogChecker {
     }
   }
 
-  private void checkWrite(JobWrite write, ClusterState before, ClusterState after, long wallMillis) {
+  private void checkWrite(
+      JobWrite write, ClusterState before, ClusterState after, long wallMillis) {
     JobState job = after.findVisibleJob(write.getName());
     Set<Completion> completions =
         completionsByJob.computeIfAbsent(write.getName(), _ -> new HashSet<>());
@@ -143,7 +144,8 @@ final class LogChecker {
           throw new Violation(
               "the completed slot=%d of job=%s runs again", slot.getIndex(), write.getName());
         }
-        checkPlacement(job, slots, oldSlot, slot, after.findWorker(slot.getTask().getWorkerId()), wallMillis);
+        checkPlacement(
+            job, slots, oldSlot, slot, after.findWorker(slot.getTask().getWorkerId()), wallMillis);
       }
     }
     if (write.getPutVersionsCount() > 0) {
@@ -178,7 +180,8 @@ final class LogChecker {
                 other.hasTask()
                     && other.getIndex() != slot.getIndex()
                     && other.getTask().getWorkerId() == worker.id());
-    // A system task cannot leave its worker, so an update replaces it there until a drain's deadline,
+    // A system task cannot leave its worker, so an update replaces it there until a drain's
+    // deadline,
     // once the new revision is proven.
     boolean updatesSystemTask =
         spec.getType() == JobType.SYSTEM

@@ -18,7 +18,6 @@ import static dev.tiller.bench.check.Violation.Kind.WRONG_FINAL_JOB;
 import static dev.tiller.bench.history.HistoryBuilder.stopTask;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import dev.tiller.bench.history.History;
 import dev.tiller.bench.history.HistoryBuilder;
 import dev.tiller.bench.history.ObservedJob;
@@ -31,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Shows that each check fails on a wrong history, and passes on the nearest correct one. */
 class HistoryCheckerTest {

@@ -5,6 +5,7 @@ import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.IdempotencyRecord;
+import dev.tiller.core.model.Job;
 import dev.tiller.core.model.Precondition;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
@@ -77,9 +78,9 @@ public final class CommandConditions {
       ClusterState state, Precondition precondition) {
     JobState job = state.findVisibleJob(precondition.getJobName());
     String failedHeader;
-    if (precondition.hasIfMatch() && !matchesJob(precondition.getIfMatch(), job)) {
+    if (precondition.hasIfMatch() && !matchesJob(state, precondition.getIfMatch(), job)) {
       failedHeader = "If-Match";
-    } else if (matchesJob(precondition.getIfNoneMatch(), job)) {
+    } else if (matchesJob(state, precondition.getIfNoneMatch(), job)) {
       failedHeader = "If-None-Match";
     } else {
       return null;
@@ -91,11 +92,17 @@ public final class CommandConditions {
         precondition.getJobName(),
         job == null
             ? "does not exist"
-            : "has version=%d and runId=%d"
-                .formatted(job.job().getVersion(), job.job().getRunId()));
+            : "has version=%d and tagId=%d"
+                .formatted(job.job().getVersion(), computeTagId(state, job.job())));
   }
 
-  private static boolean matchesJob(Precondition.Versions versions, @Nullable JobState job) {
+  /** Returns the id in an entity tag of {@code job}. A new epoch issues the lost versions again. */
+  public static long computeTagId(ClusterState state, Job job) {
+    return job.getRunId() + state.getClusterInfo().getEpochSequence();
+  }
+
+  private static boolean matchesJob(
+      ClusterState state, Precondition.Versions versions, @Nullable JobState job) {
     if (job == null) {
       return false;
     }
@@ -103,6 +110,7 @@ public final class CommandConditions {
     return versions.getAny()
         || versions.getVersionsList().contains(version)
         || versions.getRunVersionsList().stream()
-            .anyMatch(tag -> tag.getVersion() == version && tag.getRunId() == job.job().getRunId());
+            .anyMatch(tag ->
+                tag.getVersion() == version && tag.getRunId() == computeTagId(state, job.job()));
   }
 }

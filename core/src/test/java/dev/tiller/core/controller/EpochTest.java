@@ -3,6 +3,7 @@ package dev.tiller.core.controller;
 import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.core.commands.CommandConditions;
 import dev.tiller.core.leases.UnknownWorkers;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
@@ -72,6 +73,27 @@ class EpochTest {
       fixture.advanceBy(1_000);
     }
     assertThat(releaseHold(fixture).getCode()).isEqualTo(CommandResult.Code.APPLIED);
+  }
+
+  /** N325. */
+  @Test
+  void entityTagOfAnEarlierEpochMatchesNothing() {
+    Command.Builder command = Command.newBuilder();
+    command.getPutJobBuilder().setSpec(createSpec("old", 1, 100));
+    var tag =
+        command
+            .getPreconditionBuilder()
+            .setJobName("old")
+            .getIfMatchBuilder()
+            .addRunVersionsBuilder()
+            .setVersion(1);
+    tag.setRunId(CommandConditions.computeTagId(fixture.getState(), fixture.getJob("old").job()));
+    recordHistory(fixture, 1);
+    assertThat(fixture.decideCommand(command).getCode())
+        .isEqualTo(CommandResult.Code.PRECONDITION_FAILED);
+
+    tag.setRunId(CommandConditions.computeTagId(fixture.getState(), fixture.getJob("old").job()));
+    assertThat(fixture.decideCommand(command).getCode()).isEqualTo(CommandResult.Code.UNCHANGED);
   }
 
   @Test

@@ -1,5 +1,8 @@
 package dev.tiller.server.apply;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import dev.tiller.core.fairness.Flow;
 import dev.tiller.core.state.EntrySummary;
 import java.util.ArrayDeque;
@@ -28,6 +31,8 @@ public final class ChangeLog {
   // Parsed entries would multiply what each young collection has to copy.
   private final ArrayDeque<Item> items = new ArrayDeque<>();
   private final RemovedWorkers removedWorkers = new RemovedWorkers();
+  // The sequences that a new epoch has skipped. Its lost entries had some of them.
+  private final RangeSet<Long> skippedSequences = TreeRangeSet.create();
   private long byteCount;
   private long droppedSequence;
   private long lastSequence;
@@ -87,7 +92,14 @@ public final class ChangeLog {
     return lastSequence;
   }
 
+  public synchronized boolean isSkipped(long sequence) {
+    return skippedSequences.contains(sequence);
+  }
+
   synchronized void appendEntry(EntrySummary entry, byte[] bytes) {
+    if (entry.sequence() > lastSequence + 1) {
+      skippedSequences.add(Range.open(lastSequence, entry.sequence()));
+    }
     lastSequence = entry.sequence();
     if (entry.namespaces().isEmpty()) {
       return;

@@ -9,6 +9,7 @@ import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.state.EntrySummary;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ChangeLogTest {
@@ -71,6 +72,16 @@ class ChangeLogTest {
       assertThat(log.listEntries().size() * (long) ENTRY_BYTES.length)
           .isLessThanOrEqualTo(ChangeLog.MAX_BYTES + NamespaceHistories.MAX_BYTES);
     }
+  }
+
+  /** N325. */
+  @Test
+  void sequencesThatANewEpochPassesOverAreSkipped() {
+    appendJobWrites("team", 2);
+    log.appendEntry(
+        EntrySummary.summarizeEntry(Entry.newBuilder().setSequence(5).build()), ENTRY_BYTES);
+
+    assertThat(LongStream.rangeClosed(0, 5).filter(log::isSkipped)).containsExactly(3L, 4L);
   }
 
   private void appendJobWrites(String namespace, int entryCount) {

@@ -185,11 +185,17 @@ class AssignmentSenderTest implements WorkerConnection {
     JobWrite.Builder write = JobWrite.newBuilder();
     for (int index = 0; index < 90; index++) {
       write.addPutSlots(
-          Slot.newBuilder().setIndex(index)
-              .addPredecessors(Task.newBuilder().setId(index).setStartedAtMs(1).setStopReason(StopReason.UPDATED))
+          Slot.newBuilder()
+              .setIndex(index)
+              .addPredecessors(
+                  Task.newBuilder()
+                      .setId(index)
+                      .setStartedAtMs(1)
+                      .setStopReason(StopReason.UPDATED))
               .setTask(Task.newBuilder().setId(100 + index)));
     }
-    writeJob(write.addPutSlots(Slot.newBuilder().setIndex(90).setTask(Task.newBuilder().setId(200))));
+    writeJob(
+        write.addPutSlots(Slot.newBuilder().setIndex(90).setTask(Task.newBuilder().setId(200))));
 
     confirmAndSend(createSender(true));
 

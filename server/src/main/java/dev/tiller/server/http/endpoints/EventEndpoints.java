@@ -260,7 +260,9 @@ public final class EventEndpoints {
     int skipCount = position.skipCount();
     ChangeLog.Page changes =
         query.readEntries(node.getChangeLog(), position.getLastCompleteSequence());
-    if (!changes.complete() || sequence > node.getChangeLog().getLastSequence()) {
+    if (!changes.complete()
+        || node.getChangeLog().isSkipped(sequence)
+        || sequence > node.getChangeLog().getLastSequence()) {
       throw new ProblemException(
           410,
           "this server does not have the events after cursor %s; read the current state and start without a cursor"

@@ -1,6 +1,7 @@
 package dev.tiller.server.http.routing;
 
 import com.google.common.base.Splitter;
+import dev.tiller.core.commands.CommandConditions;
 import dev.tiller.core.model.Job;
 import dev.tiller.core.model.Precondition;
 import dev.tiller.core.state.ClusterState;
@@ -9,7 +10,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.commons.lang3.StringUtils;
 
-/** A job's entity tag is its version, and the id of its run: {@code "3-1207"}. */
+/** A job's entity tag is its version, and an id of its run and epoch: {@code "3-1207"}. */
 public final class EntityTags {
   private static final Splitter TAG_SPLITTER = Splitter.on(',').trimResults().omitEmptyStrings();
   private static final Pattern TAG_PATTERN = Pattern.compile("(\\d{1,18})(?:-(\\d{1,18}))?");
@@ -19,7 +20,7 @@ public final class EntityTags {
   /** Omits the run while the cluster may have a server that compares only versions. */
   public static String formatTag(ClusterState state, Job job) {
     return FeatureLevels.hasLevel3(state)
-        ? "\"" + job.getVersion() + '-' + job.getRunId() + '"'
+        ? "\"" + job.getVersion() + '-' + CommandConditions.computeTagId(state, job) + '"'
         : "\"" + job.getVersion() + '"';
   }
 
