@@ -9,6 +9,7 @@ import dev.tiller.core.model.IdempotencyKey;
 import dev.tiller.core.model.IdempotencyRecord;
 import dev.tiller.core.model.Incident;
 import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.PackedSpec;
 import dev.tiller.core.model.RetiredIncarnation;
 import dev.tiller.core.model.Task;
@@ -324,7 +325,9 @@ public final class ClusterState {
     if (recordsChanged
         || old == null
         || updated == null
-        || !old.getSummary().hasSameUsage(updated.getSummary())) {
+        || !old.getSummary().hasSameUsage(updated.getSummary())
+        // The usage of a system job also depends on the workers of its tasks.
+        || (updated.isVisible() && updated.getSpec().getType() == JobType.SYSTEM)) {
       namespaces = namespaces.replaceJob(name, old, updated);
     }
   }

@@ -1,6 +1,7 @@
 package dev.tiller.core.state;
 
 import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.Slots;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,17 @@ record ExcessUsage(long cpuMillis, long memoryMib) {
   /** Each slot with an index below {@code slotCount} may start a task of this size. */
   record Allowance(int slotCount, int cpuMillis, int memoryMib) {
     static final Allowance NONE = new Allowance(0, 0, 0);
+
+    /** The {@code slotCount} of a system job, which may start one task on each worker. */
+    static final int PER_WORKER = -1;
+
+    /** A system job can still have a former service's slots, many of them on one worker. */
+    boolean coversSlot(Slot slot) {
+      return slotCount == PER_WORKER
+          ? Slots.countLiveTasks(slot) > 0
+              && Slots.getLiveTask(slot, 0).getWorkerId() == slot.getIndex()
+          : slot.getIndex() < slotCount;
+    }
   }
 
   /**
@@ -30,6 +42,7 @@ record ExcessUsage(long cpuMillis, long memoryMib) {
     var sum = new Sum();
     if (old == null
         || firstIndex == 0
+        || (firstIndex == Allowance.PER_WORKER && endIndex != Allowance.PER_WORKER)
         || endIndex - firstIndex > job.slots().size()
         || oldAllowance.cpuMillis != allowance.cpuMillis
         || oldAllowance.memoryMib != allowance.memoryMib) {
@@ -58,7 +71,7 @@ record ExcessUsage(long cpuMillis, long memoryMib) {
     void addSlot(@Nullable Slot slot, Allowance allowance, long sign) {
       if (slot != null) {
         WorkerUsage held = WorkerUsage.ofSlot(slot);
-        boolean isRequested = slot.getIndex() < allowance.slotCount;
+        boolean isRequested = allowance.coversSlot(slot);
         cpuMillis += sign * Math.max(0, held.cpuMillis() - (isRequested ? allowance.cpuMillis : 0));
         memoryMib += sign * Math.max(0, held.memoryMib() - (isRequested ? allowance.memoryMib : 0));
       }

@@ -38,10 +38,9 @@ public record NamespaceUsage(
           (long) allowance.slotCount() * allowance.memoryMib() + excess.memoryMib());
     }
     JobSummary summary = job.getSummary();
-    long liveCount = summary.getLiveSlotCount();
-    return requested.raiseTo(
-        summary.heldCpuMillis() - liveCount * requested.cpuMillisPerWorker,
-        summary.heldMemoryMib() - liveCount * requested.memoryMibPerWorker);
+    return allowance.slotCount() == Allowance.PER_WORKER
+        ? requested.raiseTo(excess.cpuMillis(), excess.memoryMib())
+        : requested.raiseTo(summary.heldCpuMillis(), summary.heldMemoryMib());
   }
 
   private NamespaceUsage raiseTo(long minCpuMillis, long minMemoryMib) {
@@ -55,14 +54,17 @@ public record NamespaceUsage(
             memoryMibPerWorker);
   }
 
-  /** It is {@link Allowance#NONE} for a system job, and for one that requests nothing. */
+  /** It is {@link Allowance#NONE} for a job that requests nothing. */
   static Allowance findAllowance(@Nullable JobState job) {
     return job == null ? Allowance.NONE : ofRequests(job).getAllowance(job);
   }
 
   /** This must be the result of {@link #ofRequests} for {@code job}. */
   private Allowance getAllowance(JobState job) {
-    if (cpuMillis == 0 && memoryMib == 0) {
+    if (cpuMillisPerWorker != 0 || memoryMibPerWorker != 0) {
+      return new Allowance(
+          Allowance.PER_WORKER, (int) cpuMillisPerWorker, (int) memoryMibPerWorker);
+    } else if (cpuMillis == 0 && memoryMib == 0) {
       return Allowance.NONE;
     }
     int slotCount = (int) countSlots(job.getSpec());
