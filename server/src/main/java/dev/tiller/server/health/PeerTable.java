@@ -179,7 +179,7 @@ public final class PeerTable {
 
   /** Returns the median applied index of the responsive peers, so that one cannot distort it. */
   public long getMedianAppliedIndex(long nowNanos) {
-    return getMedian(PeerStatus::getAppliedIndex, nowNanos);
+    return getMedian(_ -> true, PeerStatus::getAppliedIndex, nowNanos);
   }
 
   public void recordLoggedWallMillis(long wallMillis) {
@@ -215,7 +215,7 @@ public final class PeerTable {
     if (isSharedByMajority(true, contradicts.negate(), nowNanos)) {
       confirmedWallMillis = ownMillis;
     } else if (!mayBeOutdated && isSharedByMajority(false, contradicts, nowNanos)) {
-      confirmedWallMillis = getMedian(PeerStatus::getWallTimeMs, nowNanos);
+      confirmedWallMillis = getMedian(Member::getVoter, PeerStatus::getWallTimeMs, nowNanos);
     } else if (confirmedWallMillis == 0) {
       return selectUnconfirmedWallMillis(ownMillis, nowNanos);
     } else {
@@ -253,10 +253,13 @@ public final class PeerTable {
         : ownMillis;
   }
 
-  private long getMedian(ToLongFunction<PeerStatus> getValue, long nowNanos) {
+  private long getMedian(
+      Predicate<Member> isCounted, ToLongFunction<PeerStatus> getValue, long nowNanos) {
     long[] values =
-        peers.values().stream()
-            .filter(peer -> peer.isResponsive(nowNanos))
+        members.stream()
+            .filter(isCounted)
+            .map(member -> peers.get(member.getId()))
+            .filter(peer -> peer != null && peer.isResponsive(nowNanos))
             .mapToLong(peer -> peer.status == null ? 0 : getValue.applyAsLong(peer.status))
             .sorted()
             .toArray();

@@ -56,6 +56,21 @@ class WallClockCorrectionTest {
   }
 
   @Test
+  void nonVotersDoNotMoveTheMedian() {
+    peers.setMembers(
+        IntStream.rangeClosed(1, 5)
+            .mapToObj(id -> Member.newBuilder().setId(id).setVoter(id <= 3).build())
+            .toList(),
+        0);
+    for (int id = 4; id <= 5; id++) {
+      peers.findPeer(id).status =
+          PeerStatus.newBuilder().setWallTimeMs(WALL_MILLIS + 70_000).build();
+    }
+
+    assertThat(peers.correctWallMillis(WALL_MILLIS + 70_000, 0)).isEqualTo(WALL_MILLIS);
+  }
+
+  @Test
   void unconfirmedClockDoesNotPrecedeTheLog() {
     peers.recordLoggedWallMillis(WALL_MILLIS);
 
