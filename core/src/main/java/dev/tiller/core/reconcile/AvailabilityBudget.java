@@ -180,6 +180,8 @@ final class AvailabilityBudget {
     int maxSurge = Math.min(spec.getUpdate().getMaxSurge(), spec.getCount());
     if (maxSurge == 0 || !goal.active()) {
       return 0;
+    } else if (table.relay.isActive()) {
+      return table.relay.hasStoppedTask() ? Math.min(maxSurge, RebalanceRelay.EXTRA_SLOT_COUNT) : 1;
     }
     int waitingCount =
         countWaitingUpdates()

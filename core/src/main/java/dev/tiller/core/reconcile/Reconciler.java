@@ -402,6 +402,9 @@ public final class Reconciler {
     }
     Moves moves =
         isRebalancing(goal) ? findMoves(goal, tracked, -record.getRebalanceSequence()) : null;
+    if (isRebalancing(goal) && (moves == null || tracked.rebalanceMoves == null)) {
+      tracked.searchedBesideExtraTask |= RebalanceRelay.hasExtraTask(goal);
+    }
     if (!Objects.equals(moves, tracked.rebalanceMoves)) {
       tracked.rebalanceMoves = moves;
       tracked.destinations =
@@ -442,7 +445,8 @@ public final class Reconciler {
       return;
     }
     if (tracked.finalSearchCount >= MAX_FINAL_SEARCH_COUNT
-        || !destinations.hasRemainingMoves(tip, goal)) {
+        || !(tracked.searchedBesideExtraTask || destinations.hasRemainingMoves(tip, goal))) {
+      tracked.searchedBesideExtraTask = false;
       tracked.finalSearchCount = 0;
       writeRecord(name, getJob(name).job().toBuilder().clearRebalanceSequence());
       queue.markDirty(name);
@@ -452,6 +456,7 @@ public final class Reconciler {
         || tracked.table.findNext(SlotFlag.LIVE, goal.getSpec().getCount()) < 0) {
       // Otherwise the search waits for former extra slots, which may hold a destination's room.
       tracked.finalSearchCount++;
+      tracked.searchedBesideExtraTask = false;
       tracked.hasStaleMoves = true;
       queue.markDirty(name);
     }

@@ -165,8 +165,6 @@ class RolloutProgressTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "S24: a rebalance does not pass its extra slot from the destination to the source")
   void rebalanceWithRoomForOneTaskRelaysTwoExtraSlots() {
     rebalanceWithSurge(2);
     spec.getUpdateBuilder().setMaxSurge(2);
@@ -174,6 +172,20 @@ class RolloutProgressTest {
 
     assertThat(job.runSeconds(20)).isEqualTo(2);
     assertThat(job.listWorkerIds()).hasSize(2).contains(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void relayOutlastsALeaderChange(int seconds) {
+    rebalanceWithSurge(2);
+    spec.getUpdateBuilder().setMaxSurge(2);
+    job.submitRelease("v1");
+    assertThat(job.runSeconds(seconds)).isEqualTo(2);
+    fixture.changeLeader();
+
+    assertThat(job.runSeconds(60)).isEqualTo(2);
+    assertThat(job.listWorkerIds()).hasSize(2).contains(2);
+    assertThat(job.getJob().job().getRebalanceSequence()).isZero();
   }
 
   @Test
