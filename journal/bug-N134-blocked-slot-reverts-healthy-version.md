@@ -15,8 +15,11 @@ for no more tasks of the stable version than it has healthy ones.
 The reproduction on real processes also failed again, with a submission right after the scale-up. A slot had counted only if the job was
 already recorded as blocked. Now it counts if it was empty.
 
-**Test.** In `RolloutProgressTest`, `rolloutPassesOnlyASlotThatDidNotFitBefore`, `rolloutPassesASlotThatWasAddedJustBeforeIt` and `largerVersionPassesASlotThatFitsWithNeitherVersion`
+That estimate ignored static ports of other jobs, and the workers to which volumes pin slots, so the version was still reverted. `StableCapacity` now
+counts both. A slot whose volume had been missing since before the rollout got any version reverted, and now counts like one that did not fit.
+
+**Test.** `PriorVacancyTest` and `VolumeIdentityTest.rolloutPassesASlotWhoseVolumeWasMissingBeforeIt` failed without that part. In `RolloutProgressTest`, `rolloutPassesOnlyASlotThatDidNotFitBefore`, `rolloutPassesASlotThatWasAddedJustBeforeIt` and `largerVersionPassesASlotThatFitsWithNeitherVersion`
 failed without the fix.
 
 **Cost.** A version with higher requirements succeeds only at the deadline. The test visits the slots of all matching workers once, which was
-not measured. It ignores where volumes pin slots and which static ports other jobs hold, so by the code such a version may still be reverted.
+not measured.

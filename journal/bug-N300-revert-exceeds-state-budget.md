@@ -8,6 +8,8 @@ took that room. The version failed, and its revert restored the count. Four such
 **Fix.** While a rollout can be reverted, the job is charged for the most slots that the revert can restore. Limiting the revert instead
 would have left the service with the failed version's count.
 
-**Test.** `AutomaticRevertTest.stateBudgetKeepsRoomForTheRevertOfALowerCount` failed without the fix.
+**Test.** `AutomaticRevertTest.stateBudgetKeepsRoomForTheRevertOfALowerCount` failed without the fix. The tester also suspected a count that a quota
+has deferred, and a revert to a system job. `stateBudgetKeepsRoomForTheCountThatAQuotaHasDeferred` and `revertToASystemJobAddsNoChargeForItsSlots`
+show that the fix covers both; each fails once its part of the charge is removed.
 
 **Cost.** A lower `count` during a rollout frees no budget until the rollout ends. The revert's own version record is still added beyond the budget.

@@ -7,6 +7,7 @@ current and the stable version. So did the search for a volume's missing directo
 
 **Fix.** Both use `JobState.findStableOrFallbackVersion`, as the reconciler does.
 
-**Test.** `EarlierVersionsApiTest.secretOfTheFallbackVersionIsDeletedOnlyByForce` failed without the fix. The change for volumes has no test of its own.
+**Test.** `EarlierVersionsApiTest.secretOfTheFallbackVersionIsDeletedOnlyByForce` failed without the fix. So does
+`VolumeIdentityTest.volumeStaysMissingWhileTheFallbackVersionMountsTheMissingDirectory`.
 
 **Cost.** None measured: it is one more search of the job's history.

@@ -4,14 +4,9 @@ import dev.tiller.core.decision.AutomaticReverts;
 import dev.tiller.core.decision.JobQueue;
 import dev.tiller.core.decision.JobVersions;
 import dev.tiller.core.decision.Tip;
-import dev.tiller.core.decision.Work;
 import dev.tiller.core.model.Job;
-import dev.tiller.core.model.JobSpec;
-import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.JobWrite;
-import dev.tiller.core.model.Placement;
-import dev.tiller.core.model.Resources;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Rollout.Status;
 import dev.tiller.core.model.Slot;
@@ -19,12 +14,9 @@ import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.model.UpdatePolicy;
 import dev.tiller.core.placement.FaultyWorkers;
 import dev.tiller.core.planner.Fit;
-import dev.tiller.core.planner.PreemptibleCapacities;
-import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
-import dev.tiller.core.state.WorkerUsage;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -160,41 +152,6 @@ final class Rollouts {
             && !job.job().getBlockedReason().isEmpty()
             && stable != null
             && isBlockedToo.test(stable));
-  }
-
-  /**
-   * Returns whether more than {@code taskCount} tasks of {@code spec} may fit once the job's own
-   * tasks, and those that it can preempt, have ended. It visits the slots of all matching workers.
-   */
-  private boolean mayFitMoreTasks(JobState job, JobSpec spec, int taskCount) {
-    Placement placement = JobSpecs.getEffectivePlacement(spec);
-    Resources resources = spec.getTask().getResources();
-    int workerLimit = Fit.isOnePerWorker(placement, resources) ? 1 : Integer.MAX_VALUE;
-    long fitCount = 0;
-    for (WorkerState worker : tip.getState().getWorkers().toList()) {
-      tip.addWork(Work.estimateMatch(placement));
-      if (!Fit.matchesPlacement(worker, placement)) {
-        continue;
-      }
-      WorkerUsage free = Fit.getFreeResources(worker);
-      boolean hasOwnTask = false;
-      for (AssignedSlot assigned : worker.slots()) {
-        boolean isOwnSlot = assigned.jobName().equals(job.name());
-        hasOwnTask |= isOwnSlot;
-        if (isOwnSlot
-            || PreemptibleCapacities.getVictimPriority(tip.getState(), assigned.jobName())
-                < job.getSpec().getPriority()) {
-          free = free.plus(WorkerUsage.ofSlot(assigned.slot()));
-        }
-      }
-      if (hasOwnTask || Fit.isPlaceable(worker)) {
-        fitCount += Math.min(workerLimit, Fit.countFits(free, Fit.getDemand(resources)));
-      }
-      if (fitCount > taskCount) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** Returns whether the workers of all remaining slots take no task, whatever its version. */
@@ -375,7 +332,10 @@ final class Rollouts {
     // This test is too expensive for every pass.
     if (job.job().getRollout().getPromoted()
         && isFinished(
-            job, tracked.table, stable -> !mayFitMoreTasks(job, stable.getSpec(), updatedCount))) {
+            job,
+            tracked.table,
+            stable ->
+                StableCapacity.countFillableSlots(tip, job, stable.getSpec()) <= updatedCount)) {
       return commitSuccess(job, tracked);
     }
     int slotCount = tracked.table.getCount(SlotFlag.REGULAR);

@@ -340,8 +340,8 @@ final class SlotClassifier {
     long flags;
     if (slot == null || !slot.hasTask()) {
       flags = UNAVAILABLE.mask | classifyEmptySlot(index, slot, selected);
-      flags |=
-          PRIOR_VACANCY.maskIf(TARGET_VACANCY.isIn(flags) && wasEmptyBeforeRollout(index, slot));
+      boolean isVacant = TARGET_VACANCY.isIn(flags) || SlotFlag.VOLUME_MISSING.isIn(flags);
+      flags |= PRIOR_VACANCY.maskIf(isVacant && wasEmptyBeforeRollout(index, slot));
     } else {
       Task task = slot.getTask();
       WorkerState worker = state.findWorker(task.getWorkerId());

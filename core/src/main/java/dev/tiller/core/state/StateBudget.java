@@ -225,8 +225,8 @@ public final class StateBudget {
     }
     Job record = job.job();
     JobSpec spec = job.isVisible() ? job.getSpec() : JobSpec.getDefaultInstance();
-    boolean active =
-        !record.getStopped() && record.getFinishedAtMs() == 0 && !JobSpecs.isTemplate(spec);
+    // A finished job keeps its charge: a scale-down, which is never refused, can resume it.
+    boolean active = !record.getStopped() && !JobSpecs.isTemplate(spec);
     boolean isSystemJob = active && spec.getType() == JobType.SYSTEM;
     long slotCount = Math.max(job.slots().size(), active ? countSlots(record, spec) : 0);
     long bytes = isSystemJob ? 0 : slotCount * chargeAdmittedSlot(spec);

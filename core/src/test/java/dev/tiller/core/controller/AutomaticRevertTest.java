@@ -61,6 +61,42 @@ class AutomaticRevertTest {
     assertThat(StateBudget.getChargeBytes(fixture.getState())).isLessThan(budgetBytes);
   }
 
+  @Test
+  void stateBudgetKeepsRoomForTheCountThatAQuotaHasDeferred() {
+    long budgetBytes = 1 << 20;
+    fixture.controller.recordStateBudget(budgetBytes);
+    spec.getTaskBuilder().getResourcesBuilder().setCpuMillis(1);
+    spec.setCount(1_500).getUpdateBuilder().setMaxParallel(0);
+    job.runRelease("v1");
+    spec.setCount(1);
+    job.submitRelease("v2");
+    fleet.reportEnds(fixture.findTasks(Slots::isStopping), StopReason.SCALED_DOWN);
+    setLimits(Namespace.newBuilder().setQuotaCpuMillis(10));
+    assertThat(failRollout().getCount()).isEqualTo(1);
+    setLimits(Namespace.newBuilder().setQuotaCpuMillis(10_000));
+    fixture.putJob(createSpec("other", 1_500, 1));
+    fleet.reportUntilSettled();
+
+    assertThat(job.getJob().getSpec().getCount()).isEqualTo(1_500);
+    assertThat(StateBudget.getChargeBytes(fixture.getState())).isLessThan(budgetBytes);
+  }
+
+  @Test
+  void revertToASystemJobAddsNoChargeForItsSlots() {
+    fleet.addWorkers(100, 1000, "dc1");
+    job.makeSystemJob();
+    spec.getUpdateBuilder().setMaxParallel(0);
+    job.runRelease("v1");
+    spec.setType(JobType.SERVICE).setCount(1);
+    job.submitRelease("v2");
+    fleet.reportEnds(fixture.findTasks(Slots::isStopping), StopReason.SCALED_DOWN);
+    long chargeBytes = StateBudget.getChargeBytes(fixture.getState());
+
+    assertThat(failRollout().getType()).isEqualTo(JobType.SYSTEM);
+    // The revert adds one version, of about 1 kB.
+    assertThat(StateBudget.getChargeBytes(fixture.getState())).isLessThan(chargeBytes + 2_000);
+  }
+
   private long getCpuUsage() {
     return fixture.getState().getNamespaces().getUsage("default").getTotalCpuMillis(2);
   }

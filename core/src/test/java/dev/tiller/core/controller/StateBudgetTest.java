@@ -259,4 +259,18 @@ class StateBudgetTest {
     tip.commitTransaction(JobVersions.writeSpec(tip, null, spec.build()));
     return StateBudget.getChargeBytes(tip.getState());
   }
+
+  @Test
+  void scaleDownOfAJobWhoseDependencyHadFailedStaysWithinTheBudget() {
+    JobSpec.Builder dependency = createSpec("import", 1, 2000).setType(JobType.BATCH);
+    fixture.putJob(dependency);
+    fixture.stopJob("import", false);
+    fixture.putJob(createSpec("plan", 1_500, 1).setType(JobType.BATCH).addDependsOn("import"));
+    assertThat(fixture.getJob("plan").job().getFailed()).isTrue();
+    fixture.putJob(createSpec("other", 1_500, 2000));
+    fixture.putJob(dependency);
+
+    assertThat(scaleJob("plan", 1_499).getCode()).isEqualTo(Code.APPLIED);
+    assertThat(StateBudget.getChargeBytes(fixture.getState())).isLessThan(BUDGET_BYTES);
+  }
 }

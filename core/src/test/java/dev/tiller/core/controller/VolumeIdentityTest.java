@@ -95,6 +95,37 @@ class VolumeIdentityTest {
   }
 
   @Test
+  void volumeStaysMissingWhileTheFallbackVersionMountsTheMissingDirectory() {
+    spec.getTaskBuilder().addVolumesBuilder().setName("cache").setPath("cache");
+    fixture.putJob(spec);
+    reportVolumes("w0", getManifest(0));
+    reportMissingVolume(fleet.getTask("db", 0));
+    spec.getTaskBuilder().removeVolumes(1);
+    spec.getUpdateBuilder().setCanary(1);
+    fixture.putJob(spec);
+    assertThat(fixture.getJob("db").job().getStableVersion()).isZero();
+
+    submitReport(
+        "w0", HeldVolume.newBuilder().setManifest(getManifest(0)).addMissingNames("cache").build());
+
+    assertThat(getVolume().getMissing()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 200})
+  void rolloutPassesASlotWhoseVolumeWasMissingBeforeIt(int cpuMillis) {
+    fleet.runJob(spec.setCount(2));
+    reportVolumes("w0", getManifest(0), getManifest(1));
+    reportMissingVolume(fleet.getTask("db", 0));
+    fixture.advanceBy(1_000);
+    spec.getTaskBuilder().setCommand(0, "v2").getResourcesBuilder().setCpuMillis(cpuMillis);
+    fleet.runJob(spec);
+    fixture.advanceBy(spec.getUpdate().getProgressDeadlineMs());
+
+    assertThat(fixture.getJob("db").job().getStableVersion()).isEqualTo(2);
+  }
+
+  @Test
   void removedWorkerThatReportsNoVolumesGetsItsTaskOnlyAfterAnAdoption() {
     fleet.runJob(spec);
     SlotVolume volume = getVolume();
