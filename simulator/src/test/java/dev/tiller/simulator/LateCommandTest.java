@@ -206,6 +206,20 @@ class LateCommandTest extends DirectedTest {
   }
 
   @Test
+  void repeatOnTheNextLeaderReportsTheChangeOfTheFirstAttempt() {
+    for (Command change : List.of(createAddition(ADDED_ID, false), createRemoval())) {
+      String action = change.hasAddServer() ? "add_server" : "remove_server";
+      Command effective = recordRequest(change, action);
+      assertThat(executeOnOrigin(effective)).isEqualTo(Code.APPLIED);
+      Command redundant = recordRequest(change, action);
+      assertThat(executeOnOrigin(recordTransfer(0))).isEqualTo(Code.APPLIED);
+
+      assertThat(executeOnOrigin(effective)).isEqualTo(Code.APPLIED);
+      assertThat(executeOnOrigin(redundant)).isEqualTo(Code.UNCHANGED);
+    }
+  }
+
+  @Test
   void writeThatWaitedAtAPausedServerDoesNotOverwriteALaterOne() {
     Runnable resume = faults.pauseServer(origin);
     sendScale(origin, 2);

@@ -1,10 +1,12 @@
 package dev.tiller.core.commands;
 
+import com.google.common.collect.Lists;
 import dev.tiller.core.decision.Results;
 import dev.tiller.core.decision.Tip;
 import dev.tiller.core.model.AuditRecord;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
+import dev.tiller.core.model.Member;
 import dev.tiller.core.model.RecordAudit;
 import dev.tiller.core.model.RequestPosition;
 import dev.tiller.core.state.AuditLog;
@@ -41,7 +43,9 @@ public final class MembershipRequests {
             RequestPosition.newBuilder()
                 .setTerm(tip.getTerm())
                 .setLeaderId(tip.getServerId())
-                .setAuditNumber(getNextNumber(tip.getState().getAuditLog())))
+                .setAuditNumber(getNextNumber(tip.getState().getAuditLog()))
+                .addAllMemberIds(
+                    Lists.transform(tip.getState().getClusterInfo().getMembersList(), Member::getId)))
         .build();
   }
 
@@ -61,6 +65,19 @@ public final class MembershipRequests {
     return targetId == tip.getServerId() || tip.getTerm() <= position.getTerm() + 1
         ? null
         : LEADER_CHANGED;
+  }
+
+  /**
+   * Returns the result of a {@code command} that the membership already satisfies. If that was not
+   * so when an earlier leader recorded the request, an earlier attempt has made the change.
+   */
+  public static CommandResult getSatisfiedResult(Tip tip, Command command) {
+    RequestPosition position = command.getPosition();
+    if (!command.hasPosition() || command.hasTransferLeader() || position.getTerm() == tip.getTerm()) {
+      return Results.UNCHANGED;
+    }
+    boolean wasMember = position.getMemberIdsList().contains(getServerId(command));
+    return wasMember == command.hasRemoveServer() ? Results.APPLIED : Results.UNCHANGED;
   }
 
   /**
@@ -87,11 +104,7 @@ public final class MembershipRequests {
       return false;
     }
     boolean isAddition = command.hasAddServer();
-    String subject =
-        Integer.toString(
-            isAddition
-                ? command.getAddServer().getMember().getId()
-                : command.getRemoveServer().getServerId());
+    String subject = Integer.toString(getServerId(command));
     for (long chunkIndex = log.chunks().size(); chunkIndex >= 0; chunkIndex--) {
       boolean isOpen = chunkIndex == log.chunks().size();
       List<AuditRecord> records =
@@ -115,6 +128,12 @@ public final class MembershipRequests {
       }
     }
     return false;
+  }
+
+  private static int getServerId(Command command) {
+    return command.hasAddServer()
+        ? command.getAddServer().getMember().getId()
+        : command.getRemoveServer().getServerId();
   }
 
   private static long getNextNumber(AuditLog log) {

@@ -112,11 +112,11 @@ public final class MembershipChanges {
 
   private void handleOutcome(OperationFinished finished) {
     isBusy = false;
-    boolean isTransfer = getFirstMessage().getCommand().hasTransferLeader();
+    Command command = getFirstMessage().getCommand();
     finishCommand(
         switch (finished.outcome()) {
-          case APPLIED -> isTransfer ? null : Results.APPLIED;
-          case UNCHANGED -> Results.UNCHANGED;
+          case APPLIED -> command.hasTransferLeader() ? null : Results.APPLIED;
+          case UNCHANGED -> MembershipRequests.getSatisfiedResult(tip, command);
           case REFUSED -> Results.createError(Code.CONFLICT, "%s", finished.detail());
           case NOT_LEADER -> null;
         });
