@@ -103,6 +103,10 @@ public final class NamespaceScope {
     return namespace != null && isPermitted(name) && isCurrent.test(namespace);
   }
 
+  public boolean hasAllNamespaces() {
+    return Namespaces.hasAllNamespaces(token);
+  }
+
   public boolean isAdmin() {
     return token.getRole() == Token.Role.ADMIN;
   }

@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 public final class EventViews {
   private final ClusterState state;
   private final Visibility visibility;
+  private final boolean hasAllNamespaces;
   private final RemovedWorkers removedWorkers;
   private final long sequence;
   private final Instant time;
@@ -50,8 +51,9 @@ public final class EventViews {
   private final List<Runnable> blockedRolloutEvents = new ArrayList<>();
 
   private EventViews(
-      ClusterState state, RemovedWorkers removedWorkers, Entry entry, Visibility visibility) {
+      ClusterState state, RemovedWorkers removedWorkers, Entry entry, Visibility visibility, boolean hasAllNamespaces) {
     this.visibility = visibility;
+    this.hasAllNamespaces = hasAllNamespaces;
     this.state = state;
     this.removedWorkers = removedWorkers;
     this.sequence = entry.getSequence();
@@ -59,8 +61,8 @@ public final class EventViews {
   }
 
   public static List<Event> renderEvents(
-      ClusterState state, RemovedWorkers removedWorkers, Entry entry, Visibility visibility) {
-    var views = new EventViews(state, removedWorkers, entry, visibility);
+      ClusterState state, RemovedWorkers removedWorkers, Entry entry, Visibility visibility, boolean hasAllNamespaces) {
+    var views = new EventViews(state, removedWorkers, entry, visibility, hasAllNamespaces);
     entry.getTransactionsList().forEach(views::addTransaction);
     views.stoppingEventsByTaskId.values().forEach(Runnable::run);
     views.failedRolloutEvents.forEach(Runnable::run);
@@ -121,7 +123,7 @@ public final class EventViews {
     } else if (worker.getFault().getRetryAtMs() == 0) {
       addEvent("worker.retried", null, null, name, "it takes tasks again");
     } else {
-      addEvent("worker.faulty", null, null, name, worker.getFault().getReason());
+      addEvent("worker.faulty", null, null, name, WorkerViews.renderFaultReason(worker, hasAllNamespaces));
     }
   }
 

@@ -93,11 +93,16 @@ public final class WorkerViews {
   }
 
   /** The part of the reason after its colon names tasks of any namespace. */
+  static String renderFaultReason(Worker worker, boolean hasAllNamespaces) {
+    String reason = worker.getFault().getReason();
+    return hasAllNamespaces ? reason : reason.replaceFirst(": .*", "");
+  }
+
   private static @Nullable WorkerFault renderFault(WorkerState worker, boolean hasAllNamespaces) {
     var fault = worker.worker().getFault();
     return worker.worker().hasFault()
         ? new WorkerFault(
-            hasAllNamespaces ? fault.getReason() : fault.getReason().replaceFirst(": .*", ""),
+            renderFaultReason(worker.worker(), hasAllNamespaces),
             Values.toInstantOrNull(fault.getRetryAtMs()),
             fault.getAvoidanceCount())
         : null;

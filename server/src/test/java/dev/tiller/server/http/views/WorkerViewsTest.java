@@ -2,12 +2,15 @@ package dev.tiller.server.http.views;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.client.model.Event;
 import dev.tiller.core.decision.Tip;
+import dev.tiller.core.model.Entry;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.model.WorkerFault;
 import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.server.apply.RemovedWorkers;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -16,21 +19,31 @@ class WorkerViewsTest {
   @CsvSource({"true, tasks failed here: task 17 ended", "false, tasks failed here"})
   void faultNamesTasksOnlyToATokenOfAllNamespaces(boolean hasAllNamespaces, String expectedReason) {
     var tip = new Tip(ClusterState.EMPTY, 1, 1);
-    tip.commitTransaction(
+    Transaction transaction =
         Transaction.newBuilder()
+            .setWorkerChange(Transaction.WorkerChange.FAULT)
             .addPutWorkers(
                 Worker.newBuilder()
                     .setInfo(WorkerInfo.newBuilder().setName("east-1"))
                     .setStatus(Worker.Status.READY)
                     .setFault(
-                        WorkerFault.newBuilder().setReason("tasks failed here: task 17 ended")))
-            .build());
+                        WorkerFault.newBuilder().setRetryAtMs(1).setReason("tasks failed here: task 17 ended")))
+            .build();
+    tip.commitTransaction(transaction);
     ClusterState state = tip.getState();
 
     var detail =
         WorkerViews.renderDetail(
             state, state.findWorker(0), Visibility.FULL, _ -> true, hasAllNamespaces);
+    var events =
+        EventViews.renderEvents(
+            state,
+            new RemovedWorkers(),
+            Entry.newBuilder().addTransactions(transaction).build(),
+            Visibility.FULL,
+            hasAllNamespaces);
 
     assertThat(detail.fault().reason()).isEqualTo(expectedReason);
+    assertThat(events).extracting(Event::message).containsExactly(expectedReason);
   }
 }
