@@ -1,5 +1,6 @@
 package dev.tiller.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -229,6 +230,54 @@ class MockApiTest {
     Cli cli = createCli(request -> sendLog(request, requestCount.incrementAndGet(), 100));
 
     assertThat(cli.runSuccessfully("task", "logs", 1)).hasSizeBetween(1, 5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"stopping, updated, 1", "stopped, lost, 1", "stopped, start_failed, 2"})
+  void logsOfAJobSkipATaskThatWasStoppedBeforeItsStart(
+      String state, String stopReason, long expectedTaskId) throws Exception {
+    String tasks =
+        """
+        {'total':2,'items':[
+          {'id':2,'slot':1,'job_version':1,'healthy':false,'failure_count':0,'state':'%s','stop_reason':'%s'},
+          {'id':1,'slot':0,'job_version':1,'healthy':true,'failure_count':0,'state':'running','started_at':'2020-01-01T00:00:00Z'}]}
+        """
+            .formatted(state, stopReason);
+    Cli cli =
+        createCli(request -> {
+          if (request.path().equals("/v1/jobs/web/tasks")) {
+            sendJson(request, tasks);
+          } else {
+            sendLog(request, 1, 1);
+          }
+        });
+
+    assertThat(cli.readJson("task", "logs", "web").get("task_id").asLong())
+        .isEqualTo(expectedTaskId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "\n", "\r\n", "\uFEFF\r\n"})
+  void emptyLineOnStandardInputStoresNoSecret(String input) throws Exception {
+    Cli cli = createCli(request -> sendJson(request, "{'outcome':'updated'}"));
+
+    Cli.Invocation invocation = cli.startCommand("secret", "put", "password");
+    try (var stdin = invocation.process().outputWriter(UTF_8)) {
+      stdin.write(input);
+    }
+    Cli.Result result = invocation.waitForResult();
+
+    assertThat(result.stderr()).contains("standard input is empty");
+    assertThat(result.exitCode()).isEqualTo(ExitCodes.FAILURE);
+  }
+
+  @Test
+  void tokensOfAServerWithoutNamespacesAreListed() throws Exception {
+    String page =
+        "{'total':1,'items':[{'name':'ci','role':'deploy','created_at':'2020-01-01T00:00:00Z'}]}";
+    Cli cli = createCli(request -> sendJson(request, page));
+
+    assertThat(cli.runSuccessfully("token", "list")).contains("deploy");
   }
 
   @Test

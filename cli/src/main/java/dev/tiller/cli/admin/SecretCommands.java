@@ -123,13 +123,15 @@ public final class SecretCommands {
             ? console.readPassword("Value of %s: ", name)
             : null;
     String text = typed != null ? new String(typed) : readText(System.in);
-    if (text.isEmpty()) {
+    String value =
+        text.lines().count() == 1
+            ? CharMatcher.is('\uFEFF').trimLeadingFrom(text.lines().findFirst().orElseThrow())
+            : text;
+    if (value.isEmpty()) {
       throw new CommandException(
           "standard input is empty; to store an empty value, pass '' as VALUE");
     }
-    return text.lines().count() == 1
-        ? CharMatcher.is('\uFEFF').trimLeadingFrom(text.lines().findFirst().orElseThrow())
-        : text;
+    return value;
   }
 
   private static String readText(InputStream input) throws IOException {

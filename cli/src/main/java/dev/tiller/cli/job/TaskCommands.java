@@ -154,7 +154,7 @@ public final class TaskCommands {
     if (tailBytes != null && tailBytes <= 0) {
       throw new CommandException("--tail-bytes=%d must be positive".formatted(tailBytes));
     }
-    long id = resolveTaskId(client, task, "started", info -> info.state() != TaskState.STARTING);
+    long id = resolveTaskId(client, task, "started", TaskCommands::mayHaveOutput);
     long offset = tailBytes == null ? 0 : -tailBytes;
     var decoder = new ChunkDecoder();
     long endOffset =
@@ -179,6 +179,11 @@ public final class TaskCommands {
       }
       log = client.continueStream(Api.readTaskLog(id, stderr, log.nextOffset()));
     }
+  }
+
+  /** A task that failed to start can have the output of its setup. */
+  private static boolean mayHaveOutput(TaskInfo task) {
+    return task.startedAt() != null || "start_failed".equals(task.stopReason());
   }
 
   private static long resolveTaskId(

@@ -45,7 +45,8 @@ public final class MembershipRequests {
                 .setLeaderId(tip.getServerId())
                 .setAuditNumber(getNextNumber(tip.getState().getAuditLog()))
                 .addAllMemberIds(
-                    Lists.transform(tip.getState().getClusterInfo().getMembersList(), Member::getId)))
+                    Lists.transform(
+                        tip.getState().getClusterInfo().getMembersList(), Member::getId)))
         .build();
   }
 
@@ -73,7 +74,9 @@ public final class MembershipRequests {
    */
   public static CommandResult getSatisfiedResult(Tip tip, Command command) {
     RequestPosition position = command.getPosition();
-    if (!command.hasPosition() || command.hasTransferLeader() || position.getTerm() == tip.getTerm()) {
+    if (!command.hasPosition()
+        || command.hasTransferLeader()
+        || position.getTerm() == tip.getTerm()) {
       return Results.UNCHANGED;
     }
     boolean wasMember = position.getMemberIdsList().contains(getServerId(command));

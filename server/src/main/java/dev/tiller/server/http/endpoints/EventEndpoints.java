@@ -96,7 +96,9 @@ public final class EventEndpoints {
       if (!mayMatch(state, entry)) {
         return List.of();
       }
-      return EventViews.renderEvents(state, removedWorkers, entry.parseEntry(), visibility, scope.hasAllNamespaces()).stream()
+      return EventViews.renderEvents(
+              state, removedWorkers, entry.parseEntry(), visibility, scope.hasAllNamespaces())
+          .stream()
           .skip(skipCount)
           .filter(this::matchesJob)
           .filter(event -> isPermitted(state, entry, event))

@@ -51,7 +51,11 @@ public final class EventViews {
   private final List<Runnable> blockedRolloutEvents = new ArrayList<>();
 
   private EventViews(
-      ClusterState state, RemovedWorkers removedWorkers, Entry entry, Visibility visibility, boolean hasAllNamespaces) {
+      ClusterState state,
+      RemovedWorkers removedWorkers,
+      Entry entry,
+      Visibility visibility,
+      boolean hasAllNamespaces) {
     this.visibility = visibility;
     this.hasAllNamespaces = hasAllNamespaces;
     this.state = state;
@@ -61,7 +65,11 @@ public final class EventViews {
   }
 
   public static List<Event> renderEvents(
-      ClusterState state, RemovedWorkers removedWorkers, Entry entry, Visibility visibility, boolean hasAllNamespaces) {
+      ClusterState state,
+      RemovedWorkers removedWorkers,
+      Entry entry,
+      Visibility visibility,
+      boolean hasAllNamespaces) {
     var views = new EventViews(state, removedWorkers, entry, visibility, hasAllNamespaces);
     entry.getTransactionsList().forEach(views::addTransaction);
     views.stoppingEventsByTaskId.values().forEach(Runnable::run);
@@ -123,7 +131,12 @@ public final class EventViews {
     } else if (worker.getFault().getRetryAtMs() == 0) {
       addEvent("worker.retried", null, null, name, "it takes tasks again");
     } else {
-      addEvent("worker.faulty", null, null, name, WorkerViews.renderFaultReason(worker, hasAllNamespaces));
+      addEvent(
+          "worker.faulty",
+          null,
+          null,
+          name,
+          WorkerViews.renderFaultReason(worker, hasAllNamespaces));
     }
   }
 

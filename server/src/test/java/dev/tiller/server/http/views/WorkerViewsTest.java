@@ -27,7 +27,9 @@ class WorkerViewsTest {
                     .setInfo(WorkerInfo.newBuilder().setName("east-1"))
                     .setStatus(Worker.Status.READY)
                     .setFault(
-                        WorkerFault.newBuilder().setRetryAtMs(1).setReason("tasks failed here: task 17 ended")))
+                        WorkerFault.newBuilder()
+                            .setRetryAtMs(1)
+                            .setReason("tasks failed here: task 17 ended")))
             .build();
     tip.commitTransaction(transaction);
     ClusterState state = tip.getState();
