@@ -1,6 +1,7 @@
 package dev.tiller.core.planner;
 
 import com.google.common.collect.ComparisonChain;
+import dev.tiller.core.model.Hold;
 import dev.tiller.core.model.Evaluation;
 import dev.tiller.core.model.Preemption;
 import dev.tiller.core.planner.PreemptibleCapacities.Estimate;
@@ -61,6 +62,7 @@ final class VictimSearch {
   private final Candidates candidates;
   private final PreemptibleCapacities preemptibleCapacities;
   private final int priority;
+  private final IntSet heldWorkerIds = new IntOpenHashSet();
   private final Int2IntOpenHashMap chosenCountsByWorkerId = new Int2IntOpenHashMap();
 
   VictimSearch(Candidates candidates, PreemptibleCapacities preemptibleCapacities) {
@@ -121,15 +123,48 @@ final class VictimSearch {
     return preemptions;
   }
 
+  /**
+   * Returns {@code hostIds}, and those of {@code contendedIds} on which another job awaits its
+   * victims. A task waits for such a worker if its further victims have the lowest priority.
+   */
+  IntArrayList addHeldWorkers(IntArrayList hostIds, IntArrayList contendedIds) {
+    if (candidates.evaluation.getKind() == Evaluation.Kind.SYSTEM_TASKS || usesVolumes()) {
+      return hostIds;
+    }
+    var workerIds = new IntArrayList(hostIds);
+    for (int workerId : contendedIds) {
+      Hold hold = candidates.getWorker(workerId).worker().getHold();
+      if (hold.getAwaitedTaskCount() > 0 && !hold.getJobName().equals(candidates.evaluation.getJobName())) {
+        heldWorkerIds.add(workerId);
+        workerIds.add(workerId);
+      }
+    }
+    return workerIds;
+  }
+
+  private WorkerUsage sumHeldDemand(int workerId) {
+    Hold hold = candidates.getWorker(workerId).worker().getHold();
+    JobState holder = candidates.state.findVisibleJob(hold.getJobName());
+    WorkerUsage sum = WorkerUsage.NONE;
+    for (int count = 0; holder != null && count < hold.getAwaitedTaskCount(); count++) {
+      sum = sum.plus(Fit.getDemand(holder.getSpec().getTask().getResources()));
+    }
+    return sum;
+  }
+
+  /** A slot with a volume cannot use another worker's capacity. */
+  private boolean usesVolumes() {
+    JobState job = candidates.state.findJob(candidates.evaluation.getJobName());
+    return job != null && job.hasVolumes();
+  }
+
   /** A system job needs victims on every worker, so a random {@code sampleSize} of them suffice. */
   private PriorityQueue<Host> rankHosts(IntArrayList hostIds, int sampleSize) {
     int maxCount =
         candidates.evaluation.getKind() == Evaluation.Kind.SYSTEM_TASKS
             ? sampleSize
             : Integer.MAX_VALUE;
-    // A slot with a volume cannot use another worker's capacity.
-    JobState job = candidates.state.findJob(candidates.evaluation.getJobName());
-    boolean mayDefer = !candidates.isOnePerWorker && (job == null || !job.hasVolumes());
+    boolean mayDefer = !candidates.isOnePerWorker && !usesVolumes();
     List<Host> hosts = new ArrayList<>();
     for (int index = 0; index < hostIds.size() && hosts.size() < maxCount; index++) {
       int workerId = candidates.drawElement(hostIds, index);
@@ -139,7 +174,8 @@ final class VictimSearch {
       }
       candidates.meter.addUnits(UNITS_PER_HOST);
       int awaitedCount = countAwaitedTasks(workerId);
-      WorkerUsage promised = WorkerUsage.NONE;
+      boolean isHeld = heldWorkerIds.contains(workerId);
+      WorkerUsage promised = isHeld ? sumHeldDemand(workerId) : WorkerUsage.NONE;
       for (int count = awaitedCount + chosenCountsByWorkerId.get(workerId); count > 0; count--) {
         promised = promised.plus(candidates.demand);
       }
@@ -151,7 +187,7 @@ final class VictimSearch {
             new Host(
                 workerId,
                 estimate,
-                awaitedCount > 0,
+                awaitedCount > 0 || isHeld,
                 promised,
                 computeShortfall(workerId, promised),
                 index));

@@ -47,6 +47,24 @@ class VictimChoiceTest {
     assertThat(fixture.getTasks("production")).hasSize(98);
   }
 
+  /** N400. The first job holds the only worker with fillers while the second searches. */
+  @ParameterizedTest
+  @CsvSource({"500, 4", "750, 1"})
+  void jobWaitsForAHeldWorkerWhoseVictimsHaveALowerPriority(int secondCpuMillis, int expectedProductionCount) {
+    fillNewWorkers("production", 80, 1, 4);
+    fillNewWorkers("filler", 0, 1, 4);
+
+    fixture.putJob(createSpec("first", 1, 500).setPriority(90));
+    fixture.putJob(createSpec("second", 1, secondCpuMillis).setPriority(90));
+    do {
+      fixture.advanceBy(1_000);
+    } while (fleet.reportChanges());
+
+    assertThat(fixture.getTasks("first")).hasSize(1);
+    assertThat(fixture.getTasks("second")).hasSize(1);
+    assertThat(fixture.getTasks("production")).filteredOn(task -> task.getId() <= 4).hasSize(expectedProductionCount);
+  }
+
   @Test
   void fewestVictimsOfOnePriorityArePreempted() {
     fillNewWorkers("small", 10, 300, 4);
