@@ -26,6 +26,7 @@ import dev.tiller.core.decision.Tip;
 import dev.tiller.core.decision.WorkQueue;
 import dev.tiller.core.leases.Epochs;
 import dev.tiller.core.leases.LeaseMonitor;
+import dev.tiller.core.leases.UnknownWorkers;
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.ClusterInfo;
 import dev.tiller.core.model.Command;
@@ -240,6 +241,11 @@ public final class Controller {
 
   private CommandResult removeWorker(RemoveWorker command) {
     CommandResult result = leaseMonitor.removeWorker(command);
+    if (result.getCode() != Code.CONFLICT
+        && command.getForce()
+        && UnknownWorkers.declareOff(tip, command.getName())) {
+      result = Results.APPLIED;
+    }
     if (result.getCode() == Code.APPLIED) {
       volumeCommands.recordRemoval(command);
       return result.toBuilder().setReply(command.getReply()).build();

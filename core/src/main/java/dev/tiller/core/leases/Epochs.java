@@ -88,14 +88,12 @@ public final class Epochs {
     if (state.getClusterInfo().getHoldMs() == 0) {
       return Results.UNCHANGED;
     }
-    List<String> unknownNames =
-        UnknownWorkers.listReportedNames(
-            state, tip.getWallMillis() - UnknownWorkers.RETENTION_MILLIS);
+    List<String> unknownNames = UnknownWorkers.listNames(state, tip.getWallMillis());
     if (!unknownNames.isEmpty()) {
       return Results.createError(
           CommandResult.Code.CONFLICT,
-          "worker=%s connects but is not a member, so it may run tasks that the cluster does not know;"
-              + " restart it with a join token, or stop it and wait a minute",
+          "worker=%s has connected but is not a member, so it may run tasks that the cluster does not know;"
+              + " restart it with a join token, or power its machine off and run `tiller worker remove --force` for it",
           unknownNames.getLast());
     }
     for (WorkerState worker : state.getWorkers().toList()) {

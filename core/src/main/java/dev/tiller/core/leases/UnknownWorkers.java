@@ -1,53 +1,94 @@
 package dev.tiller.core.leases;
 
+import com.google.protobuf.ByteString;
+import dev.tiller.core.decision.Tip;
 import dev.tiller.core.model.Incident;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.WorkerState;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The workers that connect during a hold, but have no record. One that enrolled in the entries that
- * a forced recovery has lost keeps its tasks until their leases end.
+ * The workers that have connected during a hold with a key that no record has. One that enrolled in
+ * the entries that a forced recovery has lost keeps its tasks until their leases end, even if its
+ * agent stops. So it counts until it renews as a member, or an operator declares its machine off.
  */
 public final class UnknownWorkers {
-  /** A refused worker connects again well within this time, less the interval of the reports. */
-  static final long RETENTION_MILLIS = 60_000;
+  /** Further ones are reported once some of these are resolved. */
+  private static final int MAX_REPORTED_COUNT = 64;
 
-  private static final long REPORT_INTERVAL_MILLIS = 20_000;
-  private static final int MAX_REPORT_COUNT_PER_INTERVAL = 16;
+  private static final int MAX_SHOWN_HASH_BYTES = 8;
   private static final String SUBJECT_PREFIX = "worker:";
+  private static final String DETAIL_PREFIX =
+      "the worker is not a member, and may run tasks that `cluster recover` has forgotten; its key is ";
+  private static final String OFF_DETAIL =
+      "an operator has declared the unknown worker's machine off";
 
   private UnknownWorkers() {}
 
   /** Returns the incident to record for a refused connection of {@code workerName}, if any. */
   public static @Nullable Incident createIncident(
-      ClusterState state, String workerName, long wallMillis) {
-    if (state.getClusterInfo().getHoldMs() == 0 || state.findWorker(workerName) != null) {
+      ClusterState state, String workerName, ByteString keyHash, long wallMillis) {
+    WorkerState worker = state.findWorker(workerName);
+    if (worker != null && worker.worker().getKeyHash().equals(keyHash)) {
       return null;
     }
-    List<String> reportedNames = listReportedNames(state, wallMillis - REPORT_INTERVAL_MILLIS);
-    if (reportedNames.contains(workerName)
-        || reportedNames.size() >= MAX_REPORT_COUNT_PER_INTERVAL) {
+    List<String> names = listNames(state, wallMillis);
+    if (state.getClusterInfo().getHoldMs() == 0
+        || names.contains(workerName)
+        || names.size() >= MAX_REPORTED_COUNT) {
       return null;
     }
     return Incident.newBuilder()
         .setKind(Incident.Kind.HISTORY_FORKED)
         .setSubject(SUBJECT_PREFIX + workerName)
-        .setDetail(
-            "the worker is not a member, and may run tasks that `cluster recover` has forgotten;"
-                + " restart it with a join token, or stop it")
+        .setDetail(formatDetail(keyHash))
         .build();
   }
 
-  /** Returns those that were reported after {@code sinceMillis}, and still have no record. */
-  static List<String> listReportedNames(ClusterState state, long sinceMillis) {
-    return state.getIncidents().stream()
-        .filter(incident ->
-            incident.getKind() == Incident.Kind.HISTORY_FORKED
-                && incident.getRecordedAtMs() > sinceMillis
-                && incident.getSubject().startsWith(SUBJECT_PREFIX))
-        .map(incident -> incident.getSubject().substring(SUBJECT_PREFIX.length()))
-        .filter(name -> state.findWorker(name) == null)
-        .toList();
+  /** Returns false if {@code workerName} is not an unknown worker. */
+  public static boolean declareOff(Tip tip, String workerName) {
+    boolean isUnknown = listNames(tip.getState(), tip.getWallMillis()).contains(workerName);
+    if (isUnknown) {
+      tip.recordIncident(Incident.Kind.HISTORY_FORKED, SUBJECT_PREFIX + workerName, OFF_DETAIL);
+    }
+    return isUnknown;
+  }
+
+  /** No lease outlasts the length of the hold, so earlier reports do not count. */
+  static List<String> listNames(ClusterState state, long wallMillis) {
+    int holdMillis = state.getClusterInfo().getHoldMs();
+    List<String> names = new ArrayList<>();
+    for (Incident incident : holdMillis == 0 ? List.<Incident>of() : state.getIncidents()) {
+      if (incident.getKind() != Incident.Kind.HISTORY_FORKED
+          || !incident.getSubject().startsWith(SUBJECT_PREFIX)
+          || incident.getRecordedAtMs() <= wallMillis - holdMillis) {
+        continue;
+      }
+      String name = incident.getSubject().substring(SUBJECT_PREFIX.length());
+      if (incident.getDetail().equals(OFF_DETAIL)) {
+        names.removeIf(name::equals);
+      } else if (incident.getDetail().startsWith(DETAIL_PREFIX)
+          && !hasRejoined(state, name, incident)) {
+        names.add(name);
+      }
+    }
+    return names;
+  }
+
+  private static boolean hasRejoined(ClusterState state, String name, Incident incident) {
+    WorkerState worker = state.findWorker(name);
+    return worker != null
+        && formatDetail(worker.worker().getKeyHash()).equals(incident.getDetail())
+        && worker.incarnation() != 0
+        && state.getRenewalSequence(worker.id()) >= state.getClusterInfo().getEpochSequence();
+  }
+
+  private static String formatDetail(ByteString keyHash) {
+    return DETAIL_PREFIX
+        + HexFormat.of()
+            .formatHex(keyHash.toByteArray(), 0, Math.min(keyHash.size(), MAX_SHOWN_HASH_BYTES));
   }
 }

@@ -103,7 +103,10 @@ final class PlanSearch {
         .setUnsatisfiable(survey.isUnsatisfiable());
     if (victimTaskCount > 0) {
       var search = new VictimSearch(candidates, preemptibleCapacities);
-      shortage.addAllPreemptions(search.findPreemptions(search.addHeldWorkers(survey.getHostIds(), survey.getContendedIds()), victimTaskCount));
+      shortage.addAllPreemptions(
+          search.findPreemptions(
+              search.addHeldWorkers(survey.getHostIds(), survey.getContendedIds()),
+              victimTaskCount));
       shortage.setContended(
           shortage.getPreemptionsCount() < victimTaskCount
               && search.hasVictims(survey.getContendedIds()));

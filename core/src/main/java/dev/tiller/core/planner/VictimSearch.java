@@ -1,8 +1,8 @@
 package dev.tiller.core.planner;
 
 import com.google.common.collect.ComparisonChain;
-import dev.tiller.core.model.Hold;
 import dev.tiller.core.model.Evaluation;
+import dev.tiller.core.model.Hold;
 import dev.tiller.core.model.Preemption;
 import dev.tiller.core.planner.PreemptibleCapacities.Estimate;
 import dev.tiller.core.planner.VictimSelector.Candidate;
@@ -134,7 +134,8 @@ final class VictimSearch {
     var workerIds = new IntArrayList(hostIds);
     for (int workerId : contendedIds) {
       Hold hold = candidates.getWorker(workerId).worker().getHold();
-      if (hold.getAwaitedTaskCount() > 0 && !hold.getJobName().equals(candidates.evaluation.getJobName())) {
+      if (hold.getAwaitedTaskCount() > 0
+          && !hold.getJobName().equals(candidates.evaluation.getJobName())) {
         heldWorkerIds.add(workerId);
         workerIds.add(workerId);
       }

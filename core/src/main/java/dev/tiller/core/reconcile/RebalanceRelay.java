@@ -34,9 +34,10 @@ final class RebalanceRelay {
 
   /** Returns whether one of the slots that a relay uses has a task. */
   static boolean hasExtraTask(JobGoal goal) {
-    return isAllowed(goal) && IntStream.range(0, EXTRA_SLOT_COUNT)
-        .mapToObj(offset -> goal.job().slots().get(goal.getSpec().getCount() + offset))
-        .anyMatch(slot -> slot != null && slot.getTask().getExtra());
+    return isAllowed(goal)
+        && IntStream.range(0, EXTRA_SLOT_COUNT)
+            .mapToObj(offset -> goal.job().slots().get(goal.getSpec().getCount() + offset))
+            .anyMatch(slot -> slot != null && slot.getTask().getExtra());
   }
 
   boolean isActive() {

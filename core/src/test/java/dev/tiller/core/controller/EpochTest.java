@@ -3,10 +3,12 @@ package dev.tiller.core.controller;
 import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.core.commands.CommandConditions;
 import dev.tiller.core.leases.UnknownWorkers;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
+import dev.tiller.core.model.EnrolWorker;
 import dev.tiller.core.model.HistoryPosition;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
@@ -23,6 +25,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class EpochTest {
+  private static final ByteString KEY_HASH = ByteString.copyFromUtf8("key");
+
   private final ControllerFixture fixture = new ControllerFixture();
 
   @BeforeEach
@@ -53,26 +57,61 @@ class EpochTest {
     assertThat(releaseHold(fixture).getCode()).isEqualTo(CommandResult.Code.APPLIED);
   }
 
-  /** N323. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void holdIsNotReleasedWhileAnUnknownWorkerConnects(boolean enrolsAgain) {
-    assertThat(UnknownWorkers.createIncident(fixture.getState(), "b", 0)).isNull();
+  private void reportUnknownWorker() {
     recordHistory(fixture, 1);
     fixture.registerWorker("a", 1000, 1);
     fixture.decideCommand(
         Command.newBuilder()
-            .setRecordIncident(UnknownWorkers.createIncident(fixture.getState(), "b", 0)));
-    assertThat(UnknownWorkers.createIncident(fixture.getState(), "b", 0)).isNull();
-    fixture.advanceBy(59_000);
+            .setRecordIncident(
+                UnknownWorkers.createIncident(fixture.getState(), "b", KEY_HASH, 0)));
+    assertThat(UnknownWorkers.createIncident(fixture.getState(), "b", KEY_HASH, 0)).isNull();
+    assertThat(releaseHold(fixture).getMessage()).contains("worker=b");
+  }
+
+  private void enrolWorker(ByteString keyHash) {
+    fixture.decideCommand(
+        Command.newBuilder()
+            .setEnrolWorker(EnrolWorker.newBuilder().setName("b").setKeyHash(keyHash)));
+  }
+
+  /** N323. */
+  @Test
+  void holdIsNotReleasedUntilAnUnknownWorkerHasEnrolledAndRenewed() {
+    assertThat(UnknownWorkers.createIncident(fixture.getState(), "b", KEY_HASH, 0)).isNull();
+    reportUnknownWorker();
+    enrolWorker(KEY_HASH);
     assertThat(releaseHold(fixture).getMessage()).contains("worker=b");
 
-    if (enrolsAgain) {
-      fixture.registerWorker("b", 1000, 1);
-    } else {
-      fixture.advanceBy(1_000);
-    }
+    fixture.registerWorker("b", 1000, 1);
     assertThat(releaseHold(fixture).getCode()).isEqualTo(CommandResult.Code.APPLIED);
+  }
+
+  /** N411. Its agent may have stopped without its tasks. */
+  @Test
+  void holdIsNotReleasedUntilASilentUnknownWorkerIsDeclaredOff() {
+    JobSpec.Builder spec = createSpec("long", 0, 100);
+    spec.getTaskBuilder().setLeaseMs(300_000);
+    fixture.putJob(spec);
+    reportUnknownWorker();
+    fixture.advanceBy(299_000);
+    Command.Builder removal = Command.newBuilder();
+    removal.getRemoveWorkerBuilder().setName("b");
+    fixture.decideCommand(removal);
+    assertThat(releaseHold(fixture).getMessage()).contains("worker=b");
+
+    removal.getRemoveWorkerBuilder().setForce(true);
+    assertThat(fixture.decideCommand(removal).getCode()).isEqualTo(CommandResult.Code.APPLIED);
+    assertThat(releaseHold(fixture).getCode()).isEqualTo(CommandResult.Code.APPLIED);
+  }
+
+  /** N412. */
+  @Test
+  void workerWithAKnownNameAndAnotherKeyIsUnknown() {
+    enrolWorker(ByteString.copyFromUtf8("earlier"));
+    reportUnknownWorker();
+    fixture.registerWorker("b", 1000, 1);
+
+    assertThat(releaseHold(fixture).getMessage()).contains("worker=b");
   }
 
   /** N325. */

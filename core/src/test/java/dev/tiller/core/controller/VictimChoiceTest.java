@@ -50,7 +50,8 @@ class VictimChoiceTest {
   /** N400. The first job holds the only worker with fillers while the second searches. */
   @ParameterizedTest
   @CsvSource({"500, 4", "750, 1"})
-  void jobWaitsForAHeldWorkerWhoseVictimsHaveALowerPriority(int secondCpuMillis, int expectedProductionCount) {
+  void jobWaitsForAHeldWorkerWhoseVictimsHaveALowerPriority(
+      int secondCpuMillis, int expectedProductionCount) {
     fillNewWorkers("production", 80, 1, 4);
     fillNewWorkers("filler", 0, 1, 4);
 
@@ -62,7 +63,9 @@ class VictimChoiceTest {
 
     assertThat(fixture.getTasks("first")).hasSize(1);
     assertThat(fixture.getTasks("second")).hasSize(1);
-    assertThat(fixture.getTasks("production")).filteredOn(task -> task.getId() <= 4).hasSize(expectedProductionCount);
+    assertThat(fixture.getTasks("production"))
+        .filteredOn(task -> task.getId() <= 4)
+        .hasSize(expectedProductionCount);
   }
 
   @Test

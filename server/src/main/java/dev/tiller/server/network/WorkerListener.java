@@ -144,7 +144,10 @@ record WorkerListener(
         sendToWorker(GatewayMessage.newBuilder().setRefusal(refusal).build());
         Incident incident =
             UnknownWorkers.createIncident(
-                node.getLocalState(), getWorkerName(), node.readWallMillis());
+                node.getLocalState(),
+                getWorkerName(),
+                authorization.keyHash(),
+                node.readWallMillis());
         if (incident != null) {
           var _ =
               node.submitCommand(

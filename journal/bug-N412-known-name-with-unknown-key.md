@@ -1,0 +1,11 @@
+# N412: `release-hold` overlooked a worker that had a known name and a new key
+
+**Found by** an independent tester (a model) of the fix of [N323](bug-N323-release-hold-beside-unknown-worker.md), before the release. The worker had been removed and installed again in the lost entries, and its slot ran twice.
+
+**Cause.** The server refused the worker for its key, but reported only names without a record.
+
+**Fix.** It reports every key that the name's record lacks. The report is resolved only by a member with that key.
+
+**Test.** `EpochTest.workerWithAKnownNameAndAnotherKeyIsUnknown`.
+
+**Cost.** An agent whose key was replaced long ago, and that still runs, blocks `release-hold` too.
