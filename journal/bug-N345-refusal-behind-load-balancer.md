@@ -7,10 +7,10 @@
 **Cause.** The client took each response for the outcome of the only delivery.
 
 **Fix.** Only a server whose [clock reading](bug-H10-late-write-after-pause.md) a write carries can apply it. If a refusal comes from one server and the write had another's reading, the client
-treats it as possibly applied, until a success or a refusal of the request itself, such as a 400 or a 409. A new connection forgets the readings, so a server's restart does not look like a second server.
+treats it as possibly applied, until a success or a refusal of the request itself, such as a 400 or a 409.
 
 **Test.** `MockApiTest.transientRefusalOfAnotherServerBehindAProxyLeavesTheOutcomeUnknown`. The tester's reproduction exits with 3.
 
-**Cost.** Behind a load balancer, a write that meets only 429 or 503 ends as unknown, at its timeout. The first write on a new connection takes one more round trip.
+**Cost.** Behind a load balancer, a write that meets only 429 or 503 ends as unknown, at its timeout. So can one within 5 s of its server's restart; forgetting the readings with their connection caused [N467](bug-N467-reading-lost-with-connection.md).
 
 **Limits.** Servers of 0.2.0 send no readings. A proxy that repeats a write on the same server, or a token's revocation between the two deliveries, goes unnoticed.

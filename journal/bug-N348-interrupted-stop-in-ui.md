@@ -6,7 +6,7 @@
 
 **Cause.** The children were stopped only after the template's own conditional stop, which a repeat fails.
 
-**Fix.** A dialog stops the template once. A stopped template that has had children keeps its Stop button, which then stops only those.
+**Fix.** A second confirmation expects the stopped version of the template. A stopped template that has had children keeps its Stop button, which then stops only those.
 
 **Test.** `WebUiTest.stopOfATemplateCanBeRepeatedForTheRemainingChildren`. The tester's reproduction passes.
 

@@ -211,17 +211,16 @@ function defineJobActions(path, title) {
       // A stopped template can still have children, for example after an interrupted stop.
       isAvailable: ({ job, hasChildren }) => !isStopped(job) || hasChildren,
       prepare: ({ job, hasChildren }) => {
-        let hasStoppedJob = isStopped(job);
+        let { entityTag } = job;
         return {
           question:
             `Stop every task of ${title}` +
             `${job.status === "template" || hasChildren ? " and of its children" : ""}? ` +
             "Its definition and history are kept.",
           send: async () => {
-            if (!hasStoppedJob) {
-              await sendChange(job, "DELETE", "");
-              hasStoppedJob = true;
-            }
+            const response = await sendChange({ ...job, entityTag }, "DELETE", "");
+            // A second confirmation, after a child's stop has failed, expects the stopped version.
+            entityTag = entityTag.replace(/\d+/, (await response.json()).version);
             if (job.type === "batch") {
               await stopChildren(job);
             }

@@ -355,6 +355,26 @@ class WebUiTest {
   }
 
   @Test
+  void stopOfAStoppedTemplateIsRefusedOnceItHasANewerVersion() throws Exception {
+    String job =
+        "{name: import, type: batch, parameters: {}, command: ['true'], datacenters: [none]}";
+    submitJobs(job);
+    cluster.cli.runSuccessfully("job", "dispatch", "-d", "import");
+    cluster.cli.runSuccessfully("job", "stop", "import");
+    browser.driver.get(address + "/ui/#/jobs/import");
+    browser.waitForText(".heading", "import stopped");
+    browser.clickButton("Stop");
+    submitJobs(job);
+
+    browser.findElement("dialog .primary").click();
+
+    browser.waitForText("dialog", "If-Match failed");
+    browser.clickButton("Close");
+    browser.waitForText(".heading", "import template");
+    confirmAction("Stop");
+  }
+
+  @Test
   void searchAcceptsTheDisplayedNameOfAJob() throws Exception {
     cluster.cli.runSuccessfully("namespace", "put", "billing");
     submitJobs("{name: invoices, namespace: billing, count: 0, command: ['true']}");

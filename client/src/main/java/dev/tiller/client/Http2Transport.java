@@ -67,7 +67,7 @@ final class Http2Transport implements Transport {
   private final AsciiString authorization;
   private final AsciiString authority;
   private final Map<Listener, StreamHandler> handlersByListener = new HashMap<>();
-  private ServerClocks clocks = new ServerClocks();
+  private final ServerClocks clocks = new ServerClocks();
   private @Nullable Connection connection;
 
   Http2Transport(EventLoop eventLoop, URI server, @Nullable SslContext sslContext, String token) {
@@ -86,8 +86,6 @@ final class Http2Transport implements Transport {
 
   private void submitHandler(StreamHandler handler) {
     if (connection == null || connection.retired) {
-      // The server may have restarted, and its former clock would look like a second server's.
-      clocks = new ServerClocks();
       connection = new Connection();
       connection.openConnection();
     }

@@ -74,15 +74,20 @@ public final class ClientOptions {
   /** Repeats {@code request} after each 502 that {@code isTransient}, until the timeout. */
   private <T> T execute(ApiRequest<T> request, Predicate<TillerException> isTransient) {
     long startNanos = System.nanoTime();
+    TillerException reported = null;
     while (true) {
       try {
         return getClient().execute(addKey(request));
       } catch (TillerException failure) {
+        // A later refusal says nothing about an attempt whose outcome is unknown.
+        if (reported == null || !reported.isOutcomeUnknown()) {
+          reported = failure;
+        }
         if (failure.getStatus() != 502
             || !isTransient.test(failure)
             || System.nanoTime() - startNanos >= requestTimeout.toNanos()) {
-          idempotency.printKeyIfOutcomeUnknown(failure);
-          throw failure;
+          idempotency.printKeyIfOutcomeUnknown(reported);
+          throw reported;
         }
       }
       Uninterruptibles.sleepUninterruptibly(WORKER_RETRY_DELAY);
