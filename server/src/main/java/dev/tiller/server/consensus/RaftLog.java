@@ -5,6 +5,7 @@ import dev.tiller.protocol.transport.Listener;
 import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.raft.Action.OperationFinished;
 import dev.tiller.raft.Operation;
+import dev.tiller.raft.model.Epoch;
 import dev.tiller.raft.model.Peer;
 import dev.tiller.server.concurrent.CoalescedTask;
 import dev.tiller.server.config.Timeouts;
@@ -13,6 +14,7 @@ import dev.tiller.server.consensus.model.PeerFrame;
 import dev.tiller.server.consensus.storage.DataDirectory;
 import dev.tiller.server.consensus.storage.IncompatibleDataException;
 import dev.tiller.server.consensus.storage.LegacyFormat;
+import dev.tiller.server.consensus.storage.UnreadableFileException;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -296,17 +298,19 @@ public final class RaftLog implements ReplicatedLog {
     }
   }
 
+  private DataDirectory.Options createStorageOptions() {
+    return new DataDirectory.Options(
+        options.disk(),
+        options.self().getId(),
+        options.diskHook(),
+        options.segmentBytes(),
+        options.random(),
+        environment.getExecutor(LogThread.ALLOCATOR));
+  }
+
   private DataDirectory openStorage() throws IOException {
     Peer self = options.self();
-    DataDirectory opened =
-        DataDirectory.open(
-            new DataDirectory.Options(
-                options.disk(),
-                self.getId(),
-                options.diskHook(),
-                options.segmentBytes(),
-                options.random(),
-                environment.getExecutor(LogThread.ALLOCATOR)));
+    DataDirectory opened = DataDirectory.open(createStorageOptions());
     if (!opened.getFork().isEmpty()) {
       opened.close();
       throw new IncompatibleDataException(RecoveryText.describeFork(opened.getFork()));
@@ -351,7 +355,20 @@ public final class RaftLog implements ReplicatedLog {
       opened.ensureWritable();
       runOn(LogThread.CONSENSUS, () -> startSession(opened));
     } catch (IOException e) {
+      if (e instanceof UnreadableFileException) {
+        Epoch epoch = findStoredEpoch();
+        runOn(LogThread.CONSENSUS, () -> unreadableFiles.setOwnEpoch(epoch));
+      }
       runOn(LogThread.CONSENSUS, () -> handleFailure(e));
+    }
+  }
+
+  private @Nullable Epoch findStoredEpoch() {
+    try {
+      return DataDirectory.readEpoch(createStorageOptions());
+    } catch (IOException _) {
+      // The metadata is the file that cannot be read, or is damaged too.
+      return null;
     }
   }
 

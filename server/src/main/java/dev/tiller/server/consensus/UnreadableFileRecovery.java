@@ -1,12 +1,15 @@
 package dev.tiller.server.consensus;
 
+import dev.tiller.raft.Positions;
 import dev.tiller.raft.RaftCore;
+import dev.tiller.raft.model.Epoch;
 import dev.tiller.raft.model.Membership;
 import dev.tiller.raft.model.Peer;
 import dev.tiller.raft.model.RaftMessage;
 import dev.tiller.server.consensus.model.PeerFrame;
 import dev.tiller.server.consensus.storage.UnreadableFileException;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -34,6 +37,7 @@ final class UnreadableFileRecovery {
 
   private @Nullable String fileName;
   private int failureCount;
+  private @Nullable Epoch ownEpoch;
 
   UnreadableFileRecovery(RaftLogOptions options, LogEnvironment environment) {
     this.options = options;
@@ -56,6 +60,11 @@ final class UnreadableFileRecovery {
     membershipsBySenderId.clear();
   }
 
+  /** {@code epoch} is null if the metadata file cannot tell it. */
+  void setOwnEpoch(@Nullable Epoch epoch) {
+    ownEpoch = epoch;
+  }
+
   void recordSuccess() {
     fileName = null;
   }
@@ -66,7 +75,7 @@ final class UnreadableFileRecovery {
     }
     addPeer(sender);
     List<Membership> memberships = message.getRecoveryAnswer().getMembershipsList();
-    if (!memberships.isEmpty()) {
+    if (!memberships.isEmpty() && (ownEpoch == null || ownEpoch.equals(message.getEpoch()))) {
       membershipsBySenderId.put(sender.getId(), memberships);
       memberships.forEach(membership -> Peers.listPeers(membership).forEach(this::addPeer));
     }
@@ -74,9 +83,12 @@ final class UnreadableFileRecovery {
 
   /** Returns null unless reads of a file keep failing, and the peers can replace it. */
   @Nullable String findFileToDiscard() {
+    // A removed server may report an outdated membership, but not half of that membership's voters.
     boolean isReplaceable =
         membershipsBySenderId.values().stream()
-            .anyMatch(memberships -> memberships.stream().allMatch(this::canRecoverFrom));
+            .max(Comparator.comparing(answer -> answer.getLast().getPosition(), Positions.ORDER))
+            .filter(memberships -> memberships.stream().allMatch(this::canRecoverFrom))
+            .isPresent();
     return failureCount >= MIN_FAILURE_COUNT && isReplaceable ? fileName : null;
   }
 

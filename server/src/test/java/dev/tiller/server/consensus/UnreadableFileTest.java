@@ -2,14 +2,18 @@ package dev.tiller.server.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.raft.Operation;
 import dev.tiller.server.consensus.VirtualTimeCluster.Server;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UnreadableFileTest {
   @TempDir Path directory;
@@ -66,6 +70,57 @@ class UnreadableFileTest {
       assertThat(discardedFile).exists();
       awaitValue(cluster, value);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".log", "metadata"})
+  void removedServersAreNoReasonToDiscardAFile(String suffix) throws IOException {
+    try (var cluster = new VirtualTimeCluster(directory, 3)) {
+      cluster.transferLeadership(1);
+      cluster.getServer(3).stop();
+      cluster.executeOperation(new Operation.RemoveServer(3));
+      cluster.executeOperation(new Operation.RemoveServer(2));
+
+      assertFileOfFirstServerIsKept(cluster, suffix);
+    }
+  }
+
+  @Test
+  void serversOfAnEarlierEpochAreNoReasonToDiscardASegment() throws IOException {
+    assertSurvivorKeepsFile(".log");
+  }
+
+  @Test
+  @ExpectedToFail("N410: a server that cannot read its metadata does not know its own epoch")
+  void serversOfAnEarlierEpochAreNoReasonToDiscardTheMetadata() throws IOException {
+    assertSurvivorKeepsFile("metadata");
+  }
+
+  private void assertSurvivorKeepsFile(String suffix) throws IOException {
+    try (var cluster = new VirtualTimeCluster(directory, 3)) {
+      cluster.commitValue();
+      cluster.stopServers();
+      Server survivor = cluster.getServer(1);
+      survivor.forceMembers(survivor);
+      survivor.start();
+
+      assertFileOfFirstServerIsKept(cluster, suffix);
+    }
+  }
+
+  private static void assertFileOfFirstServerIsKept(VirtualTimeCluster cluster, String suffix)
+      throws IOException {
+    long value = cluster.commitValue();
+    cluster.stopServers();
+    Server server = cluster.getServer(1);
+    server.unreadableFile = server.listFiles(suffix).getFirst();
+    startServers(cluster);
+    cluster.runFor(Duration.ofSeconds(30));
+
+    assertThat(server.unreadableFile).exists();
+    assertThat(server.getRecoveryDetail()).contains("cannot read");
+    server.unreadableFile = null;
+    cluster.runUntil("the value", () -> server.listener.containsValue(value));
   }
 
   private static void startServers(VirtualTimeCluster cluster) throws IOException {

@@ -4,6 +4,7 @@ import dev.tiller.raft.DiskStatus;
 import dev.tiller.raft.Positions;
 import dev.tiller.raft.RaftCore;
 import dev.tiller.raft.StoredState;
+import dev.tiller.raft.model.Epoch;
 import dev.tiller.raft.model.HardState;
 import dev.tiller.raft.model.Peer;
 import dev.tiller.raft.model.Position;
@@ -17,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -107,6 +109,14 @@ public final class DataDirectory implements Closeable {
       directory.close();
       throw e;
     }
+  }
+
+  /** Reads only the metadata file, and changes nothing. Returns null if there is none. */
+  public static @Nullable Epoch readEpoch(Options options) throws IOException {
+    var directory = new DurableFiles(options.disk(), options.diskHook(), options.random());
+    var metadata =
+        new MetadataFile(directory, new HighWaterMark(options.disk()), options.serverId());
+    return metadata.loadFile() ? metadata.get().getHardState().getEpoch() : null;
   }
 
   /** Stores the snapshot from which a founding server starts. */
