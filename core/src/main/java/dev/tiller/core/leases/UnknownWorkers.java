@@ -6,7 +6,6 @@ import dev.tiller.core.model.Incident;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.WorkerState;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,10 +18,9 @@ public final class UnknownWorkers {
   /** Further ones are reported once some of these are resolved. */
   private static final int MAX_REPORTED_COUNT = 64;
 
-  private static final int MAX_SHOWN_HASH_BYTES = 8;
   private static final String SUBJECT_PREFIX = "worker:";
-  private static final String DETAIL_PREFIX =
-      "the worker is not a member, and may run tasks that `cluster recover` has forgotten; its key is ";
+  private static final String UNKNOWN_DETAIL =
+      "the worker is not a member, and may run tasks that `cluster recover` has forgotten";
   private static final String OFF_DETAIL =
       "an operator has declared the unknown worker's machine off";
 
@@ -32,7 +30,8 @@ public final class UnknownWorkers {
   public static @Nullable Incident createIncident(
       ClusterState state, String workerName, ByteString keyHash, long wallMillis) {
     WorkerState worker = state.findWorker(workerName);
-    if (worker != null && worker.worker().getKeyHash().equals(keyHash)) {
+    if (hasRejoined(state, workerName)
+        || (worker != null && worker.worker().getKeyHash().equals(keyHash))) {
       return null;
     }
     List<String> names = listNames(state, wallMillis);
@@ -44,7 +43,7 @@ public final class UnknownWorkers {
     return Incident.newBuilder()
         .setKind(Incident.Kind.HISTORY_FORKED)
         .setSubject(SUBJECT_PREFIX + workerName)
-        .setDetail(formatDetail(keyHash))
+        .setDetail(UNKNOWN_DETAIL)
         .build();
   }
 
@@ -70,25 +69,17 @@ public final class UnknownWorkers {
       String name = incident.getSubject().substring(SUBJECT_PREFIX.length());
       if (incident.getDetail().equals(OFF_DETAIL)) {
         names.removeIf(name::equals);
-      } else if (incident.getDetail().startsWith(DETAIL_PREFIX)
-          && !hasRejoined(state, name, incident)) {
+      } else if (incident.getDetail().equals(UNKNOWN_DETAIL) && !hasRejoined(state, name)) {
         names.add(name);
       }
     }
     return names;
   }
 
-  private static boolean hasRejoined(ClusterState state, String name, Incident incident) {
+  private static boolean hasRejoined(ClusterState state, String name) {
     WorkerState worker = state.findWorker(name);
     return worker != null
-        && formatDetail(worker.worker().getKeyHash()).equals(incident.getDetail())
         && worker.incarnation() != 0
         && state.getRenewalSequence(worker.id()) >= state.getClusterInfo().getEpochSequence();
-  }
-
-  private static String formatDetail(ByteString keyHash) {
-    return DETAIL_PREFIX
-        + HexFormat.of()
-            .formatHex(keyHash.toByteArray(), 0, Math.min(keyHash.size(), MAX_SHOWN_HASH_BYTES));
   }
 }

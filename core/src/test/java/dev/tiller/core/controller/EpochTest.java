@@ -79,7 +79,8 @@ class EpochTest {
   void holdIsNotReleasedUntilAnUnknownWorkerHasEnrolledAndRenewed() {
     assertThat(UnknownWorkers.createIncident(fixture.getState(), "b", KEY_HASH, 0)).isNull();
     reportUnknownWorker();
-    enrolWorker(KEY_HASH);
+    // An agent enrols again with a new key.
+    enrolWorker(ByteString.copyFromUtf8("next"));
     assertThat(releaseHold(fixture).getMessage()).contains("worker=b");
 
     fixture.registerWorker("b", 1000, 1);
@@ -108,10 +109,10 @@ class EpochTest {
   @Test
   void workerWithAKnownNameAndAnotherKeyIsUnknown() {
     enrolWorker(ByteString.copyFromUtf8("earlier"));
-    reportUnknownWorker();
     fixture.registerWorker("b", 1000, 1);
+    reportUnknownWorker();
 
-    assertThat(releaseHold(fixture).getMessage()).contains("worker=b");
+    assertThat(releaseHold(fixture).getMessage()).contains("worker=b has connected");
   }
 
   /** N325. */
