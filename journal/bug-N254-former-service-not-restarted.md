@@ -1,8 +1,17 @@
-# N254: a service that becomes a system job does not restart every old task before the promotion
+# N254: a service that becomes a system job did not restart every old task before the promotion
 
-**Found by** an independent tester of the fixes (a model), on real processes. **Open**, with no attempt at a fix.
+**Found by** an independent tester of the fixes (a model), on real processes.
 
-**Cause.** A system job's slot starts only on the worker whose id is its index. If that worker is absent, or the stable version
-excludes it, a slot whose old task has ended stays empty until the promotion or a revert.
+**Cause.** A system job's slot started only on the worker whose id is its index. If that worker was absent, or the stable version
+excluded it, a slot whose old task had ended stayed empty until the promotion or a revert.
 
-**Test.** `CanaryTest.formerServiceRestartsASlotWhoseIndexIsNoWorkersId` is expected to fail.
+**Fix.** The stable version of a former service keeps its type, and a slot's worker now follows from the version that it starts. Such a slot
+is placed like any service's, but not on a worker that a canary waits for. A slot that a scale-down has removed stays empty.
+
+With that, seed 46 of `RandomRolloutTest` exceeded a quota: the usage had counted these slots only while they had a task. It now counts them until the promotion.
+
+**Test.** In `CanaryTest`, `formerServiceRestartsASlotWhoseIndexIsNoWorkersId`, `formerServiceReplacesTheTasksOfADrainedWorker` and
+`quotaUsageOfAFormerServiceIncludesASlotThatIsAboutToRestart` failed without the fix.
+
+**Cost.** A change to a system job with canaries needs quota for the service's slots and for every worker. A stable version with a volume
+still starts only on the worker whose id is the slot's index; the type can change only after all its volumes were deleted.

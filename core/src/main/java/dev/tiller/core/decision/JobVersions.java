@@ -121,6 +121,7 @@ public final class JobVersions {
           // Like the stable version, the fallback version needs no canaries.
           long fallbackRevision = findFallbackRevision(tip.getState(), old);
           rollout.setPromoted(fallbackRevision == revision).setFallbackRevision(fallbackRevision);
+          rollout.setFallbackDisabled(!isRestartable(old, fallbackRevision));
         }
       }
     }
@@ -148,7 +149,7 @@ public final class JobVersions {
   /**
    * Returns the promoted revision of this run that has the most healthy tasks, and among those the
    * most slots. The revision that new slots get so far wins a tie. The result is 0 if the run has
-   * no such revision that is not a batch job's. It visits every slot.
+   * no such revision. It visits every slot.
    */
   private static long findFallbackRevision(ClusterState state, JobState job) {
     Multiset<Long> healthyRevisions = HashMultiset.create();
@@ -172,12 +173,8 @@ public final class JobVersions {
             previousRevisions,
             taskRevisions.elementSet().stream(),
             endRevisions.elementSet().stream().filter(ended -> isOfCurrentRun(state, job, ended)))
-        .filter(candidate -> {
-          JobVersion version = job.findRevision(candidate);
-          return version != null
-              && version.getSpec().getType() != JobType.BATCH
-              && !unpromotedRevisions.contains(candidate);
-        })
+        .filter(candidate ->
+            job.findRevision(candidate) != null && !unpromotedRevisions.contains(candidate))
         .sorted(
             Comparator.<Long>comparingInt(healthyRevisions::count)
                 .thenComparingInt(
@@ -185,6 +182,20 @@ public final class JobVersions {
                 .reversed())
         .findFirst()
         .orElse(0L);
+  }
+
+  /**
+   * A batch task must not run again. A revision without a slot has nothing to keep available, and
+   * its first tasks could take capacity, preempt other jobs and create volumes.
+   */
+  private static boolean isRestartable(JobState job, long revision) {
+    JobVersion version = job.findRevision(revision);
+    return version != null
+        && version.getSpec().getType() != JobType.BATCH
+        && job.slots().toList().stream()
+            .anyMatch(slot ->
+                slot.getTask().getRevision() == revision
+                    || slot.getLastEnd().getRevision() == revision);
   }
 
   private static boolean isOfCurrentRun(ClusterState state, JobState job, long revision) {

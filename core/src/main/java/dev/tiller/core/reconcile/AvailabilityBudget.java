@@ -178,7 +178,7 @@ final class AvailabilityBudget {
 
   private int countSurgeSlots() {
     int maxSurge = Math.min(spec.getUpdate().getMaxSurge(), spec.getCount());
-    if (maxSurge == 0 || !goal.active()) {
+    if (maxSurge == 0 || !goal.active() || goal.isFallbackDisabled()) {
       return 0;
     } else if (table.relay.isActive()) {
       return table.relay.hasStoppedTask() ? Math.min(maxSurge, RebalanceRelay.EXTRA_SLOT_COUNT) : 1;

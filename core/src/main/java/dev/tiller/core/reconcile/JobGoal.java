@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param target the current version
  * @param fallback the version for a slot that the rollout has not reached
  * @param stable the stable version until the rollout has succeeded, otherwise {@code target}. One
- *     of another type counts only until the rollout is promoted, and is given the current type.
+ *     of another type counts only until the rollout is promoted; see {@link #convertType}.
  */
 public record JobGoal(
     JobState job,
@@ -57,14 +57,21 @@ public record JobGoal(
             : null;
     JobVersion stable =
         stored != null && (stored.getSpec().getType() == spec.getType() || !rollout.getPromoted())
-            ? withPriority(withType(stored, spec.getType()), spec.getPriority())
+            ? withPriority(convertType(stored, spec.getType()), spec.getPriority())
             : target;
     return new JobGoal(
         job, active, JobStrategy.forType(spec.getType()), target, held ? stable : target, stable);
   }
 
-  private static JobVersion withType(JobVersion version, JobType type) {
-    return version.getSpec().getType() == type
+  /**
+   * Gives {@code version} the job's current {@code type}, unless it is a service's. Those slots
+   * keep starting on any worker, because their indexes need not be the ids of workers. A system job
+   * cannot pin a slot, so a version with a volume is always converted.
+   */
+  private static JobVersion convertType(JobVersion version, JobType type) {
+    JobSpec spec = version.getSpec();
+    return spec.getType() == type
+            || (spec.getType() == JobType.SERVICE && !Volumes.hasSlotVolume(spec))
         ? version
         : version.toBuilder().setSpec(version.getSpec().toBuilder().setType(type)).build();
   }
@@ -111,10 +118,29 @@ public record JobGoal(
     return stored != null && stored.getSpec().getType() != JobType.SYSTEM;
   }
 
-  /** A former service only replaces the tasks that it had, or it would run on every worker. */
-  boolean mayStartStableVersion(@Nullable Slot slot) {
-    return !isFormerService()
-        || (slot != null && slot.getLastEnd().getRevision() == stable.getRevision());
+  /** Returns whether the empty slots outside the canaries stay empty until the promotion. */
+  boolean isFallbackDisabled() {
+    return isHeld() && job.job().getRollout().getFallbackDisabled();
+  }
+
+  /** Returns whether the empty slot {@code index} may start {@link #stable}. */
+  boolean mayStartStableVersion(ClusterState state, int index, @Nullable Slot slot) {
+    if (isFallbackDisabled()) {
+      return false;
+    }
+    // A former service only replaces the tasks that it had, or it would run on every worker.
+    if (isFormerService()
+        && (slot == null
+            || slot.getLastEnd().getRevision() != stable.getRevision()
+            || slot.getLastEnd().getReason() == StopReason.SCALED_DOWN)) {
+      return false;
+    }
+    return !isBoundToWorker(stable) || strategy.isRegular(state, stable.getSpec(), index, slot);
+  }
+
+  /** Returns whether a slot starts {@code version} only on the worker whose id is its index. */
+  boolean isBoundToWorker(JobVersion version) {
+    return version.getSpec().getType() == JobType.SYSTEM;
   }
 
   /** Returns whether the rollout has not succeeded, and its revision is not the stable one. */
@@ -165,9 +191,9 @@ public record JobGoal(
     return Volumes.hasSlotVolume(getSpec()) || Volumes.hasSlotVolume(stable.getSpec());
   }
 
-  /** Returns the worker on which an empty slot stays if it fits there, or -1. */
-  int findOwnWorkerId(ClusterState state, int index, @Nullable Slot slot) {
-    if (strategy.hasSlotPerWorker()) {
+  /** Returns the worker on which an empty slot stays if {@code version} fits there, or -1. */
+  int findOwnWorkerId(ClusterState state, int index, @Nullable Slot slot, JobVersion version) {
+    if (isBoundToWorker(version)) {
       return index;
     }
     if (slot != null && isPinned(slot)) {

@@ -145,7 +145,7 @@ public final class Reconciler {
     SlotClassifier classifier = createClassifier(goal, tracked);
     var edit = new JobEdit(tip, goal, tracked, placements);
     var decisions = new SlotDecisions(tip, queue, goal, tracked, edit);
-    if (goal.strategy().hasSlotPerWorker()) {
+    if (goal.isBoundToWorker(goal.getVacancyVersion(table.getFirstVacancyFlag()))) {
       decisions.fillWorkerSlots(classifier, workerIds);
     } else {
       // Only a current table tells which extra slots are needed.

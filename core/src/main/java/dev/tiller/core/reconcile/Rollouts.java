@@ -183,7 +183,7 @@ final class Rollouts {
   /** Returns whether the rollout goes beyond its canaries without {@code job promote}. */
   private static boolean isPromotionDue(JobGoal goal, SlotTable table) {
     UpdatePolicy policy = goal.getSpec().getUpdate();
-    // Only a former batch job, or a rollout from below feature level 3, has no other version.
+    // Only a rollout from below feature level 3 has no other version.
     boolean nothingToProtect = !goal.isHeld() && !table.hasAny(OUTDATED_FLAGS);
     return policy.getCanary() == 0
         || isStable(goal)

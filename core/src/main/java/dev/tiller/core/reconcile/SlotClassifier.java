@@ -257,9 +257,7 @@ final class SlotClassifier {
       return surplus;
     }
     work += workPerSlot + Work.estimateMatch(goal.stable().getSpec().getPlacement());
-    boolean matchesStable =
-        goal.mayStartStableVersion(slot)
-            && strategy.isRegular(state, goal.stable().getSpec(), index, slot);
+    boolean matchesStable = goal.mayStartStableVersion(state, index, slot);
     WorkerState worker = state.findWorker(index);
     boolean matchesTarget =
         worker != null && Fit.matchesPlacement(worker, JobSpecs.getEffectivePlacement(spec));
@@ -532,10 +530,7 @@ final class SlotClassifier {
 
   /** A system job's slot stays empty if the stable version excludes its worker. */
   private long classifyStableRestart(int index, @Nullable Slot slot) {
-    boolean isEligible =
-        !strategy.hasSlotPerWorker()
-            || strategy.isRegular(state, goal.stable().getSpec(), index, slot);
-    return isEligible && goal.mayStartStableVersion(slot)
+    return goal.mayStartStableVersion(state, index, slot)
         ? classifyRestart(index, slot, goal.stable())
         : 0;
   }
@@ -570,7 +565,7 @@ final class SlotClassifier {
       return SlotFlag.VOLUME_MISSING.mask;
     }
     return (version.getRevision() == inputs.targetRevision() ? TARGET_VACANCY : STABLE_VACANCY).mask
-        | LOCAL_VACANCY.maskIf(goal.findOwnWorkerId(state, index, slot) >= 0);
+        | LOCAL_VACANCY.maskIf(goal.findOwnWorkerId(state, index, slot, version) >= 0);
   }
 
   private boolean isInRollout(TaskEnd end) {

@@ -360,7 +360,8 @@ final class SlotDecisions {
               && !(table.hasFlag(index, SlotFlag.LOCAL_VACANCY) && startOnOwnWorker(index));
       if (needsWorker && goal.isPinned(slot)) {
         needsWorker = false;
-        if (offered.remove(goal.findOwnWorkerId(tip.getState(), index, slot))) {
+        if (offered.remove(
+            goal.findOwnWorkerId(tip.getState(), index, slot, getVacancyVersion(index)))) {
           startOnOwnWorker(index);
         }
       }
@@ -431,7 +432,7 @@ final class SlotDecisions {
 
   private boolean startOnOwnWorker(int index) {
     Slot slot = goal.job().slots().get(index);
-    int workerId = goal.findOwnWorkerId(tip.getState(), index, slot);
+    int workerId = goal.findOwnWorkerId(tip.getState(), index, slot, getVacancyVersion(index));
     if (!edit.mustLeave(slot, workerId)
         && edit.startTask(index, getVacancyVersion(index), workerId)) {
       return true;

@@ -106,7 +106,7 @@ final class SlotReservations {
             .mapToObj(goal.job().slots()::get)
             .filter(Objects::nonNull)
             .filter(goal::isPinned)
-            .map(slot -> goal.findOwnWorkerId(tip.getState(), slot.getIndex(), slot))
+            .map(slot -> goal.findOwnWorkerId(tip.getState(), slot.getIndex(), slot, goal.target()))
             .filter(workerId -> workerId >= 0)
             .toList();
     tip.addWork((long) Work.WORKER_LOOKUP_BY_NAME * workerIds.size());

@@ -3,6 +3,7 @@ package dev.tiller.core.reconcile;
 import dev.tiller.core.decision.Tip;
 import dev.tiller.core.model.Constraint;
 import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.placement.WorkerRequest;
@@ -64,10 +65,20 @@ final class WorkerRequests {
         failedWorkerIds,
         hasVacatedWorker,
         isPinned,
-        goal.strategy().hasSlotPerWorker()
+        goal.isBoundToWorker(goal.getVacancyVersion(flag))
             ? workerId -> table.hasFlag(workerId, flag)
-            : workerId -> isPinned || reservations.acceptsWorker(workerId, spec),
+            : workerId ->
+                isPinned
+                    || (reservations.acceptsWorker(workerId, spec)
+                        && !awaitsSystemCanary(goal, table, workerId)),
         isPinned ? "" : reservations.describeReservations());
+  }
+
+  /** A former service's task that was stopped to make room on the worker must not return to it. */
+  private static boolean awaitsSystemCanary(JobGoal goal, SlotTable table, int workerId) {
+    return goal.strategy().hasSlotPerWorker()
+        && goal.job().job().getRollout().getStatus() == Rollout.Status.RUNNING
+        && table.hasFlag(workerId, SlotFlag.TARGET_VACANCY);
   }
 
   private static JobSpec constrainToWorkers(JobSpec spec, List<String> workerNames) {

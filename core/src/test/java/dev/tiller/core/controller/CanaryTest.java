@@ -19,8 +19,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only a promotion lets a version go beyond its canaries. */
 class CanaryTest {
@@ -462,7 +462,6 @@ class CanaryTest {
   }
 
   @Test
-  @ExpectedToFail("N254: a system job's slot can start only on the worker whose id is its index")
   void formerServiceRestartsASlotWhoseIndexIsNoWorkersId() {
     spec.setCount(4);
     job.runRelease("v1");
@@ -472,5 +471,98 @@ class CanaryTest {
     job.runSeconds(10);
 
     assertThat(job.listCommands()).hasSize(4);
+  }
+
+  @Test
+  void formerServiceReplacesTheTasksOfADrainedWorker() {
+    spec.setCount(6);
+    job.runRelease("v1");
+    job.makeSystemJob();
+    job.runRelease("v2");
+    int workerId = (job.getTask(0).getWorkerId() + 1) % 3;
+    fleet.drainWorker(workerId, 1_000);
+    job.runSeconds(10);
+
+    assertThat(job.listCommands()).containsExactly("v2", "v1", "v1", "v1", "v1", "v1");
+    assertThat(job.listWorkerIds()).doesNotContain(workerId);
+
+    job.promoteJob();
+    job.runSeconds(10);
+
+    assertThat(job.listCommands()).containsExactly("v2", "v2");
+  }
+
+  @Test
+  void formerServiceRestartsNoSlotThatAScaleDownHasRemoved() {
+    spec.setCount(6);
+    job.runRelease("v1");
+    fleet.scaleJob(NAME, 3);
+    job.makeSystemJob();
+    job.submitRelease("v2");
+
+    assertOneCanaryWaits();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SERVICE", "SYSTEM"})
+  void formerBatchJobStartsOnlyItsCanariesBeforeThePromotion(JobType type) {
+    spec.setType(JobType.BATCH);
+    job.runRelease("v1");
+    fleet.reportEnds(fixture.getTasks(NAME), StopReason.COMPLETED);
+    spec.setType(type).setCount(type == JobType.SYSTEM ? 0 : 3);
+    job.submitRelease("v2");
+    job.runSeconds(10);
+
+    assertThat(job.listCommands()).containsExactly("v2");
+
+    job.promoteJob();
+    job.runSeconds(10);
+
+    assertThat(job.listCommands()).containsExactly("v2", "v2", "v2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void slotOfAFormerBatchJobStaysEmptyOnceItsTaskHasCompleted(int maxSurge) {
+    spec.setType(JobType.BATCH);
+    job.runRelease("v1");
+    spec.setType(JobType.SERVICE).getUpdateBuilder().setMaxSurge(maxSurge);
+    job.submitRelease("v2");
+    assertOneCanaryWaits();
+    fleet.reportEnds(List.of(job.getTask(2)), StopReason.COMPLETED);
+    job.runSeconds(10);
+
+    assertThat(job.listCommands()).containsExactly("v2", "v1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1000", "8, 2000"})
+  void versionThatHasNeverStartedGetsNoSlotBesideTheCanaries(int count, int cpuMillis) {
+    spec.setCount(count).getTaskBuilder().getResourcesBuilder().setCpuMillis(cpuMillis);
+    job.runRelease("v1");
+    spec.setCount(8).getTaskBuilder().getResourcesBuilder().setCpuMillis(100);
+    job.submitRelease("v2");
+    job.runSeconds(10);
+
+    assertThat(job.listCommands()).containsExactly("v2");
+    assertThat(job.getJob().job().getBlockedReason()).isEmpty();
+
+    job.promoteJob();
+
+    assertThat(job.listCommands()).hasSize(8).containsOnly("v2");
+  }
+
+  @Test
+  void quotaUsageOfAFormerServiceIncludesASlotThatIsAboutToRestart() {
+    spec.setCount(4);
+    job.runRelease("v1");
+    job.makeSystemJob();
+    job.runRelease("v2");
+    fleet.reportEnds(fixture.getTasks(NAME), StopReason.FAILED);
+    var usage = fixture.getState().getNamespaces().getUsage("default");
+    job.runSeconds(10);
+
+    assertThat(job.listCommands()).hasSize(4);
+    assertThat(fixture.getState().getNamespaces().getUsage("default")).isEqualTo(usage);
   }
 }
