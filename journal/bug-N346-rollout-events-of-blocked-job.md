@@ -6,8 +6,8 @@
 
 **Cause.** Each write of a job's record gave one event, and `job.blocked` took precedence over the rollout's status.
 
-**Fix.** Such a write also gives `rollout.awaiting_promotion` or `rollout.succeeded`. It comes last in its entry, so that the other events keep their cursors.
+**Fix.** Such a write also gives the rollout's event if its status has changed. The first attempt lacked that condition, which was [N469](bug-N469-false-rollout-event.md). It comes last in its entry, so that the other events keep their cursors.
 
 **Test.** `BlockedJobViewsApiTest.rolloutOfABlockedJobHasItsEvents` failed without the fix.
 
-**Cost.** Events come from the entry alone, so each later change of the job's blocked reason repeats the rollout's event.
+**Cost.** One more event for each such change.

@@ -8,7 +8,7 @@
 
 **Fix.** Only answers from the server's own epoch count, and only the newest membership among them. If half of a membership's voters answer, one of them knows of any committed change of it.
 
-**Tests.** `UnreadableFileTest.removedServersAreNoReasonToDiscardAFile` and `serversOfAnEarlierEpochAreNoReasonToDiscardASegment` failed without the fix.
+**Tests.** `UnreadableFileTest.removedServersAreNoReasonToDiscardAFile` and `serversOfAnEarlierEpochAreNoReasonToDiscardASegment` failed without the fix. The tester's script passes its three cases with a segment.
 
 **What stays open.** The epoch is in the metadata file. If that is the unreadable one, servers that a forced recovery left out can still cause its removal, which a test that is expected to fail shows.
 The log and the snapshot stay in place. Taking the epoch from them needs a scan that changes nothing, which was not built.

@@ -7,6 +7,7 @@ import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.EntryApplier;
 import dev.tiller.core.state.FeatureLevels;
+import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.PendingHashes;
 import dev.tiller.core.state.TransactionApplier;
 import java.util.ArrayList;
@@ -162,6 +163,11 @@ public final class Tip {
   }
 
   public void commitTransaction(JobWrite.Builder write) {
+    JobState old =
+        write.getJob().getBlockedReason().isEmpty() ? null : state.findJob(write.getName());
+    write.setRolloutStatusChanged(
+        old != null
+            && old.job().getRollout().getStatus() != write.getJob().getRollout().getStatus());
     commitTransaction(Transaction.newBuilder().addJobWrites(write).build());
   }
 

@@ -44,10 +44,17 @@ class BlockedJobViewsApiTest {
     api.sendRequest("POST", "/v1/jobs/web/promote", "{}");
     api.awaitJob("web", job -> job.rollout().status() == RolloutStatus.SUCCEEDED);
 
-    assertThat(
-            parseBody(api.sendRequest("GET", "/v1/events?job=web&limit=1000", null))
-                .get("events")
-                .values())
+    var events =
+        parseBody(api.sendRequest("GET", "/v1/events?job=web&limit=1000", null))
+            .get("events")
+            .values();
+    assertThat(events)
+        .filteredOn(event -> event.get("type").asString().equals("rollout.succeeded"))
+        .extracting(event -> event.get("message").asString())
+        .as("version 2 is a scaling, which has no rollout")
+        .contains("version 1", "version 3")
+        .doesNotContain("version 2");
+    assertThat(events)
         .filteredOn(event -> event.get("message").asString().startsWith("version 3"))
         .extracting(event -> event.get("type").asString())
         .containsSubsequence("job.blocked", "rollout.awaiting_promotion", "rollout.succeeded");

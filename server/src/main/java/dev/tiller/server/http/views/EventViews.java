@@ -272,7 +272,7 @@ public final class EventViews {
   /** A rollout can await promotion or succeed while some slots fit nowhere. */
   private void addBlockedRollout(JobWrite write) {
     Rollout.Status status = write.getJob().getRollout().getStatus();
-    if (status != Rollout.Status.RUNNING) {
+    if (write.getRolloutStatusChanged()) {
       String message = "version " + write.getJob().getVersion();
       blockedRolloutEvents.add(
           () -> addEvent("rollout." + formatEnum(status), write.getName(), null, null, message));
