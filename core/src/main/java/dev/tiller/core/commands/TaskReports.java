@@ -229,7 +229,9 @@ public final class TaskReports {
         updated.getVolumeBuilder().clearCreationPending();
       }
       if (!report.getHealthy()) {
-        TaskEnds.recordInterruption(changes.job, task, updated);
+        WorkerState worker = tip.getState().findWorker(task.getWorkerId());
+        TaskEnds.recordUnhealthyReport(
+            changes.job, task, updated, worker != null && worker.isExiting());
       } else if (!task.getHealthy()) {
         faultyWorkers.recordHealthy(changes.job, slot);
       }

@@ -93,7 +93,7 @@ public final class TaskEnds {
   }
 
   /** Records in {@code slot} that {@code task}, which is its newest, no longer serves. */
-  public static Slot.Builder recordInterruption(JobState job, Task task, Slot.Builder slot) {
+  private static Slot.Builder recordInterruption(JobState job, Task task, Slot.Builder slot) {
     if (Slots.isStopping(task) || !job.isVisible() || job.getSpec().getType() != JobType.SYSTEM) {
       return slot;
     }
@@ -101,6 +101,18 @@ public final class TaskEnds {
     slot.setInterruptedUnhealthy(
         !task.getHealthy() && job.job().getRollout().getStartSequence() != 0);
     return task.getHealthy() ? slot.setInterruptedVersion(job.job().getVersion()) : slot;
+  }
+
+  /**
+   * Records in {@code slot} a report that {@code task} is not healthy. An exiting worker reports
+   * that of each task that it stops, so the task's health before the report counts then.
+   */
+  public static void recordUnhealthyReport(
+      JobState job, Task task, Slot.Builder slot, boolean isWorkerExiting) {
+    recordInterruption(job, task, slot);
+    if (!isWorkerExiting && task.getHealthy()) {
+      recordInterruption(job, task.toBuilder().setHealthy(false).build(), slot);
+    }
   }
 
   public static TaskEnd.Builder createEnd(Task task, StopReason reason, long wallMillis) {
@@ -142,7 +154,11 @@ public final class TaskEnds {
       }
     }
     Slot.Builder builder = Slots.replaceLiveTasks(slot, tasks);
-    if (end.getTaskId() == slot.getTask().getId()) {
+    boolean isInterruptionRecorded =
+        end.getReason() == StopReason.WORKER_STOPPED
+            && Slots.isStarted(slot.getTask())
+            && !slot.getTask().getHealthy();
+    if (end.getTaskId() == slot.getTask().getId() && !isInterruptionRecorded) {
       recordInterruption(job, slot.getTask(), builder);
     }
     TaskEnd previous = slot.getLastEnd();

@@ -318,8 +318,9 @@ final class Rollouts {
       tracked.progressCount = updatedCount;
       tracked.progressTaskId = taskId;
     }
-    if (tracked.table.getCount(SlotFlag.UPDATE_DELAYED) > 0) {
-      // The new task cannot start yet. The end of the delay causes another pass.
+    if (tracked.table.getCount(SlotFlag.UPDATE_DELAYED) > 0
+        || mayExtraTaskHoldCapacity(job, tracked.table)) {
+      // The new task cannot start yet. The end of the delay or extra task causes another pass.
       tracked.progress.reset();
       return false;
     }
@@ -350,6 +351,16 @@ final class Rollouts {
             .setDetail(
                 "no task became healthy within progress_deadline=%dms; %s"
                     .formatted(policy.getProgressDeadlineMs(), progress)));
+  }
+
+  /** Such a task shows that the version works, and is stopped after a deadline of its own. */
+  private static boolean mayExtraTaskHoldCapacity(JobState job, SlotTable table) {
+    long revision = job.getCurrentVersion().getRevision();
+    return table.getCount(SlotFlag.TARGET_VACANCY) > 0
+        && table
+            .streamIndexes(SlotFlag.SURPLUS_EXTRA)
+            .mapToObj(job.slots()::get)
+            .anyMatch(slot -> slot != null && slot.getTask().getRevision() == revision);
   }
 
   /** {@code cause} has only the detail and the failed task. */

@@ -7,11 +7,14 @@ import static dev.tiller.core.model.Rollout.Status.FAILED;
 import static dev.tiller.core.model.Rollout.Status.SUCCEEDED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.core.model.Capabilities;
 import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
+import dev.tiller.core.model.Task;
+import dev.tiller.core.model.Variable;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -564,5 +567,25 @@ class CanaryTest {
 
     assertThat(job.listCommands()).hasSize(4);
     assertThat(fixture.getState().getNamespaces().getUsage("default")).isEqualTo(usage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void systemCanaryCountsAfterItsWorkersShutdownOnlyIfItWasHealthyBefore(boolean wasHealthy) {
+    job.makeSystemJob();
+    runCanary();
+    Task canary = job.getTask(0);
+    fleet.reportHealth(canary, wasHealthy);
+    fleet.submitRegistration(
+        fleet.getWorker(0).info().toBuilder()
+            .addAttributes(
+                Variable.newBuilder().setName(Capabilities.EXITING_ATTRIBUTE).setValue("true")));
+    if (wasHealthy) {
+      fleet.reportHealth(canary, false);
+    }
+    fleet.reportEnds(List.of(canary), StopReason.WORKER_STOPPED);
+
+    assertThat(job.listCommands()).containsExactly(wasHealthy ? "v1" : "v2", "v1");
+    assertThat(job.promoteJob()).isEqualTo(wasHealthy ? Code.APPLIED : Code.CONFLICT);
   }
 }

@@ -1,0 +1,45 @@
+package dev.tiller.core.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.core.model.Rollout;
+import dev.tiller.core.model.StopReason;
+import dev.tiller.core.model.Task;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A rollout with {@code max_surge} loses a worker, so that its extra slot holds the last one. */
+class LostWorkerSurgeTest {
+  private final RolloutFixture job = new RolloutFixture();
+  private final Fleet fleet = job.fleet;
+
+  private void loseWorkerDuringRollout(int count) {
+    fleet.addWorkers(count + 1, 1000, "dc1");
+    job.requireDistinctHosts();
+    job.spec.setCount(count).getUpdateBuilder().setMaxSurge(1);
+    job.runRelease("v1");
+    job.submitRelease("v2");
+    Task lost = job.getTask(count - 1);
+    fleet.disconnectWorker(lost.getWorkerId());
+    job.runSeconds(5);
+    fleet.reportEnds(List.of(lost), StopReason.LEASE_EXPIRED);
+    job.runSeconds(200);
+  }
+
+  @Test
+  void rolloutOutlastsTheExtraTaskThatHoldsTheOnlyWorker() {
+    loseWorkerDuringRollout(1);
+
+    assertThat(job.listCommands()).containsExactly("v2");
+    assertThat(job.getStatus()).isEqualTo(Rollout.Status.SUCCEEDED);
+  }
+
+  @Test
+  @ExpectedToFail("N452: without a spare worker, max_surge lets no further task stop")
+  void rolloutEndsWithOneVersionAfterTheSpareWorkerIsLost() {
+    loseWorkerDuringRollout(3);
+
+    assertThat(job.listCommands()).containsExactly("v2", "v2", "v2");
+  }
+}

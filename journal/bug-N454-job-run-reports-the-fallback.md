@@ -1,0 +1,15 @@
+# N454: `job run` of a correction failed because of the fallback version
+
+**Found by** an independent tester of the fixes (a model), on real processes. A first version with `canary: 1` was broken. `job run` of
+its correction exited with 4 if the first version fitted nowhere, and with 1 if it crash-looped.
+
+**Cause.** The job's status covers all its slots, and those outside the canaries started the broken version.
+
+**Fix.** A version that never had a task no longer starts ([N450](bug-N450-unstarted-fallback-version.md)), so it cannot block the job.
+The second case is unchanged: docs/cli.md says that a crash-looping job counts as a failure, `JobProgressTest` requires that also
+beside healthy canaries, and the message names `job promote`.
+
+**Test.** `CanaryTest.versionThatHasNeverStartedGetsNoSlotBesideTheCanaries` checks that the job is not blocked, and failed without the
+fix.
+
+**Cost.** That of N450.
