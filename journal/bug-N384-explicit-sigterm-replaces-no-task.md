@@ -4,8 +4,11 @@
 
 **Cause.** The flag of [K34](bug-K34-valid-images.md) lies outside the revision, so that the upgrade replaces no task. Clearing it replaced none either.
 
-**Fix.** A submission that clears the flag also restarts the job, as any other change of `stop_signal` replaces its tasks. On real processes, the task got SIGQUIT before, and gets SIGTERM now.
+**Fix.** A second flag marks an explicit SIGTERM, and is part of the revision. Adding the field, removing it and a revert therefore replace tasks like any other change.
 
-**Test.** `RestartTest.explicitDefaultStopSignalReplacesTheTasksThatHaveTheImagesSignal` failed without the fix.
+**Failed attempt.** A submission that cleared the first flag restarted the job. That missed removals and reverts, and caused [N426](bug-N426-revert-restarts-stable-tasks.md).
 
-**Cost.** A rollout, which the history shows as a restart. Removing `stop_signal: SIGTERM`, or a revert between the two forms, still applies only to new tasks.
+**Test.** `RestartTest.explicitDefaultStopSignalReplacesTheTasksThatHaveTheImagesSignal` and `removalOfTheExplicitDefaultStopSignalAndItsRevertReplaceTheTasks` failed without their fixes.
+
+**Cost.** A rollout, and a field of the spec. Version 0.2.0 stored both forms alike, and an unchanged submission must replace no task. So for a job from that version, until its
+image changes, the removal of `stop_signal: SIGTERM` applies only to new tasks.

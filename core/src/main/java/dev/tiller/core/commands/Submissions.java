@@ -17,24 +17,24 @@ public final class Submissions {
       return spec;
     }
     int count = command.getKeepCount() ? job.getSpec().getCount() : spec.getCount();
-    long restartId =
-        overridesImageStopSignal(job.getSpec(), spec)
-            ? job.job().getVersion() + 1
-            : job.getSpec().getRestartId();
+    long restartId = job.getSpec().getRestartId();
+    if (spec.getOverridesImageStopSignal() && hasLegacyStopSignal(job.getSpec(), spec)) {
+      spec = spec.toBuilder().clearOverridesImageStopSignal().build();
+    }
     return count == spec.getCount() && restartId == spec.getRestartId()
         ? spec
         : spec.toBuilder().setCount(count).setRestartId(restartId).build();
   }
 
   /**
-   * Returns whether {@code spec} makes the default stop signal explicit. Running tasks have the
-   * image's signal, and the revision does not cover that difference.
+   * Returns whether {@code current} gives the image of {@code spec} the same signal without either
+   * flag, as below feature level 3. An unchanged submission must not replace such tasks.
    */
-  private static boolean overridesImageStopSignal(JobSpec current, JobSpec spec) {
-    return current.getUsesImageStopSignal()
-        && !spec.getUsesImageStopSignal()
-        && spec.getTask().getCommandCount() == 0
-        && spec.getTask().getImage().equals(current.getTask().getImage())
-        && spec.getTask().getStopSignal().equals(current.getTask().getStopSignal());
+  private static boolean hasLegacyStopSignal(JobSpec current, JobSpec spec) {
+    return !current.getUsesImageStopSignal()
+        && !current.getOverridesImageStopSignal()
+        && current.getTask().getCommandCount() == 0
+        && current.getTask().getImage().equals(spec.getTask().getImage())
+        && current.getTask().getStopSignal().equals(spec.getTask().getStopSignal());
   }
 }

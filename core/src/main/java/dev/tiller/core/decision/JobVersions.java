@@ -368,7 +368,8 @@ public final class JobVersions {
 
   private static boolean hasSameTasks(JobSpec first, JobSpec second) {
     return first.getTask().equals(second.getTask())
-        && first.getPlacement().equals(second.getPlacement());
+        && first.getPlacement().equals(second.getPlacement())
+        && first.getOverridesImageStopSignal() == second.getOverridesImageStopSignal();
   }
 
   private static boolean isNeededByTask(JobState job, JobVersion version) {

@@ -69,6 +69,7 @@ public final class JobSpecs {
             .setTask(spec.getTask())
             .setPlacement(spec.getPlacement())
             .setRestartId(spec.getRestartId())
+            .setOverridesImageStopSignal(spec.getOverridesImageStopSignal())
             .build();
     return Hashing.farmHashFingerprint64().hashBytes(replacingParts.toByteArray()).asLong() + runId;
   }

@@ -9,12 +9,13 @@ import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.RestartJob;
+import dev.tiller.core.model.RevertJob;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.StopTask;
 import dev.tiller.core.model.Task;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,22 +30,60 @@ class RestartTest {
     fixture.registerWorker("w1", 100_000, 1);
   }
 
+  private static JobSpec.Builder createImageSpec() {
+    JobSpec.Builder spec = createSpec("job", 1, 100);
+    spec.getTaskBuilder().clearCommand().setImage("app").setStopSignal("SIGTERM");
+    return spec;
+  }
+
+  private void revertTo(long version) {
+    fixture.decideCommand(
+        Command.newBuilder()
+            .setRevertJob(RevertJob.newBuilder().setName("job").setVersion(version)));
+  }
+
+  private long countTasksCreatedBy(Runnable change) {
+    long lastTaskId = fixture.getState().getLastTaskId();
+    change.run();
+    for (int round = 0; round < 3; round++) {
+      fixture.reportAssignedChanges();
+    }
+    return fixture.getState().getLastTaskId() - lastTaskId;
+  }
+
   @Test
   void explicitDefaultStopSignalReplacesTheTasksThatHaveTheImagesSignal() {
-    JobSpec.Builder spec = createSpec("job", 1, 100);
-    spec.getTaskBuilder().clearCommand().setImage("app");
-    List<Long> lastTaskIds = new ArrayList<>();
+    Runnable putLegacy = () -> fixture.putJob(createImageSpec());
+    Runnable putImplicit = () -> fixture.putJob(createImageSpec().setUsesImageStopSignal(true));
+    Runnable putExplicit =
+        () -> fixture.putJob(createImageSpec().setOverridesImageStopSignal(true));
 
-    for (boolean usesImageSignal : List.of(false, true, false, false)) {
-      fixture.putJob(spec.setUsesImageStopSignal(usesImageSignal));
-      for (int round = 0; round < 3; round++) {
-        fixture.reportAssignedChanges();
-      }
-      lastTaskIds.add(fixture.getState().getLastTaskId());
-    }
+    assertThat(
+            Stream.of(putLegacy, putExplicit, putImplicit, putExplicit, putExplicit)
+                .map(this::countTasksCreatedBy))
+        .containsExactly(1L, 0L, 0L, 1L, 0L);
+  }
 
-    long firstId = lastTaskIds.getFirst();
-    assertThat(lastTaskIds).containsExactly(firstId, firstId, firstId + 1, firstId + 1);
+  @Test
+  void explicitDefaultStopSignalIsNoRestart() {
+    fixture.putJob(createImageSpec().setUsesImageStopSignal(true));
+
+    fixture.putJob(createImageSpec().setOverridesImageStopSignal(true));
+
+    // An automatic revert would continue a restart, and replace the stable version's tasks.
+    assertThat(fixture.getJob("job").getSpec().getRestartId()).isZero();
+  }
+
+  @Test
+  void removalOfTheExplicitDefaultStopSignalAndItsRevertReplaceTheTasks() {
+    Runnable putImplicit = () -> fixture.putJob(createImageSpec().setUsesImageStopSignal(true));
+    Runnable putExplicit =
+        () -> fixture.putJob(createImageSpec().setOverridesImageStopSignal(true));
+
+    assertThat(
+            Stream.of(putExplicit, putImplicit, () -> revertTo(1), () -> revertTo(2))
+                .map(this::countTasksCreatedBy))
+        .containsExactly(1L, 1L, 1L, 1L);
   }
 
   @Test

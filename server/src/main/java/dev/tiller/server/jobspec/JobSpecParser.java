@@ -65,6 +65,8 @@ public final class JobSpecParser {
             .setTask(task)
             // Only a job with an image can lack a command.
             .setUsesImageStopSignal(job.stopSignal() == null && task.getCommandCount() == 0)
+            .setOverridesImageStopSignal(
+                job.stopSignal() != null && task.getStopSignal().equals("SIGTERM") && task.getCommandCount() == 0)
             .setPlacement(PlacementParser.parsePlacement(job, task))
             .setUpdate(parseUpdate(requireNonNullElse(job.update(), DEFAULT_UPDATE)))
             .setRestart(parseRestart(type, requireNonNullElse(job.restart(), DEFAULT_RESTART)))

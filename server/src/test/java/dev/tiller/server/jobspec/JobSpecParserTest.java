@@ -259,11 +259,12 @@ class JobSpecParserTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"'', true", "stop_signal: SIGTERM, false", "command: [run], false"})
-  void onlyAnImagesOwnCommandGetsItsStopSignalByDefault(String field, boolean usesImageSignal) {
+  @CsvSource({"'', true, false", "stop_signal: SIGTERM, false, true", "command: [run], false, false"})
+  void onlyAnImagesOwnCommandGetsItsStopSignalByDefault(String field, boolean usesImageSignal, boolean overridesImageSignal) {
     JobSpec spec = parseFile("{name: job, image: web, " + field + "}");
 
     assertThat(spec.getUsesImageStopSignal()).isEqualTo(usesImageSignal);
+    assertThat(spec.getOverridesImageStopSignal()).isEqualTo(overridesImageSignal);
     assertThat(spec.getTask().getStopSignal()).isEqualTo("SIGTERM");
     assertThat(JobSpecParser.parseJob("job", JobSpecFormatter.formatJob(spec))).isEqualTo(spec);
   }
