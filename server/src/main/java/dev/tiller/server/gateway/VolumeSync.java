@@ -1,6 +1,8 @@
 package dev.tiller.server.gateway;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.ImmutableSetMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.SetMultimap;
 import dev.tiller.core.model.HeldVolume;
 import dev.tiller.core.model.Namespaces;
@@ -24,6 +26,7 @@ import dev.tiller.server.jobspec.Fields;
 import dev.tiller.server.jobspec.JobSpecParser;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +49,8 @@ public final class VolumeSync {
   /** Of the held volumes. One from another cluster may repeat an id. */
   private SetMultimap<Long, String> jobNamesById = ImmutableSetMultimap.of();
 
+  private Set<Long> unresponsiveIds = Set.of();
+
   public VolumeSync(String workerName, long incarnation, Consumer<GatewayMessage> sendToWorker) {
     this.workerName = workerName;
     this.incarnation = incarnation;
@@ -58,6 +63,8 @@ public final class VolumeSync {
             .limit(Volumes.MAX_HELD_COUNT)
             .filter(held -> isValid(held.getManifest()))
             .toList();
+    unresponsiveIds =
+        ImmutableSet.copyOf(Iterables.limit(inventory.getUnresponsiveIdsList(), Volumes.MAX_HELD_COUNT));
     jobNamesById =
         heldVolumes.stream()
             .map(HeldVolume::getManifest)
@@ -149,6 +156,7 @@ public final class VolumeSync {
             worker.getUnclaimedVolumesList().stream()
                 .filter(listed -> !jobNamesById.containsEntry(listed.getId(), listed.getJobName()))
                 .map(VolumeManifest::getId))
+        .filter(id -> !unresponsiveIds.contains(id))
         .limit(MAX_DIFFERENCE_COUNT)
         .forEach(report::addAbsentIds);
   }

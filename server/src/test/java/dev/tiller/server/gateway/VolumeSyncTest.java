@@ -33,6 +33,7 @@ class VolumeSyncTest {
           .setClusterInfo(
               ClusterInfo.newBuilder().setFeatureLevel(3).setClusterId(55).setEpochSequence(15));
   private final WorkerBatch.Builder batch = WorkerBatch.newBuilder();
+  private final VolumeInventory.Builder inventory = VolumeInventory.newBuilder();
 
   @Test
   void unclaimedDirectoryIsMarkedOnce() {
@@ -86,6 +87,17 @@ class VolumeSyncTest {
     assertThat(batch.getVolumeReports(0).getAbsentIdsList()).containsExactly(8L);
   }
 
+  @Test
+  void unresponsiveDirectoryIsNotReportedAsAbsent() {
+    worker.addDeletedVolumeIds(8).addDeletedVolumeIds(9);
+    worker.addUnclaimedVolumes(MANIFEST.toBuilder().setId(10));
+    inventory.addUnresponsiveIds(8).addUnresponsiveIds(10);
+
+    var _ = listCorrections(MANIFEST);
+
+    assertThat(batch.getVolumeReports(0).getAbsentIdsList()).containsExactly(9L);
+  }
+
   private List<VolumeManifest> listCorrections(VolumeManifest held) {
     ClusterState state =
         TransactionApplier.applyTransaction(
@@ -95,7 +107,7 @@ class VolumeSyncTest {
         new VolumeSync(
             "w", 1, message -> corrections.addAll(message.getVolumeManifests().getManifestsList()));
     sync.recordInventory(
-        VolumeInventory.newBuilder().addVolumes(HeldVolume.newBuilder().setManifest(held)).build());
+        inventory.clone().addVolumes(HeldVolume.newBuilder().setManifest(held)).build());
     sync.addDifferences(state, batch);
     return corrections;
   }

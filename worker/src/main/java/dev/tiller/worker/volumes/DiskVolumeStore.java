@@ -234,10 +234,13 @@ public final class DiskVolumeStore implements VolumeStore, AutoCloseable {
       if (!operations.isStalled(path)) {
         handleResult(
             operations.runOperation(path, () -> scanDirectory(path)),
-            held -> heldByPath.put(path, held));
+            result -> heldByPath.put(path, result));
       }
-      if (inventory.getVolumesCount() < Volumes.MAX_HELD_COUNT) {
-        heldByPath.getOrDefault(path, Optional.empty()).ifPresent(inventory::addVolumes);
+      Optional<HeldVolume> held = heldByPath.get(path);
+      if (held == null && inventory.getUnresponsiveIdsCount() < Volumes.MAX_HELD_COUNT) {
+        VolumeDirectory.parseId(path).ifPresent(inventory::addUnresponsiveIds);
+      } else if (held != null && inventory.getVolumesCount() < Volumes.MAX_HELD_COUNT) {
+        held.ifPresent(inventory::addVolumes);
       }
     }
     if (!requestedDeletionIds.containsAll(deletionIds)) {

@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.OptionalLong;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
@@ -58,6 +59,12 @@ record VolumeDirectory(Path path, String jobName, long id) {
     return jobName == null
         ? null
         : new VolumeDirectory(path, jobName, Long.parseLong(name.group(2)));
+  }
+
+  /** Returns the id in the name of {@code path}, which it does not access. */
+  static OptionalLong parseId(Path path) {
+    Matcher name = NAME.matcher(path.getFileName().toString());
+    return name.matches() ? OptionalLong.of(Long.parseLong(name.group(2))) : OptionalLong.empty();
   }
 
   private static @Nullable String readJobName(Path path) {

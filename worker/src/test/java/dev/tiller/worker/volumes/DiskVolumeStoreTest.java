@@ -167,6 +167,7 @@ class DiskVolumeStoreTest {
       store.prepareVolume(launch.build(), otherReport::complete);
       assertThat(otherReport.get()).isEqualTo(TaskReport.getDefaultInstance());
       assertThat(stalledReport).isNotDone();
+      assertThat(inventories.element().getUnresponsiveIdsList()).contains(4L);
 
       Files.newOutputStream(Files.move(fifo, stalled.resolve("fifo"))).close();
 
