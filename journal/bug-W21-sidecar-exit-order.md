@@ -23,9 +23,11 @@ results were wrong before, and none afterwards. With an image, none was in eithe
 
 **Limits.** The order is that of the first fix where the kernel refuses the event, as `kernel.perf_event_paranoid` above 2 can for a worker that is not
 root, or where it ends the event only after the files. Only Linux 7.3 on x86-64 was run. A program that closes its output before it exits, as those of
-coreutils do, can really exit after its reader.
+coreutils do, can really exit after its reader. Without the event, two processes that are both exiting show no order in `/proc`.
+`ContainerTest.sidecarsFailureComesFirstWithoutPerformanceEvents` refuses the call with seccomp, and is expected to fail.
+The event caused [N427](bug-N427-sidecars-exhaust-descriptors.md) and [N429](bug-N429-exit-event-at-exec.md).
 
 **Test.** `TaskEndTest.sidecarThatExitsWithTheMainCommandDoesNotFailTheTask` and `orderOfExitsDecidesAlthoughTheSupervisorSeesThemTogether`
 failed without the first fix, and `ContainerTest.sidecarWhoseFailureEndsTheMainCommandsInputFailsTheTask` without the second.
 
-**Cost.** For a task with sidecars, one descriptor. For each of its commands, two descriptors and a locked page, or twice that in a container.
+**Cost.** For a task with sidecars, one descriptor. For each of its commands, two descriptors and a locked page.

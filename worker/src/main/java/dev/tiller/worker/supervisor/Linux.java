@@ -4,6 +4,7 @@ import static dev.tiller.protocol.clock.KernelClocks.CLOCK_BOOTTIME;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 
 import dev.tiller.protocol.clock.KernelClocks;
 import java.io.IOException;
@@ -55,7 +56,22 @@ public final class Linux {
   private static final MethodHandle GETRLIMIT = linkFunction("getrlimit", JAVA_INT, ADDRESS);
   private static final MethodHandle STATVFS = linkFunction("statvfs", ADDRESS, ADDRESS);
 
+  private static final int POLLFD_BYTES = 8;
+  private static final int POLLFD_REVENTS_OFFSET = 6;
+  private static final short POLLHUP = 0x10;
+  private static final MethodHandle POLL = linkFunction("poll", ADDRESS, JAVA_LONG, JAVA_INT);
+
   private Linux() {}
+
+  /** Returns whether {@code descriptor} reports POLLHUP. Never blocks. */
+  static boolean hasHangup(int descriptor) {
+    try (var arena = Arena.ofConfined()) {
+      MemorySegment pollfd = arena.allocate(POLLFD_BYTES, Integer.BYTES);
+      pollfd.set(JAVA_INT, 0, descriptor);
+      var _ = callFunction(POLL, pollfd, 1L, 0);
+      return (pollfd.get(JAVA_SHORT, POLLFD_REVENTS_OFFSET) & POLLHUP) != 0;
+    }
+  }
 
   /** A kernel timer that sends SIGKILL to this process, even while the process is stopped. */
   static final class KillTimer {
