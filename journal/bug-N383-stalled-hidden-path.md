@@ -9,4 +9,5 @@
 **Test.** `SandboxTest.unresponsiveHiddenPathDelaysNoOtherOne` failed without the fix. It runs a real agent and supervisor beside a FUSE mount that never answers.
 The tester's measurement now gives 0.4 s.
 
-**Cost.** Up to one pooled thread for each hidden path, and 8 after its replacement. An unresponsive hidden path still blocks the start of tasks, which must hide it.
+**Cost.** Up to one pooled thread for each hidden path, and 8 after its replacement. An unresponsive hidden path still blocks the start of tasks, which must hide it:
+`SandboxTest.taskStartsBesideAnUnresponsiveHiddenPath` is expected to fail.

@@ -19,7 +19,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -289,11 +292,62 @@ record SandboxTest(User user) {
 
   @Test
   void unresponsiveHiddenPathDelaysNoOtherOne() throws Exception {
+    String script =
+        "touch started; while [ -e started ] || [ -s 'maps/hidden file' ]; do sleep .05; done";
+    runBesideStalledMount(() -> {
+      gateway.launchTask(addHostVolume(createTask("", script)));
+
+      runWhileTaskWaits(
+          "cd 'read only'; ln -s ../stalled/x 'hidden directory'; sleep 1;"
+              + " echo secret >new; mv new 'hidden file'");
+
+      assertThat(gateway.waitForEnd(lastTaskId).getStopReason()).isEqualTo(StopReason.COMPLETED);
+      return null;
+    });
+  }
+
+  @Test
+  @ExpectedToFail("N383: a task must hide a path before its start, and cannot resolve it")
+  void taskStartsBesideAnUnresponsiveHiddenPath() throws Exception {
+    var hasStarted = new AtomicBoolean();
+    runBesideStalledMount(() -> {
+      runOnMachine("ln -s ../stalled/x 'read only/hidden directory'");
+      gateway.launchTask(createTask("", "touch started"));
+      Path file = worker.dataDirectory.resolve("tasks/" + lastTaskId + "/work/started");
+      Thread.sleep(Duration.ofSeconds(3));
+      hasStarted.set(Files.exists(file));
+      return null;
+    });
+    gateway.waitForEnd(lastTaskId);
+
+    assertThat(hasStarted).isTrue();
+  }
+
+  /** The monitor must not access a volume's source, which could also block. */
+  @Test
+  void unavailableHostVolumeDoesNotKeepAPathFromBeingHiddenAgain() throws Exception {
+    runOnMachine("rm -f 'read only/hidden file'; touch 'read only/hidden file'");
+    String script =
+        "touch started; while [ -e started ] || [ -s 'maps/hidden file' ]; do sleep .05; done";
+    TaskLaunch.Builder launch = addHostVolume(createTask("", script));
+    launch
+        .getTemplateBuilder()
+        .addVolumes(VolumeMount.newBuilder().setHostVolume("shared").setPath("shared"));
+    gateway.launchTask(launch);
+    try {
+      runWhileTaskWaits(
+          "mv exposed moved; cd 'read only'; echo secret >new; mv new 'hidden file'");
+
+      assertThat(gateway.waitForEnd(lastTaskId).getStopReason()).isEqualTo(StopReason.COMPLETED);
+    } finally {
+      runOnMachine("mv moved exposed");
+    }
+  }
+
+  private void runBesideStalledMount(Callable<?> action) throws Exception {
     assumeTrue(Linux.isRoot() && Files.exists(Path.of("/dev/fuse")));
     runOnMachine(
         "mkdir -p stalled; cd 'read only'; rm -rf 'hidden directory'; touch 'hidden file'");
-    String script =
-        "touch started; while [ -e started ] || [ -s 'maps/hidden file' ]; do sleep .05; done";
     // Nothing answers the requests of this mount until the end of the shell's input.
     String mountScript =
         "exec 3<>/dev/fuse; mount -i -t fuse -o fd=3,rootmode=40000,user_id=0,group_id=0,allow_other"
@@ -302,13 +356,7 @@ record SandboxTest(User user) {
         new ProcessBuilder("sh", "-ec", mountScript, workerDirectory + "/stalled").start();
     try (var _ = fuseServer.getOutputStream()) {
       assumeTrue("mounted".equals(fuseServer.inputReader(UTF_8).readLine()));
-      gateway.launchTask(addHostVolume(createTask("", script)));
-
-      runWhileTaskWaits(
-          "cd 'read only'; ln -s ../stalled/x 'hidden directory'; sleep 1;"
-              + " echo secret >new; mv new 'hidden file'");
-
-      assertThat(gateway.waitForEnd(lastTaskId).getStopReason()).isEqualTo(StopReason.COMPLETED);
+      action.call();
     } finally {
       fuseServer.waitFor();
       runOnMachine("umount -cl \"$0/stalled\" || :; rm -f 'read only/hidden directory'");

@@ -44,7 +44,7 @@ final class TaskVolumes {
     return listVolumes(task, command, /* findsHiddenPaths= */ true);
   }
 
-  /** Without {@code findsHiddenPaths}, no hidden path is accessed, and the volumes list none. */
+  /** Without {@code findsHiddenPaths}, no file system is accessed, and the volumes list none. */
   static List<Volume> listVolumes(TaskContext task, TaskCommand command, boolean findsHiddenPaths)
       throws IOException {
     checkPaths(task.getTemplate());
@@ -65,7 +65,7 @@ final class TaskVolumes {
                   .formatted(mount.getHostVolume(), namespace));
         }
         boolean readOnly = declared.getReadOnly() || mount.getReadOnly();
-        Path source = HostPaths.getSource(declared);
+        Path source = findsHiddenPaths ? HostPaths.getSource(declared) : Path.of(declared.getPath());
         List<Path> hiddenPaths =
             findsHiddenPaths ? HostPaths.listHiddenPaths(task, source) : List.of();
         volumes.add(new Volume(source, path, readOnly, hiddenPaths));
