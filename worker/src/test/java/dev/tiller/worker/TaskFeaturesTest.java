@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.hash.Hashing;
 import dev.tiller.core.model.Artifact;
 import dev.tiller.core.model.InlineFile;
@@ -42,6 +43,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Init commands, sidecars, artifacts, volumes, users and disk limits, without containers. */
 @ParameterizedClass
@@ -464,6 +466,19 @@ record TaskFeaturesTest(User user) {
   }
 
   @Test
+  void artifactThatIsRemovedBesideAnUpdateIsReplacedWhenAddedAgain(@TempDir Path directory)
+      throws Exception {
+    Artifact.Builder plugin = serveArchive(directory, "echo 1 | tee plugin >rows");
+    runWithVolume(1948, "true", serveArchive(directory, "echo 1 >app"), plugin);
+    runWithVolume(1948, "sleep .02; echo mine >data/rows", serveArchive(directory, "echo 2 >app"));
+    Artifact.Builder app = serveArchive(directory, "echo 3 >app");
+    runWithVolume(1948, "true", app);
+
+    assertThat(runWithVolume(1948, "cat data/*", app, serveArchive(directory, "echo 4 | tee plugin >rows")))
+        .isEqualTo("3\n4\nmine\n");
+  }
+
+  @Test
   void failedVersionLeavesTheFilesOfARemovedArtifact(@TempDir Path directory) throws Exception {
     runWithVolume(1979, "true", serveArchive(directory, "echo 1 >rows"));
     runWithVolume(1979, "true");
@@ -676,14 +691,15 @@ record TaskFeaturesTest(User user) {
     assertThat(gateway.readStdout(lastTaskId)).isEqualTo("app-2\nrows\n");
   }
 
-  @Test
-  void taskWithoutArtifactsWaitsForAnUnpackingIntoASecondVolume(@TempDir Path directory)
-      throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void taskWithoutArtifactsWaitsForAnUnpackingIntoASecondVolume(
+      boolean simulatesOtherWorker, @TempDir Path directory) throws Exception {
     var hostVolume = VolumeMount.newBuilder().setHostVolume("shared").setPath("shared");
     TaskLaunch.Builder setup = createTask("mkdir shared/lock; mkfifo -m 666 shared/lock/fifo");
     setup.getTemplateBuilder().addVolumes(hostVolume);
     gateway.runTask(setup);
-    TaskLaunch.Builder unpacking = createTask("true").setJobName("lock").setVolumeId(1950);
+    TaskLaunch.Builder unpacking = createTask("true").setJobName("lock").setVolumeId(simulatesOtherWorker ? 1949 : 1950);
     // The comparison of the last artifact with the FIFO blocks the unpacking.
     unpacking
         .getTemplateBuilder()
@@ -692,11 +708,17 @@ record TaskFeaturesTest(User user) {
         .addArtifacts(serveArchive(directory, "touch seed"))
         .addArtifacts(serveArchive(directory, "touch app").setPath("shared/lock"))
         .addArtifacts(
-            server.serveArtifact("fifo", "fifo".getBytes(UTF_8)).setPath("shared/lock/fifo"));
+            server.serveArtifact("fifo-" + lastTaskId, "fifo".getBytes(UTF_8)).setPath("shared/lock/fifo"));
     gateway.launchTask(unpacking);
     waitUntil("the comparison", () -> findProgram("cmp").isPresent());
     TaskLaunch.Builder reader = createTask("ls shared/lock/app").setJobName("lock");
     reader.getTemplateBuilder().addVolumes(hostVolume);
+    if (simulatesOtherWorker) {
+      // Another worker shares the host volume, but has its own lock file for the job.
+      for (Path file : listJobLockFiles()) {
+        Files.delete(file);
+      }
+    }
 
     gateway.launchTask(reader);
     waitUntil("the reader's wait for the lock", () -> findProgram("flock").isPresent());
@@ -708,6 +730,33 @@ record TaskFeaturesTest(User user) {
     TaskLaunch.Builder cleanup = createTask("rm -r shared/lock shared/.tiller-artifacts");
     cleanup.getTemplateBuilder().addVolumes(hostVolume);
     assertThat(gateway.runTask(cleanup).getStopReason()).isEqualTo(StopReason.COMPLETED);
+  }
+
+  @Test
+  void unpackingOutsideOfAHostVolumeDoesNotWaitForTheJobsLock(@TempDir Path directory)
+      throws Exception {
+    TaskLaunch.Builder launch = createTask("true").setJobName("unlocked");
+    launch
+        .getTemplateBuilder()
+        .addVolumes(VolumeMount.newBuilder().setHostVolume("shared").setPath("shared"))
+        .addArtifacts(serveArchive(directory, "touch app"));
+    gateway.runTask(launch);
+    List<String> command = new ArrayList<>();
+    listJobLockFiles().forEach(file -> command.addAll(List.of("flock", file.toString())));
+    command.addAll(List.of("sh", "-c", "echo locked; read _"));
+    Process lockHolder = new ProcessBuilder(command).start();
+
+    try (var _ = lockHolder.getOutputStream()) {
+      assertThat(lockHolder.inputReader(UTF_8).readLine()).isEqualTo("locked");
+      assertThat(gateway.runTask(launch.setTaskId(++lastTaskId)).getStopReason())
+          .isEqualTo(StopReason.COMPLETED);
+    }
+  }
+
+  private static List<Path> listJobLockFiles() throws IOException {
+    try (var files = Files.newDirectoryStream(worker.dataDirectory.resolve("run"), "artifacts-*.lock")) {
+      return ImmutableList.copyOf(files);
+    }
   }
 
   @Test

@@ -16,6 +16,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -64,19 +66,27 @@ final class TaskArtifacts {
       throws IOException {
     List<Artifact> artifacts = task.getTemplate().getArtifactsList();
     List<VolumeMount> targetVolumes = listTargetVolumes(task.getTemplate());
+    Set<Path> targetMountPoints = new HashSet<>();
+    targetVolumes.forEach(volume -> targetMountPoints.add(getMountPoint(task.getTemplate(), volume)));
+    List<Volume> volumes = listVolumes(task);
+    // The script locks the volumes in this order, which is the same for each version of the job.
+    volumes.sort(Comparator.comparing(Volume::source));
     Set<Path> mountPoints = new LinkedHashSet<>();
-    targetVolumes.forEach(volume -> mountPoints.add(getMountPoint(task.getTemplate(), volume)));
-    for (Volume volume : listVolumes(task)) {
-      if (hasRecords(task, volume)) {
-        mountPoints.add(Path.of(".").resolve(volume.path()));
+    boolean changesHostVolume = false;
+    for (Volume volume : volumes) {
+      Path mountPoint = Path.of(".").resolve(volume.path());
+      if (targetMountPoints.contains(mountPoint) || hasRecords(task, volume)) {
+        mountPoints.add(mountPoint);
+        changesHostVolume |= isHostVolume(task, volume);
       }
     }
+    mountPoints.addAll(targetMountPoints);
     if (artifacts.isEmpty() && mountPoints.isEmpty()) {
       return null;
     }
     List<String> arguments = new ArrayList<>(List.of("/bin/sh", "-c", SCRIPT, "tiller-artifacts"));
     arguments.add(getJobKey(task));
-    arguments.add(Objects.toString(createJobLockFile(task), ""));
+    arguments.add(changesHostVolume ? Objects.toString(createJobLockFile(task), "") : "");
     // Other jobs may unpack the same download into a host volume.
     arguments.add(
         targetVolumes.stream().anyMatch(VolumeMount::hasHostVolume) ? "" + files.getFirst() : "");
@@ -130,6 +140,11 @@ final class TaskArtifacts {
         task.directory().getRunDirectory().resolve("artifacts-" + getJobKey(task) + ".lock");
     Files.write(file, new byte[0]);
     return Files.setAttribute(file, "unix:mode", 0644);
+  }
+
+  private static boolean isHostVolume(TaskContext task, Volume volume) {
+    return task.settings().getHostVolumesMap().values().stream()
+        .anyMatch(declared -> Path.of(declared.getPath()).equals(volume.source()));
   }
 
   private static boolean hasRecords(TaskContext task, Volume volume) {

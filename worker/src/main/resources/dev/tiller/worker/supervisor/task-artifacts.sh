@@ -12,6 +12,7 @@
 # artifacts. ID.restored lists the files that were unpacked again after the record's time, and
 # displaced.list those that an unfinished run has moved to the backup; ID.unchanged.list has
 # those of them that no task had changed. ID.retired says that a task has started without the artifact.
+# ID-rest is the retired record of the unchanged files that remain of an artifact with a successor.
 #
 # A task without artifacts runs this script too if a volume has records. Such a VOLUME may be absolute.
 set -eu
@@ -200,13 +201,18 @@ prepare_restoration() {
   filter_restored_files "$id" <"$records/$id" | cat - "$records/$id.pending" >"$records/$id.restored.files"
 }
 
-# Excludes the job's tasks on other workers that share the first volume.
+# Excludes the job's tasks on other workers that share the volume. All lock volumes in the same order.
 lock_records() {
-  if ! $has_record_lock && [ -r "$records" ]; then
-    exec 8<"$records"
-    flock 8
-    has_record_lock=true
-  fi
+  [ -n "$job_lock_file" ] && [ -r "$records" ] || return 0
+  inode=$(stat -Lc %d:%i -- "$records")
+  case $locked_inodes in *" $inode "*) return ;; esac
+  # This process keeps the previous lock until the sandbox ends.
+  if [ -n "$locked_inodes" ]; then sleep infinity >/dev/null 2>&1 & fi
+  locked_inodes="$locked_inodes $inode "
+  # NFS shares only the locks of files that are open for writing.
+  if (: >>"$records/.lock") 2>/dev/null; then exec 8>>"$records/.lock"; else exec 8<"$records"; fi
+  # An NFS mount without a lock service refuses.
+  flock 8 || :
 }
 
 # If a target loses more artifacts than it gains, one was removed, and only a common file tells which.
@@ -368,6 +374,15 @@ has_successor() {
   return 1
 }
 
+# Prints the unchanged files of the obsolete artifact that no current one contains.
+list_remaining_files() {
+  names=$(filter_unchanged_files <"$records/$obsolete_id" | sort -u)
+  for current_id in $volume_ids; do
+    [ ! -f "$records/$current_id" ] || names=$(printf '%s\n' "$names" | match_lines "$records/$current_id" -v)
+  done
+  printf '%s' "$names"
+}
+
 # The time of a record is that at which its files were complete, and equals its ctime.
 commit_volume() {
   [ -w "$records" ] || return 0
@@ -393,7 +408,12 @@ commit_volume() {
     fi
     cat -- "$record" >>"$records/former.changed"
     filter_files <"$records/former.changed" | LC_ALL=C sort -u -o "$records/former.changed"
+    remaining_files=$(list_remaining_files)
     rm -f -- "$record" "$record.changed" "$record.restored" "$record.retired"
+    [ -n "$remaining_files" ] || continue
+    record=${record%-rest}-rest
+    touch -- "$record.retired"
+    printf '%s\n' "$remaining_files" >"$record"
   done
   rm -f -- "$records"/*.pending
   # This also makes the deletion of an earlier pending list durable, before the task uses those names.
@@ -408,7 +428,7 @@ if [ -n "$lock_file" ]; then
   exec 9<"$lock_file"
   flock 9
 fi
-current_ids= has_record_lock=false
+current_ids= locked_inodes=
 visit_artifacts add_current_id "$@"
 visit_volumes prepare_volume "$@"
 visit_artifacts unpack_artifact "$@"
