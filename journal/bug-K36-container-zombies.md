@@ -16,6 +16,15 @@ parent, so nothing outside the container can adopt the orphan. Inside, it would 
 the program is PID 1, or a helper that runs in every image, which a Java distribution lacks. Forcing `wait4` on the program itself would
 interrupt its system calls, and could take an exit status that it expects. `orphanOfACheckLeavesNoZombie` is expected to fail.
 
+Four approaches were then tried in bare PID namespaces, without runc:
+
+| Approach | Result |
+|---|---|
+| A subreaper outside the namespace | PID 1 still gets the zombie. |
+| The check is a subreaper | PID 1 gets the zombie once the check has exited. |
+| A nested PID namespace for the check | No zombie. But the check is then PID 1, and cannot signal the program. `runc exec` has no such option. |
+| A `ptrace` stop of PID 1, to make it wait for that one process | Its `epoll_wait` fails with EINTR, and a write of 1 MiB to a pipe returns 65,536. That is worse than a zombie. |
+
 **Test.** `ContainerTest.checkThatTimesOutLeavesNoZombie` and `checkThatTimesOutWithABackgroundProcessLeavesNoZombie` failed without their
 fixes. The tester's reproduction on real processes passes.
 

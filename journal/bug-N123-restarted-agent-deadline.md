@@ -11,3 +11,6 @@
 first. The tester's reproduction on real processes passes.
 
 **Cost.** None. An attempt still gets 2 s, so each silent server takes that much of the lease. A supervisor of 0.2.0 reports no time.
+
+The reproduction failed once on an overloaded machine. By its log, the agent's JVM took about 7 s to start, so less than 3 s remained before the stop signal.
+A downtime of 13 s repeats that on purpose: the task is lost if the agent tries both silent servers first, and survives if it does not.

@@ -335,8 +335,7 @@ record SandboxTest(User user) {
         .addVolumes(VolumeMount.newBuilder().setHostVolume("shared").setPath("shared"));
     gateway.launchTask(launch);
     try {
-      runWhileTaskWaits(
-          "mv exposed moved; cd 'read only'; echo secret >new; mv new 'hidden file'");
+      runWhileTaskWaits("mv exposed moved; cd 'read only'; echo secret >new; mv new 'hidden file'");
 
       assertThat(gateway.waitForEnd(lastTaskId).getStopReason()).isEqualTo(StopReason.COMPLETED);
     } finally {

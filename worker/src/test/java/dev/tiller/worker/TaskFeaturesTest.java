@@ -474,7 +474,9 @@ record TaskFeaturesTest(User user) {
     Artifact.Builder app = serveArchive(directory, "echo 3 >app");
     runWithVolume(1948, "true", app);
 
-    assertThat(runWithVolume(1948, "cat data/*", app, serveArchive(directory, "echo 4 | tee plugin >rows")))
+    assertThat(
+            runWithVolume(
+                1948, "cat data/*", app, serveArchive(directory, "echo 4 | tee plugin >rows")))
         .isEqualTo("3\n4\nmine\n");
   }
 
@@ -699,7 +701,8 @@ record TaskFeaturesTest(User user) {
     TaskLaunch.Builder setup = createTask("mkdir shared/lock; mkfifo -m 666 shared/lock/fifo");
     setup.getTemplateBuilder().addVolumes(hostVolume);
     gateway.runTask(setup);
-    TaskLaunch.Builder unpacking = createTask("true").setJobName("lock").setVolumeId(simulatesOtherWorker ? 1949 : 1950);
+    TaskLaunch.Builder unpacking =
+        createTask("true").setJobName("lock").setVolumeId(simulatesOtherWorker ? 1949 : 1950);
     // The comparison of the last artifact with the FIFO blocks the unpacking.
     unpacking
         .getTemplateBuilder()
@@ -708,7 +711,9 @@ record TaskFeaturesTest(User user) {
         .addArtifacts(serveArchive(directory, "touch seed"))
         .addArtifacts(serveArchive(directory, "touch app").setPath("shared/lock"))
         .addArtifacts(
-            server.serveArtifact("fifo-" + lastTaskId, "fifo".getBytes(UTF_8)).setPath("shared/lock/fifo"));
+            server
+                .serveArtifact("fifo-" + lastTaskId, "fifo".getBytes(UTF_8))
+                .setPath("shared/lock/fifo"));
     gateway.launchTask(unpacking);
     waitUntil("the comparison", () -> findProgram("cmp").isPresent());
     TaskLaunch.Builder reader = createTask("ls shared/lock/app").setJobName("lock");
@@ -754,7 +759,8 @@ record TaskFeaturesTest(User user) {
   }
 
   private static List<Path> listJobLockFiles() throws IOException {
-    try (var files = Files.newDirectoryStream(worker.dataDirectory.resolve("run"), "artifacts-*.lock")) {
+    try (var files =
+        Files.newDirectoryStream(worker.dataDirectory.resolve("run"), "artifacts-*.lock")) {
       return ImmutableList.copyOf(files);
     }
   }

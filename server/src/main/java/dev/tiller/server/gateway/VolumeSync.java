@@ -64,7 +64,8 @@ public final class VolumeSync {
             .filter(held -> isValid(held.getManifest()))
             .toList();
     unresponsiveIds =
-        ImmutableSet.copyOf(Iterables.limit(inventory.getUnresponsiveIdsList(), Volumes.MAX_HELD_COUNT));
+        ImmutableSet.copyOf(
+            Iterables.limit(inventory.getUnresponsiveIdsList(), Volumes.MAX_HELD_COUNT));
     jobNamesById =
         heldVolumes.stream()
             .map(HeldVolume::getManifest)

@@ -66,7 +66,9 @@ public final class JobSpecParser {
             // Only a job with an image can lack a command.
             .setUsesImageStopSignal(job.stopSignal() == null && task.getCommandCount() == 0)
             .setOverridesImageStopSignal(
-                job.stopSignal() != null && task.getStopSignal().equals("SIGTERM") && task.getCommandCount() == 0)
+                job.stopSignal() != null
+                    && task.getStopSignal().equals("SIGTERM")
+                    && task.getCommandCount() == 0)
             .setPlacement(PlacementParser.parsePlacement(job, task))
             .setUpdate(parseUpdate(requireNonNullElse(job.update(), DEFAULT_UPDATE)))
             .setRestart(parseRestart(type, requireNonNullElse(job.restart(), DEFAULT_RESTART)))

@@ -259,8 +259,13 @@ class JobSpecParserTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"'', true, false", "stop_signal: SIGTERM, false, true", "command: [run], false, false"})
-  void onlyAnImagesOwnCommandGetsItsStopSignalByDefault(String field, boolean usesImageSignal, boolean overridesImageSignal) {
+  @CsvSource({
+    "'', true, false",
+    "stop_signal: SIGTERM, false, true",
+    "command: [run], false, false"
+  })
+  void onlyAnImagesOwnCommandGetsItsStopSignalByDefault(
+      String field, boolean usesImageSignal, boolean overridesImageSignal) {
     JobSpec spec = parseFile("{name: job, image: web, " + field + "}");
 
     assertThat(spec.getUsesImageStopSignal()).isEqualTo(usesImageSignal);

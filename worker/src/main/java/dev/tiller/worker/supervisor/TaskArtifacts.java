@@ -67,7 +67,8 @@ final class TaskArtifacts {
     List<Artifact> artifacts = task.getTemplate().getArtifactsList();
     List<VolumeMount> targetVolumes = listTargetVolumes(task.getTemplate());
     Set<Path> targetMountPoints = new HashSet<>();
-    targetVolumes.forEach(volume -> targetMountPoints.add(getMountPoint(task.getTemplate(), volume)));
+    targetVolumes.forEach(
+        volume -> targetMountPoints.add(getMountPoint(task.getTemplate(), volume)));
     List<Volume> volumes = listVolumes(task);
     // The script locks the volumes in this order, which is the same for each version of the job.
     volumes.sort(Comparator.comparing(Volume::source));

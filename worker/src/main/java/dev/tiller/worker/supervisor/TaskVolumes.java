@@ -65,7 +65,8 @@ final class TaskVolumes {
                   .formatted(mount.getHostVolume(), namespace));
         }
         boolean readOnly = declared.getReadOnly() || mount.getReadOnly();
-        Path source = findsHiddenPaths ? HostPaths.getSource(declared) : Path.of(declared.getPath());
+        Path source =
+            findsHiddenPaths ? HostPaths.getSource(declared) : Path.of(declared.getPath());
         List<Path> hiddenPaths =
             findsHiddenPaths ? HostPaths.listHiddenPaths(task, source) : List.of();
         volumes.add(new Volume(source, path, readOnly, hiddenPaths));

@@ -99,7 +99,8 @@ final class JobSubmissions {
         spec.toBuilder()
             .setName(Namespaces.qualifyName(namespace, spec.getName()))
             .setUsesImageStopSignal(spec.getUsesImageStopSignal() && exchange.hasFeatureLevel3())
-            .setOverridesImageStopSignal(spec.getOverridesImageStopSignal() && exchange.hasFeatureLevel3())
+            .setOverridesImageStopSignal(
+                spec.getOverridesImageStopSignal() && exchange.hasFeatureLevel3())
             .clearDependsOn();
     spec.getDependsOnList()
         .forEach(
