@@ -313,9 +313,8 @@ record SandboxTest(User user) {
     runBesideStalledMount(() -> {
       runOnMachine("ln -s ../stalled/x 'read only/hidden directory'");
       gateway.launchTask(createTask("", "touch started"));
-      Path file = worker.dataDirectory.resolve("tasks/" + lastTaskId + "/work/started");
       Thread.sleep(Duration.ofSeconds(3));
-      hasStarted.set(Files.exists(file));
+      hasStarted.set(Files.exists(getStartedFile()));
       return null;
     });
     gateway.waitForEnd(lastTaskId);
@@ -398,8 +397,12 @@ record SandboxTest(User user) {
   }
 
   /** Waits for the task's file "started", runs {@code machineScript}, and deletes that file. */
+  private static Path getStartedFile() {
+    return worker.dataDirectory.resolve(Path.of("tasks", "" + lastTaskId, "work", "started"));
+  }
+
   private static void runWhileTaskWaits(String machineScript) throws Exception {
-    Path startedFile = worker.dataDirectory.resolve("tasks/" + lastTaskId + "/work/started");
+    Path startedFile = getStartedFile();
     waitUntil("the task's start", () -> Files.exists(startedFile));
     runOnMachine(machineScript);
     Files.delete(startedFile);
