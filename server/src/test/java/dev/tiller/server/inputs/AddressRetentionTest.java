@@ -1,6 +1,7 @@
 package dev.tiller.server.inputs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.ScaleJob;
@@ -13,6 +14,7 @@ import dev.tiller.protocol.wire.TaskInputs;
 import dev.tiller.server.inputs.InputFixture.Connection;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -90,8 +92,18 @@ class AddressRetentionTest {
     Connection client = runClient(action);
     fixture.finishRollout("db");
 
-    // The same content is sent again once the server has seen the slot healthy.
-    assertThat(client.getContents()).containsOnly("a:5432;");
+    // A file that restarts its job is sent once more, when the server has seen the slot healthy.
+    assertThat(client.messages)
+        .extracting(
+            inputs -> inputs.getFiles(0).getContent(),
+            inputs ->
+                inputs
+                    .getVariancesOrDefault("a", FileVariance.getDefaultInstance())
+                    .getLacksAddress())
+        .containsExactlyElementsOf(
+            action.equals("restart")
+                ? List.of(tuple("a:5432;", true), tuple("a:5432;", false))
+                : List.of(tuple("a:5432;", false)));
   }
 
   @Test
