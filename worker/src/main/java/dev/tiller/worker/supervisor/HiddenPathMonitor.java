@@ -2,7 +2,6 @@ package dev.tiller.worker.supervisor;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tiller.core.model.TaskPaths;
@@ -18,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -33,11 +33,26 @@ import org.slf4j.LoggerFactory;
 final class HiddenPathMonitor {
   private static final Logger logger = LoggerFactory.getLogger(HiddenPathMonitor.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
-  private static final int MAX_THREADS_PER_PATH = 8;
+  private static final int MAX_THREADS_PER_CHECK = 8;
 
-  /** {@code versionsByPath} has the hidden paths' attributes at their last check. */
+  /**
+   * @param versionsByPath the hidden paths' attributes at their last check
+   * @param updatingPaths the hidden paths that a thread is covering in this command
+   */
   private record Command(
-      TaskContext task, Step step, boolean isWaiting, Map<String, Object> versionsByPath) {
+      TaskContext task,
+      Step step,
+      boolean isWaiting,
+      Map<String, Object> versionsByPath,
+      Set<String> updatingPaths) {
+    Command(TaskContext task, Step step, boolean isWaiting) {
+      this(task, step, isWaiting, new ConcurrentHashMap<>(), ConcurrentHashMap.newKeySet());
+    }
+
+    boolean hasVersion(String path, Object version) {
+      return version.equals(versionsByPath.get(path));
+    }
+
     boolean isObsolete() {
       return step.process().whenExited().isDone() || (isWaiting && step.process().isStartAllowed());
     }
@@ -60,12 +75,12 @@ final class HiddenPathMonitor {
 
   /** The command is forgotten once it has exited. */
   void addCommand(TaskContext task, Step step) {
-    commands.add(new Command(task, step, /* isWaiting= */ false, new ConcurrentHashMap<>()));
+    commands.add(new Command(task, step, /* isWaiting= */ false));
   }
 
   /** Monitors the sandbox of {@code step} until its start is allowed. */
   void addWaitingCommand(TaskContext task, Step step) {
-    commands.add(new Command(task, step, /* isWaiting= */ true, new ConcurrentHashMap<>()));
+    commands.add(new Command(task, step, /* isWaiting= */ true));
   }
 
   private void pollPaths() {
@@ -88,23 +103,36 @@ final class HiddenPathMonitor {
     }
   }
 
-  /** An unresponsive {@code path} blocks only the threads of its own check. */
+  /**
+   * Completes once {@code path} has been read. A command's own mounts can block its update, so the
+   * next check does not wait for updates, and takes over those that have not begun.
+   */
   private CompletableFuture<?> startCheck(String path, List<Command> pathCommands) {
-    return CompletableFuture.supplyAsync(() -> readVersion(path), blockingExecutor)
-        .thenCompose(version -> {
-          List<Command> outdated =
-              pathCommands.stream()
-                  .filter(command -> !version.equals(command.versionsByPath().get(path)))
-                  .toList();
-          int batchSize = Math.max(1, Math.ceilDiv(outdated.size(), MAX_THREADS_PER_PATH));
-          return CompletableFuture.allOf(
-              Lists.partition(outdated, batchSize).stream()
-                  .map(batch ->
-                      CompletableFuture.runAsync(
-                          () -> batch.forEach(command -> updateCommand(command, path, version)),
-                          blockingExecutor))
-                  .toArray(CompletableFuture[]::new));
-        });
+    return CompletableFuture.runAsync(
+        () -> {
+          Object version = readVersion(path);
+          Queue<Command> outdated = new ConcurrentLinkedQueue<>(pathCommands);
+          outdated.removeIf(command ->
+              command.hasVersion(path, version) || command.updatingPaths().contains(path));
+          for (int count = Math.min(outdated.size(), MAX_THREADS_PER_CHECK); count > 0; count--) {
+            var _ =
+                CompletableFuture.runAsync(
+                    () -> updateCommands(outdated, path, version), blockingExecutor);
+          }
+        },
+        blockingExecutor);
+  }
+
+  private static void updateCommands(Queue<Command> outdated, String path, Object version) {
+    for (Command command = outdated.poll(); command != null; command = outdated.poll()) {
+      if (!command.hasVersion(path, version) && command.updatingPaths().add(path)) {
+        try {
+          updateCommand(command, path, version);
+        } finally {
+          command.updatingPaths().remove(path);
+        }
+      }
+    }
   }
 
   private static void updateCommand(Command command, String path, Object version) {
