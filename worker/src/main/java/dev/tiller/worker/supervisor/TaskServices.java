@@ -26,7 +26,7 @@ record TaskServices(
 
   static TaskServices create(Executor loop, WorkerDirectory directory) {
     Executor blockingExecutor =
-        Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("task-io").factory());
+        new BlockingExecutor(Thread.ofPlatform().daemon().name("task-io").factory());
     var hiddenPaths = new HiddenPathMonitor(blockingExecutor);
     hiddenPaths.startPolling();
     return new TaskServices(
