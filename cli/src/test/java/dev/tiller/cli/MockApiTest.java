@@ -205,6 +205,24 @@ class MockApiTest {
   }
 
   @Test
+  void signalEndsTheWaitOfExecForItsWorker() throws Exception {
+    var start = new CompletableFuture<Boolean>();
+    Cli cli =
+        createCli(request -> {
+          sendProblem(request, 502, "the task's worker is not connected");
+          start.complete(true);
+        });
+    try (Cli.Invocation exec =
+        cli.startCommand("task", "exec", "--request-timeout=5m", 1, "true")) {
+      start.get(Cli.TIMEOUT.toSeconds(), SECONDS);
+
+      exec.process().destroy();
+
+      assertThat(exec.waitForResult().stderr()).doesNotContain("the command may run");
+    }
+  }
+
+  @Test
   void execKeepsItsSessionAliveWhileItsOutputIsNotRead() throws Exception {
     var keepAlive = new CompletableFuture<Boolean>();
     String response =
@@ -342,6 +360,25 @@ class MockApiTest {
 
     assertThat(cli.runCommand("job", "scale", "web", 2, "--request-timeout=8s").exitCode())
         .isEqualTo(expectedExitCode);
+  }
+
+  @Test
+  void repeatedDeletionOfAllVolumesUsesOnlyRoutesOfVersion020() throws Exception {
+    Cli cli =
+        createCli(request -> {
+          if (request.path().equals("/v1/volumes")) {
+            sendJson(request, "{'total':1,'items':[{'id':9,'job':'db','slot':0,'in_use':false}]}");
+          } else if (!request.path().equals("/v1/jobs/db/volumes")) {
+            sendProblem(request, 404);
+          } else if (request.getParam("slot").equals("0")) {
+            sendJson(request, "{'outcome':'updated'}");
+          } else {
+            sendProblem(request, 400, "Idempotency-Key was used for another request");
+          }
+        });
+
+    assertThat(cli.runCommand("volume", "delete", "db", "--all", "--idempotency-key=key").stderr())
+        .contains("nothing was deleted");
   }
 
   @Test

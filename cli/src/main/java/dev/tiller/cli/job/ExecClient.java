@@ -37,8 +37,16 @@ final class ExecClient {
   int runCommand(List<String> command, boolean forwardInput) {
     var started = new CompletableFuture<String>();
     client.setShutdownAction(() -> killUnlessExited(started));
-    String session = startSession(command, forwardInput);
-    started.complete(session);
+    String session;
+    try {
+      session = startSession(command, forwardInput);
+      started.complete(session);
+    } catch (RuntimeException failure) {
+      // If the outcome is unknown, the client has printed how to repeat the command.
+      exited = true;
+      started.cancel(false);
+      throw failure;
+    }
     if (forwardInput) {
       Thread.ofPlatform().daemon().name("stdin").start(() -> forwardInput(session));
     }
@@ -62,29 +70,22 @@ final class ExecClient {
   }
 
   private String startSession(List<String> command, boolean keepStdinOpen) {
-    try {
-      // The key does not depend on the task, so a repeat is refused if the job's task has changed.
-      return client
-          .startStream(
-              Api.execInTask(taskId, ExecRequest.openSession(command, keepStdinOpen))
-                  .withIdempotencyKey(client.idempotency.getKey()))
-          .session();
-    } catch (RuntimeException failure) {
-      exited = true;
-      throw failure;
-    }
+    // The key does not depend on the task, so a repeat is refused if the job's task has changed.
+    return client
+        .startStream(
+            Api.execInTask(taskId, ExecRequest.openSession(command, keepStdinOpen))
+                .withIdempotencyKey(client.idempotency.getKey()))
+        .session();
   }
 
   /** A worker kills a command after a minute without a request, and a slow reader blocks those. */
   private void keepSessionAlive(String session) {
     while (!exited) {
       Uninterruptibles.sleepUninterruptibly(KEEP_ALIVE_INTERVAL);
-      try {
-        if (isWritingOutput) {
-          sendRequest(ExecRequest.sendInput(session, 0, new byte[0], false));
-        }
-      } catch (TillerException _) {
+      if (isWritingOutput) {
         // The next read of the output reports a lasting failure.
+        client.sendAndIgnore(
+            Api.execInTask(taskId, ExecRequest.sendInput(session, 0, new byte[0], false)));
       }
     }
   }
@@ -119,6 +120,9 @@ final class ExecClient {
           .orTimeout(KILL_TIMEOUT_SECONDS, TimeUnit.SECONDS)
           .join();
     } catch (CompletionException failure) {
+      if (session.isCancelled()) {
+        return;
+      }
       Output.printProgress(
           "tiller: the command may run for another minute: "
               + (failure.getCause() instanceof TillerException cause

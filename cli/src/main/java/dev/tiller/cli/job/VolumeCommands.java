@@ -27,6 +27,7 @@ import picocli.CommandLine.Parameters;
     synopsisSubcommandLabel = "COMMAND",
     addMethodSubcommands = false)
 public final class VolumeCommands {
+  private static final int IMPOSSIBLE_SLOT_INDEX = 1 << 30;
   private static final String WORKER_DESCRIPTION = "Selects one of several workers that hold ID.";
 
   @Command(
@@ -118,8 +119,9 @@ public final class VolumeCommands {
   }
 
   /**
-   * Records {@code volumeId} under the command's key, by a write that names no valid worker, and so
-   * is always refused. The newest volume is deleted last, so an unfinished command finds it again.
+   * Records {@code volumeId} under the command's key, by a write that names no possible slot, and
+   * so is always refused. The newest volume is deleted last, so an unfinished command finds it
+   * again.
    *
    * @return false if an earlier attempt recorded another volume
    */
@@ -128,7 +130,7 @@ public final class VolumeCommands {
         "%s\n%s/%s".formatted(client.idempotency.getKey(), client.findNamespace(), job);
     try {
       client.execute(
-          Api.deleteVolumeById(volumeId, "-")
+          Api.deleteVolume(job, IMPOSSIBLE_SLOT_INDEX + (int) (volumeId % IMPOSSIBLE_SLOT_INDEX))
               .withIdempotencyKey(UUID.nameUUIDFromBytes(keyText.getBytes(UTF_8)).toString()));
     } catch (TillerException refusal) {
       int status = refusal.getStatus();

@@ -65,6 +65,7 @@ public final class ClientOptions {
   @Mixin public final IdempotencyOption idempotency = new IdempotencyOption();
 
   private @Nullable TillerClient client;
+  private volatile boolean isShuttingDown;
   private volatile Runnable shutdownAction = () -> {};
 
   public <T> T execute(ApiRequest<T> request) {
@@ -83,29 +84,42 @@ public final class ClientOptions {
         if (reported == null || !reported.isOutcomeUnknown()) {
           reported = failure;
         }
-        if (failure.getStatus() != 502
-            || !isTransient.test(failure)
-            || System.nanoTime() - startNanos >= requestTimeout.toNanos()) {
+        boolean mayRetry =
+            failure.getStatus() == 502
+                && isTransient.test(failure)
+                && System.nanoTime() - startNanos < requestTimeout.toNanos();
+        if (mayRetry) {
+          Uninterruptibles.sleepUninterruptibly(WORKER_RETRY_DELAY);
+        }
+        // A signal may have arrived meanwhile.
+        if (!mayRetry || !isTransient.test(failure)) {
           idempotency.printKeyIfOutcomeUnknown(reported);
           throw reported;
         }
       }
-      Uninterruptibles.sleepUninterruptibly(WORKER_RETRY_DELAY);
     }
   }
 
-  /** Starts a log or an exec session, once the task's worker is connected. */
+  /**
+   * Starts a log or an exec session, once the task's worker is connected. A signal ends the wait.
+   */
   public <T> T startStream(ApiRequest<T> request) {
     return execute(
         request,
         failure ->
-            failure.getProblem() != null
+            !isShuttingDown
+                && failure.getProblem() != null
                 && failure.getProblem().detail().equals(Api.WORKER_NOT_CONNECTED));
   }
 
   /** Continues a log or an exec session, also across a restart of its worker's agent. */
   public <T> T continueStream(ApiRequest<T> request) {
     return execute(request, _ -> true);
+  }
+
+  /** Sends a request whose result and failure do not matter. */
+  public void sendAndIgnore(ApiRequest<?> request) {
+    var _ = getClient().executeAsync(addKey(request));
   }
 
   /** {@code action} runs on SIGTERM, SIGINT and exit, before the client is closed. */
@@ -177,6 +191,7 @@ public final class ClientOptions {
       client = new TillerClient(createConfig());
       // The JVM delays its exit by 300 ms while a thread is in a system call, as the client's is.
       ShutdownHooks.closeOnShutdown(() -> {
+        isShuttingDown = true;
         shutdownAction.run();
         getClient().close();
       });

@@ -41,7 +41,15 @@ public final class Digests {
     if (message == null || message.getSerializedSize() == 0) {
       return 0;
     }
-    return HashCommon.murmurHash3(HASH_FUNCTION.hashBytes(message.toByteArray()).asLong() ^ seed);
+    byte[] bytes;
+    try {
+      bytes = message.toByteArray();
+    } catch (RuntimeException _) {
+      // Protobuf memoizes a record's size, so one that has changed in memory can fail to encode.
+      // The hash of no bytes differs from that of the written record, like that of other damage.
+      bytes = new byte[0];
+    }
+    return HashCommon.murmurHash3(HASH_FUNCTION.hashBytes(bytes).asLong() ^ seed);
   }
 
   static long hashName(String name) {

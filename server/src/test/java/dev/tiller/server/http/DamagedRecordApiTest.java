@@ -16,6 +16,7 @@ import dev.tiller.core.state.IntTrie;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.JobSummary;
 import dev.tiller.core.state.NamespaceUsage;
+import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.WorkerUsage;
 import dev.tiller.server.TestCluster;
 import dev.tiller.server.TillerServer;
@@ -117,6 +118,35 @@ class DamagedRecordApiTest {
     ApiFixture.awaitValue(() -> node.getLocalState().findWorker("worker-1").usage(), usage::equals);
 
     assertThat(readBodies("/v1/workers", "/v1/workers/worker-1")).isEqualTo(expectedBodies);
+  }
+
+  @Test
+  void readOfARecordWhoseEncodedSizeHasChangedIsRefused() throws Exception {
+    JobState job = node.getLocalState().findJob("web");
+
+    FieldUtils.writeField(job.job(), "stableVersion_", 1L << 40, /* forceAccess= */ true);
+
+    assertStatuses(503, DEFINITION_TARGETS);
+  }
+
+  @Test
+  void usageIsNotRecomputedFromADamagedTask() {
+    Slot slot = node.getLocalState().findJob("web").slots().get(0);
+    int workerId = slot.getTask().getWorkerId();
+    Slot.Builder damaged = slot.toBuilder();
+    damaged.getTaskBuilder().setCpuMillis(slot.getTask().getCpuMillis() ^ 1);
+    WorkerUsage usage = node.getLocalState().findWorker(workerId).usage();
+    WorkerState worker =
+        node.getLocalState()
+            .findWorker(workerId)
+            .replaceSlot("web", slot, damaged.build(), node.getLocalState().getSequence())
+            .withUsage(usage);
+    JobState job = node.getLocalState().findJob("web");
+
+    node.transformState(state -> state.withWorker(worker));
+    replaceRecords(job, job.versions(), job.slots().with(0, damaged.build()));
+
+    assertStatuses(503, List.of("/v1/workers", "/v1/workers/" + worker.info().getName()));
   }
 
   @Test

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.client.Api;
 import dev.tiller.client.model.ChangeOutcome;
+import dev.tiller.client.model.NamespaceDefinition;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -142,7 +143,7 @@ class RepeatedWriteApiTest {
   })
   void repeatThatNoLongerPassesValidationGetsTheFirstResult(
       String namespace, String method, String target, String bodyFormat) {
-    api.sendRequest("PUT", "/v1/namespaces/" + namespace, "{}");
+    api.cluster.execute(Api.putNamespace(namespace, new NamespaceDefinition(null, null)));
     String tokenRequest =
         """
         {"name": "%s", "role": "deploy", "namespaces": ["default", "%1$s"]}
@@ -157,12 +158,15 @@ class RepeatedWriteApiTest {
             """
                 .formatted(namespace));
     Function<String, String> submitJob =
-        key -> api.sendTo(1, token, method, target, body, "Idempotency-Key", key).body();
-    String first = awaitValue(() -> submitJob.apply("first"), text -> text.contains("created"));
-    api.sendRequest("DELETE", "/v1/jobs/web?purge=true&namespace=" + namespace, null);
-    awaitValue(
-        () -> api.sendRequest("DELETE", "/v1/namespaces/" + namespace, null).statusCode(),
-        status -> status == 200);
+        key ->
+            awaitValue(
+                    () -> api.sendTo(1, token, method, target, body, "Idempotency-Key", key),
+                    response -> response.statusCode() < 503)
+                .body();
+    String first = submitJob.apply("first");
+    assertThat(first).contains("created");
+    api.cluster.execute(Api.stopJob("web", true).withNamespace(namespace));
+    api.cluster.execute(Api.deleteNamespace(namespace));
 
     assertThat(submitJob.apply("first")).isEqualTo(first);
     assertThat(submitJob.apply("second")).contains("\"status\":403");

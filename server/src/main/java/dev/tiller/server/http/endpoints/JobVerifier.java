@@ -1,8 +1,10 @@
 package dev.tiller.server.http.endpoints;
 
+import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.JobSummary;
 import dev.tiller.server.http.routing.ProblemException;
+import java.util.Set;
 
 /** Refuses a read of a job whose records have changed in this server's memory. */
 final class JobVerifier {
@@ -24,6 +26,14 @@ final class JobVerifier {
   /** Like {@link #verifyDefinition}, for a read that visits the job's slots. */
   static JobState verifyAllRecords(JobState job) {
     return requireIntact(job, job.hasIntactDefinition() && job.hasIntactSlots());
+  }
+
+  /** Verifies a job once for a request. An ended task can outlast its job. */
+  static void verifyJob(ClusterState state, String jobName, Set<String> verifiedJobNames) {
+    JobState job = verifiedJobNames.add(jobName) ? state.findJob(jobName) : null;
+    if (job != null) {
+      verifyAllRecords(job);
+    }
   }
 
   private static JobState requireIntact(JobState job, boolean isIntact) {

@@ -165,13 +165,13 @@ public final class TaskEndpoints {
                           && (taskState == null || task.getState() == taskState));
           Set<String> verifiedJobNames = new HashSet<>();
           if (jobName != null) {
-            verifyJob(state, jobName, verifiedJobNames);
+            JobVerifier.verifyJob(state, jobName, verifiedJobNames);
           }
           return paging.selectByNumber(
               tasks,
               task -> sign * task.getId(),
               task -> {
-                verifyJob(state, task.jobName(), verifiedJobNames);
+                JobVerifier.verifyJob(state, task.jobName(), verifiedJobNames);
                 return task.renderTask(state, visibility);
               });
         });
@@ -203,18 +203,10 @@ public final class TaskEndpoints {
                   .findAny()
                   .orElseThrow(() -> createNotFound(taskId))
                   .renderTask(state, exchange.getVisibility());
-          verifyJob(state, getJobName(found), new HashSet<>());
+          JobVerifier.verifyJob(state, getJobName(found), new HashSet<>());
           foundTasksById.put(taskId, found);
           return found;
         });
-  }
-
-  /** An ended task can outlast its job. */
-  private static void verifyJob(ClusterState state, String jobName, Set<String> verifiedJobNames) {
-    JobState job = verifiedJobNames.add(jobName) ? state.findJob(jobName) : null;
-    if (job != null) {
-      JobVerifier.verifyAllRecords(job);
-    }
   }
 
   /** Returns the cost of {@link #streamTasks}. */

@@ -32,7 +32,9 @@ import dev.tiller.server.http.views.VolumeEntry;
 import dev.tiller.server.http.views.WorkerViews;
 import dev.tiller.server.jobspec.Units;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -125,13 +127,21 @@ public final class WorkerEndpoints {
     return worker;
   }
 
-  /** Returns {@code worker} with the usage that its tasks give, unless its record is damaged. */
-  private static WorkerState verifyWorker(WorkerState worker) {
+  /**
+   * Returns {@code worker} with the usage that its tasks give, unless their records or its own are
+   * damaged. {@code verifiedJobNames} collects the jobs that this request has verified.
+   */
+  private static WorkerState verifyWorker(
+      ClusterState state, WorkerState worker, Set<String> verifiedJobNames) {
     if (!worker.hasIntactRecord()) {
       throw new ProblemException(
           503, "worker=%s is damaged in this server's memory".formatted(worker.info().getName()));
     }
-    return worker.withUsage(worker.sumUsage());
+    if (worker.usage().equals(worker.sumUsage())) {
+      return worker;
+    }
+    worker.slots().forEach(slot -> JobVerifier.verifyJob(state, slot.jobName(), verifiedJobNames));
+    return worker.withUsage(worker.computeUsage());
   }
 
   private static CompletableFuture<Page<WorkerSummary>> listWorkers(Exchange exchange) {
@@ -151,10 +161,11 @@ public final class WorkerEndpoints {
                   .filter(worker ->
                       datacenter == null || worker.info().getDatacenter().equals(datacenter))
                   .filter(worker -> status == null || WorkerViews.getStatus(worker) == status);
+          Set<String> verifiedJobNames = new HashSet<>();
           return paging.selectByName(
               workers,
               worker -> formatSortKey(worker, order),
-              worker -> WorkerViews.renderSummary(verifyWorker(worker)));
+              worker -> WorkerViews.renderSummary(verifyWorker(state, worker, verifiedJobNames)));
         });
   }
 
@@ -185,7 +196,7 @@ public final class WorkerEndpoints {
         state ->
             WorkerViews.renderDetail(
                 state,
-                verifyWorker(requireWorker(state, exchange.getPathName())),
+                verifyWorker(state, requireWorker(state, exchange.getPathName()), new HashSet<>()),
                 exchange.getVisibility(),
                 task -> exchange.getScope().isTaskPermitted(state, task.jobName(), task.getId()),
                 Namespaces.hasAllNamespaces(exchange.getToken())));
