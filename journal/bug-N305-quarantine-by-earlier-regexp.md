@@ -10,4 +10,4 @@
 
 **Test.** `CostlyInputTest.submissionWithoutTheCostlyRegexpEndsTheQuarantine`; its two cases of a service failed without the fix.
 
-**Cost.** None measured; the same matches are made. If a slot must start the earlier version again, as after a revert, its regexp still quarantines the job.
+**Cost.** None measured; the same matches are made. If a slot must start the earlier version again, as after a revert, its regexp still quarantines the job; [N455](bug-N455-quarantine-beside-canary.md) was such a case.

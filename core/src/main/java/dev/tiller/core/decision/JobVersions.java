@@ -123,6 +123,12 @@ public final class JobVersions {
           rollout.setPromoted(fallbackRevision == revision).setFallbackRevision(fallbackRevision);
           rollout.setFallbackDisabled(!isRestartable(old, fallbackRevision));
         }
+        if (!rollout.getPromoted()
+            && !old.job().getQuarantineReason().isEmpty()
+            && !previous.getSpec().getPlacement().equals(spec.getPlacement())) {
+          // A search with the earlier placement may be what quarantined the job.
+          rollout.setFallbackDisabled(true);
+        }
       }
     }
     if (hasLevel3 && sameRevision) {

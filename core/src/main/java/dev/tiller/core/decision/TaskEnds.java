@@ -60,15 +60,18 @@ public final class TaskEnds {
 
   /** The job must be reconciled afterwards, which ends the task's {@code shutdown_delay}. */
   public static Slot orderStop(JobState job, Slot slot, StopReason reason, long wallMillis) {
-    Task.Builder task = slot.getTask().toBuilder().setStopReason(reason);
+    return recordInterruption(job, slot.getTask(), slot.toBuilder())
+        .setTask(orderStop(job, slot.getTask(), reason, wallMillis))
+        .build();
+  }
+
+  public static Task orderStop(JobState job, Task liveTask, StopReason reason, long wallMillis) {
+    Task.Builder task = liveTask.toBuilder().setStopReason(reason);
     JobVersion version = task.getHealthy() ? job.findVersion(job.job().getVersion()) : null;
-    // A quarantined job is not reconciled.
-    if (version != null
-        && version.getSpec().getShutdownDelayMs() > 0
-        && job.job().getQuarantineReason().isEmpty()) {
+    if (version != null && version.getSpec().getShutdownDelayMs() > 0) {
       task.setShutdownDelayMs(version.getSpec().getShutdownDelayMs()).setWithdrawnAtMs(wallMillis);
     }
-    return recordInterruption(job, slot.getTask(), slot.toBuilder()).setTask(task).build();
+    return task.build();
   }
 
   /** Clears each {@code shutdown_delay} that is over, and returns whether there was one. */

@@ -78,7 +78,7 @@ public final class JobRepair {
               if (remainingMillis > 0) {
                 queue.markDirtyAfter(job.name(), remainingMillis);
               } else {
-                tasks.set(index, task.toBuilder().setStopReason(StopReason.DRAINED).build());
+                tasks.set(index, TaskEnds.orderStop(job, task, StopReason.DRAINED, wallMillis));
                 changed = true;
               }
             }

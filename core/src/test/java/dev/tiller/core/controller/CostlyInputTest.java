@@ -127,10 +127,11 @@ class CostlyInputTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"SERVICE, 0", "SERVICE, 1", "SYSTEM, 0", "SYSTEM, 1"})
-  void submissionWithoutTheCostlyRegexpEndsTheQuarantine(JobType type, int canaryCount) {
+  @CsvSource({"SERVICE,0,0", "SERVICE,1,0", "SERVICE,1,1", "SYSTEM,0,0", "SYSTEM,1,0"})
+  void submissionWithoutTheCostlyRegexpEndsTheQuarantine(
+      JobType type, int canaryCount, int maxSurge) {
     JobSpec.Builder spec = createSpec("job", type == JobType.SYSTEM ? 0 : 1, 100).setType(type);
-    spec.getUpdateBuilder().setCanary(canaryCount);
+    spec.getUpdateBuilder().setCanary(canaryCount).setMaxSurge(maxSurge);
     Task oldTask = quarantineRunningJob(spec);
 
     fixture.putJob(spec);
@@ -155,6 +156,22 @@ class CostlyInputTest {
     assertThat(fixture.getTasks("job").getFirst().getStopReason()).isEqualTo(StopReason.NONE);
     fixture.advanceBy(1_100);
     assertThat(fixture.getTasks("job").getFirst().getStopReason()).isEqualTo(StopReason.DRAINED);
+  }
+
+  @Test
+  void drainOfAQuarantinedJobKeepsItsShutdownDelay() {
+    quarantineRunningJob(createSpec("job", 1, 100).setShutdownDelayMs(2_000));
+    fixture.decideCommand(
+        Command.newBuilder()
+            .setDrainWorker(
+                DrainWorker.newBuilder().setName("w0").setEnable(true).setDeadlineMs(1_000)));
+
+    fixture.advanceBy(1_100);
+    Task task = fixture.getTasks("job").getFirst();
+    assertThat(task.getStopReason()).isEqualTo(StopReason.DRAINED);
+    assertThat(task.getShutdownDelayMs()).isEqualTo(2_000);
+    fixture.advanceBy(2_100);
+    assertThat(fixture.getTasks("job").getFirst().getShutdownDelayMs()).isZero();
   }
 
   @Test
