@@ -47,7 +47,8 @@ The change was discarded.
 | 14 Mbit/s; the leader drops renewals | 36, 13 | 307, 0 |
 | 14 Mbit/s; the leader ignores renewals and a follower drops them | 39, 23 | 373, 21 |
 
-The tester's script had no election and no stopped task at 20, 10, 8 and 6 Mbit/s, in one run each with the final code.
+The tester's script had no election and no stopped task at 20, 10, 8 and 6 Mbit/s, in one run each with the final code. Later runs at 6 Mbit/s had elections;
+see [N413](bug-N413-latency-taken-for-transfer.md), which rule 1 caused.
 
 **Tests.** In `SaturatedLinkTest`, `shortestLeaseOutlastsLargeJobsOnSlowLinks`, `shortestLeaseCausesNoElectionOnSaturatedLinks` and `shortestLeaseOutlastsALeaderThatDropsRenewalsOnSaturatedLinks` failed before the fix.
 `CommandRoundsTest` has one test for each of the first three rules.

@@ -45,10 +45,10 @@ final class CommandRounds {
   private static final int MAX_LARGE_BYTES_IN_FLIGHT = 256 << 10;
 
   /** Renewals and heartbeats wait behind the large commands in flight. */
-  private static final long TARGET_COMMIT_NANOS = Timeouts.RESEND_NANOS;
+  private static final long TARGET_TRANSFER_NANOS = Timeouts.RESEND_NANOS;
 
-  /** After a commit that took longer, the links may still be busy with the other followers. */
-  private static final long SLOW_COMMIT_NANOS = Timeouts.SUSPICION_NANOS;
+  /** After a transfer that took longer, the links may still be busy with the other followers. */
+  private static final long SLOW_TRANSFER_NANOS = Timeouts.SUSPICION_NANOS;
 
   private enum Kind {
     COMMANDS
@@ -59,10 +59,12 @@ final class CommandRounds {
     final Flow flow;
     final long sequence;
     final int byteCount;
-    final long decidedNanos;
 
     /** The bytes of large commands in flight once it was decided, including its own. */
     final int inFlightByteCount;
+
+    /** When its entry was proposed, or until then when it was decided. */
+    long proposedNanos;
 
     /** How long the commit took, or -1 before it. */
     long commitNanos = -1;
@@ -74,7 +76,7 @@ final class CommandRounds {
       this.flow = flow;
       this.sequence = sequence;
       this.byteCount = byteCount;
-      this.decidedNanos = decidedNanos;
+      this.proposedNanos = decidedNanos;
       this.inFlightByteCount = inFlightByteCount;
     }
   }
@@ -110,13 +112,19 @@ final class CommandRounds {
 
     @Override
     public boolean isReady() {
+      if (isLatencyProbeDue && isNextCommandLarge()) {
+        return false;
+      }
       if (largeWrites.isEmpty() || largeByteCount < largeByteLimit) {
         return true;
       }
       // On slow links, one large command of each flow would outlast the leases.
       return !largeWriteFlows.contains(flow)
-          && (largeByteLimit == MAX_LARGE_BYTES_IN_FLIGHT
-              || userCommands.getNextCommandBytes(flow) < LARGE_COMMAND_BYTES);
+          && (largeByteLimit == MAX_LARGE_BYTES_IN_FLIGHT || !isNextCommandLarge());
+    }
+
+    private boolean isNextCommandLarge() {
+      return userCommands.getNextCommandBytes(flow) >= LARGE_COMMAND_BYTES;
     }
 
     @Override
@@ -150,10 +158,14 @@ final class CommandRounds {
   private final Set<Flow> queuedFlows = new HashSet<>();
   private final ArrayDeque<LargeWrite> largeWrites = new ArrayDeque<>();
   private final Multiset<Flow> largeWriteFlows = HashMultiset.create();
+  private final CommitLatency latency = new CommitLatency();
   private int largeByteCount;
 
-  /** Below this, one more large command is expected to commit within TARGET_COMMIT_NANOS. */
+  /** Below this, one more large command is expected to transfer within TARGET_TRANSFER_NANOS. */
   private long largeByteLimit;
+
+  /** Large commands wait until an entry without any has measured the latency. */
+  private boolean isLatencyProbeDue;
 
   /** A result that {@code onDecided} gets holds only if the open entry applies. */
   CommandRounds(
@@ -184,6 +196,23 @@ final class CommandRounds {
     return largeByteCount;
   }
 
+  /** Returns whether large commands wait for the commit of an entry, which may be empty. */
+  boolean needsLatencyProbe() {
+    return isLatencyProbeDue && largeWrites.isEmpty();
+  }
+
+  /** Starts the timing of the open entry. The caller seals and proposes it next. */
+  void recordProposal() {
+    if (largeWrites.isEmpty()) {
+      latency.startSample(tip.getSequence(), tip.getNowNanos());
+    }
+    for (LargeWrite write : largeWrites) {
+      if (write.sequence >= tip.getSequence()) {
+        write.proposedNanos = tip.getNowNanos();
+      }
+    }
+  }
+
   private void queueTurn(Flow flow) {
     if (queuedFlows.add(flow)) {
       work.addTask(flow, new Turn(flow));
@@ -200,19 +229,19 @@ final class CommandRounds {
   }
 
   /**
-   * After a slow commit, a write stays in flight until the followers have applied what was proposed
+   * After a slow transfer, a write stays in flight until the followers have applied what was proposed
    * meanwhile, for at most twice the time of the commit. Otherwise the next large command would
    * delay the commit index, and the renewals that have waited behind this one would wait twice.
    */
   private void releaseLargeWrites(long oldestSequence, LongPredicate isAppliedByFollowers) {
     while (!largeWrites.isEmpty() && largeWrites.element().sequence < oldestSequence) {
       LargeWrite write = largeWrites.element();
-      long elapsedNanos = tip.getNowNanos() - write.decidedNanos;
+      long elapsedNanos = tip.getNowNanos() - write.proposedNanos;
       if (write.commitNanos < 0) {
         write.commitNanos = elapsedNanos;
         write.lastSequence = tip.getSequence() - 1;
       }
-      if (write.commitNanos >= SLOW_COMMIT_NANOS
+      if (write.commitNanos - latency.getLatencyNanos() >= SLOW_TRANSFER_NANOS
           && elapsedNanos < 3 * write.commitNanos
           && !isAppliedByFollowers.test(write.lastSequence)) {
         return;
@@ -220,9 +249,12 @@ final class CommandRounds {
       largeWrites.remove();
       largeWriteFlows.remove(write.flow);
       largeByteCount -= write.byteCount;
-      long targetByteCount =
-          write.inFlightByteCount * TARGET_COMMIT_NANOS / Math.max(1, elapsedNanos);
+      long transferNanos = Math.max(1, elapsedNanos - latency.getLatencyNanos());
+      long targetByteCount = write.inFlightByteCount * TARGET_TRANSFER_NANOS / transferNanos;
       largeByteLimit = Math.min(MAX_LARGE_BYTES_IN_FLIGHT, targetByteCount - write.byteCount);
+      // After a faster commit the limit grows whatever the latency is.
+      isLatencyProbeDue |=
+          elapsedNanos >= TARGET_TRANSFER_NANOS / 2 && latency.isStale(tip.getNowNanos());
     }
   }
 
@@ -231,6 +263,9 @@ final class CommandRounds {
    * oldestSequence} are no longer in flight.
    */
   boolean runRound(long oldestSequence, LongPredicate isAppliedByFollowers) {
+    if (latency.finishSample(oldestSequence, tip.getNowNanos())) {
+      isLatencyProbeDue = false;
+    }
     releaseLargeWrites(oldestSequence, isAppliedByFollowers);
     long workLimit = tip.getWork() + URGENT_WORK_PER_ROUND;
     while (tip.getWork() < workLimit && !tip.isEntryFull()) {

@@ -248,6 +248,7 @@ public final class Leadership {
               this::isAppliedByFollowers);
     }
     transferAnnouncer.announceIfDue(commandRounds.getLargeByteCount());
+    mustPropose |= inFlight.isEmpty() && commandRounds.needsLatencyProbe();
     int limit = tip.isEntryFull() ? MAX_ENTRIES_IN_FLIGHT : MAX_PARTIAL_ENTRIES_IN_FLIGHT;
     if (inFlight.size() < limit
         && (mustPropose || tip.hasTransactions() || !decisionsByOrigin.isEmpty())
@@ -278,6 +279,7 @@ public final class Leadership {
     mustPropose = false;
     proposedNanos = context.readNanos();
     int byteCount = tip.getEntryBytes();
+    commandRounds.recordProposal();
     SealedEntry sealed = tip.sealDraft();
     Entry entry = sealed.getDraft();
     Proposal proposal = new Proposal(sealed, tip.getState(), proposedNanos);

@@ -81,6 +81,8 @@ class CommandRoundsTest {
     putNamespace("heavy", 1);
     putNamespace("light", 1);
     runRound(0);
+    // With the first round of a test, this measures a latency of 0 in two intervals.
+    runRound(0);
   }
 
   private void putNamespace(String name, int weight) {
@@ -144,6 +146,7 @@ class CommandRoundsTest {
     nowNanos += elapsedMillis * MILLISECOND;
     tip.setTime(nowNanos, 1 + nowNanos / MILLISECOND);
     rounds.runRound(Math.min(tip.getSequence(), uncommittedSequence), _ -> haveFollowersApplied);
+    rounds.recordProposal();
     tip.sealEntry();
   }
 
@@ -293,6 +296,23 @@ class CommandRoundsTest {
     haveFollowersApplied = isApplied;
     runRound(isApplied ? 0 : 1);
 
+    assertThat(countCodes(heavyIds, Code.APPLIED)).isEqualTo(2);
+  }
+
+  @Test
+  void largeCommandsWaitForALatencyProbeAndSmallOnesDoNot() {
+    List<Long> heavyIds = submitLargeSecrets();
+    runRound(0);
+    uncommittedSequence = tip.getSequence();
+    runRound(2_000);
+    assertThat(rounds.needsLatencyProbe()).isTrue();
+    assertThat(awaitCode(submitJobs("light", 1, 0).getLast(), 0)).isEqualTo(Code.APPLIED);
+    assertThat(countCodes(heavyIds, Code.APPLIED)).isOne();
+
+    uncommittedSequence = Long.MAX_VALUE;
+    runRound(1);
+
+    assertThat(rounds.needsLatencyProbe()).isFalse();
     assertThat(countCodes(heavyIds, Code.APPLIED)).isEqualTo(2);
   }
 

@@ -1,0 +1,79 @@
+package dev.tiller.simulator;
+
+import static dev.tiller.simulator.EventQueue.MILLISECOND;
+import static dev.tiller.simulator.EventQueue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.core.model.CommandResult.Code;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Large commands on links with a high latency and no limit of bandwidth. */
+class LongRoundTripTest {
+  private static final int JOB_BYTES = 18 << 10;
+  private static final int JOBS_PER_SECOND = 20;
+
+  private final Cluster cluster = new Cluster(Cluster.Options.createDefault(1, 3, 1));
+  private final Random random = new Random(1);
+  private int jobCount;
+
+  @ParameterizedTest
+  @ValueSource(longs = {140, 200})
+  void largeJobsCommitConcurrently(long roundTripMillis) {
+    startCluster();
+    delayPackets(roundTripMillis);
+    cluster.runFor(15 * SECOND);
+
+    requireApplied(submitLargeJobs(10));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {140, 200})
+  void largeJobsCommitConcurrentlyAfterTheLatencyRisesUnderLoad(long roundTripMillis) {
+    startCluster();
+    var _ = submitLargeJobs(2);
+    delayPackets(roundTripMillis);
+    var _ = submitLargeJobs(8);
+
+    requireApplied(submitLargeJobs(10));
+  }
+
+  private void startCluster() {
+    cluster.start();
+    cluster.runFor(6 * SECOND);
+  }
+
+  private void delayPackets(long roundTripMillis) {
+    var faults = new Faults(cluster);
+    List<Integer> serverIds = faults.getServerIds();
+    var _ = faults.impairPackets(serverIds, serverIds, 0, roundTripMillis * MILLISECOND / 2);
+  }
+
+  /** Makes one attempt for each job. */
+  private List<Clients.Write> submitLargeJobs(int durationSeconds) {
+    List<Clients.Write> writes = new ArrayList<>();
+    var bytes = new byte[JOB_BYTES / 2];
+    while (writes.size() < durationSeconds * JOBS_PER_SECOND) {
+      random.nextBytes(bytes);
+      var spec = Jobs.createService("job-" + jobCount++, 0);
+      spec.getTaskBuilder().addCommand(HexFormat.of().formatHex(bytes));
+      writes.add(cluster.clients.createWrite(Jobs.putJob(spec)));
+      cluster.clients.sendWrite(writes.getLast(), cluster.servers.get(jobCount % 3));
+      cluster.runFor(SECOND / JOBS_PER_SECOND);
+    }
+    return writes;
+  }
+
+  private void requireApplied(List<Clients.Write> writes) {
+    cluster.runFor(2 * SECOND);
+    long appliedCount =
+        writes.stream()
+            .filter(write -> write.result != null && write.result.getCode() == Code.APPLIED)
+            .count();
+    assertThat(appliedCount).isEqualTo(writes.size());
+  }
+}
