@@ -6,7 +6,7 @@
 
 **Cause.** Peers count as responsive across a server's own pause. Their last statuses then formed a majority that contradicted its clock.
 
-**Fix.** For 1 s after a pause of 1 s or more, peers contradict no clock. A clock that has stepped still yields to the last confirmed time and the time since.
+**Fix.** For 1 s after a pause of 1 s or more, peers contradict no clock. A clock that has stepped still yields to the last confirmed time and the time since. This fix caused [N414](bug-N414-expired-token-after-a-pause.md).
 
 **Test.** `WallClockCorrectionTest.peersContradictNoClockJustAfterAPause`.
 

@@ -1,5 +1,7 @@
 package dev.tiller.server.health;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import dev.tiller.core.model.ChainHead;
 import dev.tiller.core.model.Member;
 import dev.tiller.core.model.Members;
@@ -56,6 +58,8 @@ public final class PeerTable {
   private long loggedOffsetMillis = Long.MIN_VALUE;
   // The end of the last pause that was long enough to outdate the peers' wall times.
   private OptionalLong resumedNanos = OptionalLong.empty();
+  // The last call of correctWallMillis, which each tick makes.
+  private OptionalLong correctedNanos = OptionalLong.empty();
 
   public PeerTable(int serverId, Supplier<HealthView> health) {
     this.serverId = serverId;
@@ -210,9 +214,15 @@ public final class PeerTable {
         status ->
             status.getWallTimeMs() != 0
                 && Math.abs(status.getWallTimeMs() - ownMillis) > MAX_WALL_CLOCK_SKEW_MILLIS;
+    // A leader's round can precede the tick that calls discountPause.
+    if (NANOSECONDS.toMillis(nowNanos - correctedNanos.orElse(nowNanos))
+        >= MAX_WALL_CLOCK_SKEW_MILLIS / 2) {
+      resumedNanos = OptionalLong.of(nowNanos);
+    }
+    correctedNanos = OptionalLong.of(nowNanos);
     boolean mayBeOutdated =
         resumedNanos.isPresent() && nowNanos - resumedNanos.getAsLong() < Timeouts.RESPONSIVE_NANOS;
-    if (isSharedByMajority(true, contradicts.negate(), nowNanos)) {
+    if (!mayBeOutdated && isSharedByMajority(true, contradicts.negate(), nowNanos)) {
       confirmedWallMillis = ownMillis;
     } else if (!mayBeOutdated && isSharedByMajority(false, contradicts, nowNanos)) {
       confirmedWallMillis = getMedian(Member::getVoter, PeerStatus::getWallTimeMs, nowNanos);

@@ -229,9 +229,10 @@ final class CommandRounds {
   }
 
   /**
-   * After a slow transfer, a write stays in flight until the followers have applied what was proposed
-   * meanwhile, for at most twice the time of the commit. Otherwise the next large command would
-   * delay the commit index, and the renewals that have waited behind this one would wait twice.
+   * After a slow transfer, a write stays in flight until the followers have applied what was
+   * proposed meanwhile, for at most twice the time of the commit. Otherwise the next large command
+   * would delay the commit index, and the renewals that have waited behind this one would wait
+   * twice.
    */
   private void releaseLargeWrites(long oldestSequence, LongPredicate isAppliedByFollowers) {
     while (!largeWrites.isEmpty() && largeWrites.element().sequence < oldestSequence) {

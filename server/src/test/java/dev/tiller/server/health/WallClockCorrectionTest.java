@@ -127,6 +127,22 @@ class WallClockCorrectionTest {
         .isEqualTo(WALL_MILLIS);
   }
 
+  /** A leader may handle buffered statuses and decide commands before it notices its pause. */
+  @ParameterizedTest
+  @CsvSource({"0, true", "0, false", "16000, false"})
+  void outdatedStatusesDoNotSetTheTimeAfterAPause(long ownAdvanceMillis, boolean isDiscounted) {
+    long pauseNanos = 16_000_000_000L;
+    peers.correctWallMillis(WALL_MILLIS, 0);
+
+    peers.getPeers().forEach(peer -> peer.heardNanos = pauseNanos);
+    if (isDiscounted) {
+      peers.discountPause(pauseNanos, pauseNanos);
+    }
+
+    assertThat(peers.correctWallMillis(WALL_MILLIS + ownAdvanceMillis, pauseNanos))
+        .isEqualTo(WALL_MILLIS + 16_000);
+  }
+
   @Test
   void stepThatAMajoritySharesCounts() {
     peers.correctWallMillis(WALL_MILLIS, 0);
