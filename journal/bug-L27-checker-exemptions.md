@@ -15,7 +15,8 @@ log listener that throws in apply, and CI skipped seven worker tests.
 | | Its tasks on a worker past the drain deadline | A drain stops every task at its deadline; a quarantined job's tasks keep running | **Open:** the promises conflict, and the checker follows the second |
 | | Outdated tasks of a failed or unpromoted rollout, and a system job's empty slot that only the held version could fill | Such a rollout updates no more slots | Consistent |
 | | Outdated tasks while empty slots exhaust `max_parallel`, or an extra slot fits nowhere; an extra task that the count needs | The availability budget, `max_surge` | Consistent. `ProgressCheckerTest` shows a report if the extra slot fits |
-| | An empty slot of a held rollout if only one of the two versions fits | Slots other than canaries start the stable version | Closed for a slot without a record, which must start if the stable version fits. **Open** for the others |
+| | An empty slot of a held rollout if only one of the two versions fits | Slots other than canaries start the stable version | Closed: each slot must start if the one version that it is to run fits. `FallbackModel` derives the fallback version from the log, and checks each of its starts |
+| | A running system rollout whose workers all take no task | It waits without a deadline, unless other workers keep old tasks | Closed: the job must have no task, and no worker for its stable version |
 | | Up to 120 s more for a job whose limited attempts run in turn; 120 s for each child of a schedule | No time is promised without capacity | Consistent. `ProgressCheckerTest` shows that attempts extend no other deadline |
 | `FairnessChecker` | No placement during a recovery's hold, before dependencies, or on a draining, exiting, faulty or reserved worker | Placement on ready workers, reservations | Consistent, but it trusts the product's records of faults and reservations |
 | | A delay of 3 entries, and more behind a large job that advances within 8 | Freed capacity is assigned at once; claims of large jobs | Consistent; the numbers are the checker's own |

@@ -10,6 +10,9 @@ is placed like any service's, but not on a worker that a canary waits for. A slo
 
 With that, seed 46 of `RandomRolloutTest` exceeded a quota: the usage had counted these slots only while they had a task. It now counts them until the promotion.
 
+The simulator's `LogChecker` had required that every task of a system job starts on its slot's worker. It now accepts another worker for a
+service version that restarts in its own slot before the promotion, and `ProgressChecker` requires that restart.
+
 **Test.** In `CanaryTest`, `formerServiceRestartsASlotWhoseIndexIsNoWorkersId`, `formerServiceReplacesTheTasksOfADrainedWorker` and
 `quotaUsageOfAFormerServiceIncludesASlotThatIsAboutToRestart` failed without the fix.
 

@@ -34,6 +34,7 @@ final class LogChecker {
   private record Completion(int slotIndex, long revision) {}
 
   final FairnessChecker fairness = new FairnessChecker();
+  final FallbackModel fallbacks = new FallbackModel();
 
   private final CommittedLog log;
   private final TaskChecker tasks;
@@ -91,6 +92,10 @@ final class LogChecker {
         if (!transaction.getRepair()) {
           checkWrite(write, state, next, entry.getProposedAtMs());
           availability.checkWrite(write, state, entry.getProposedAtMs());
+        }
+        String wrongStart = fallbacks.followWrite(write, state, next);
+        if (wrongStart != null && !damageInjected) {
+          throw new Violation("%s", wrongStart);
         }
         if (!damageInjected) {
           fairness.checkWrite(write, state, next, entry.getSequence());
@@ -192,11 +197,19 @@ final class LogChecker {
             && old.getTask().getRevision() != task.getRevision()
             && wallMillis < worker.worker().getDrainDeadlineAtMs()
             && isProven(job, slots, task.getRevision());
+    // Until the promotion, a former service's slot restarts the version that it ran, on any worker.
+    boolean restartsServiceTask =
+        spec.getType() == JobType.SERVICE
+            && !job.job().getRollout().getPromoted()
+            && old != null
+            && old.getLastEnd().getRevision() == task.getRevision();
     if (job.job().getStopped()
         || (worker.isDraining() && !updatesSystemTask)
         || worker.worker().getStatus() != Worker.Status.READY
         || !Placements.satisfiesConstraints(worker.info(), spec.getPlacement())
-        || (job.getSpec().getType() == JobType.SYSTEM && slot.getIndex() != worker.id())
+        || (job.getSpec().getType() == JobType.SYSTEM
+            && slot.getIndex() != worker.id()
+            && !restartsServiceTask)
         || (sharesWorker && Placements.requiresDistinctHosts(spec))) {
       throw new Violation(
           "taskId=%d of job=%s must not be placed on workerId=%d",

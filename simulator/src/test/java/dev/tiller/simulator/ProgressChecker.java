@@ -18,9 +18,12 @@ import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.Scrubber;
 import dev.tiller.core.state.WorkerState;
+import dev.tiller.simulator.FallbackModel.Fallback;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -294,7 +297,17 @@ final class ProgressChecker {
         : null;
   }
 
+  /** Where the fallback version is ambiguous, the slots must be complete for one candidate. */
   private String checkSlots(JobState job) {
+    List<Fallback> candidates = cluster.logChecker.fallbacks.listCandidates(job);
+    if (candidates.isEmpty()) {
+      return checkSlots(job, null);
+    }
+    List<String> problems = candidates.stream().map(fallback -> checkSlots(job, fallback)).toList();
+    return problems.stream().anyMatch(Objects::isNull) ? null : problems.getFirst();
+  }
+
+  private String checkSlots(JobState job, Fallback fallback) {
     JobSpec spec = job.getSpec();
     List<WorkerState> workers = state.getWorkers().toList();
     boolean system = spec.getType() == JobType.SYSTEM;
@@ -305,35 +318,41 @@ final class ProgressChecker {
                 .map(WorkerState::id)
                 .toList()
             : IntStream.range(0, spec.getCount()).boxed().toList();
+    boolean usesFallback =
+        fallback != null
+            && isRolloutHeld(job)
+            && fallback.version().getRevision() != job.getCurrentVersion().getRevision()
+            && (fallback.version().getSpec().getType() == spec.getType()
+                || !job.job().getRollout().getPromoted());
+    // A held system job also keeps the slots that only the fallback version asks for.
+    Set<Integer> checkedIndexes = new TreeSet<>(indexes);
+    if (system && usesFallback) {
+      workers.forEach(worker -> checkedIndexes.add(worker.id()));
+      job.slots().forEach(slot -> checkedIndexes.add(slot.getIndex()));
+    }
     boolean blocked = false;
-    for (int index : indexes) {
+    for (int index : checkedIndexes) {
       Slot slot = job.slots().get(index);
       if (slot != null && (slot.hasTask() || hasEnded(job, slot))) {
         continue;
       }
-      if (system && awaitsPromotion(job, slot, state.findWorker(index))) {
+      List<WorkerState> ownWorkers =
+          system ? Stream.ofNullable(state.findWorker(index)).toList() : workers;
+      boolean fits;
+      if (!usesFallback || (indexes.contains(index) && keepsNewVersion(job, slot))) {
+        fits = fitsAny(job, spec, ownWorkers);
+      } else if (mayStartFallback(job, fallback, slot, ownWorkers)) {
+        JobSpec fallbackSpec = fallback.version().getSpec();
+        fits =
+            fitsAny(
+                job, fallbackSpec, fallbackSpec.getType() == JobType.SYSTEM ? ownWorkers : workers);
+      } else {
         continue;
       }
-      blocked = true;
-      List<WorkerState> candidates = system ? List.of(state.findWorker(index)) : workers;
-      JobVersion stable = findFallbackVersion(job);
-      if (slot == null
-          && !system
-          && stable != null
-          && isRolloutHeld(job)
-          && stable.getSpec().getType() == spec.getType()
-          && fitsAny(job, stable.getSpec(), candidates)) {
-        return "leaves the new slot=%d empty, although the stable version fits".formatted(index);
-      }
-      // A held rollout may fill the slot with either version, so it must if both fit.
-      if (fitsAny(job, spec, candidates)
-          && (stable == null
-              || !isRolloutHeld(job)
-              || (stable.getSpec().getType() != spec.getType()
-                  && job.job().getRollout().getPromoted())
-              || fitsAny(job, stable.getSpec(), candidates))) {
+      if (fits) {
         return "leaves slot=%d empty, although it fits".formatted(index);
       }
+      blocked = true;
     }
     if (blocked && job.job().getBlockedReason().isEmpty()) {
       return "is blocked without a reason";
@@ -343,43 +362,55 @@ final class ProgressChecker {
           ? null
           : "is not finished";
     }
-    boolean awaitsWorker =
-        system
-            && indexes.isEmpty()
-            && !job.job().getBlockedReason().isEmpty()
-            && workers.stream()
-                .anyMatch(
-                    worker -> Placements.satisfiesConstraints(worker.info(), spec.getPlacement()));
-    return job.job().getRollout().getStatus() == Rollout.Status.RUNNING && !awaitsWorker
+    return job.job().getRollout().getStatus() == Rollout.Status.RUNNING
+            && !(system && awaitsWorker(job, fallback))
         ? "has a running rollout"
         : null;
   }
 
-  /** Returns the stable version, or before a promotion the one that stands in for it. */
-  private static JobVersion findFallbackVersion(JobState job) {
-    JobVersion stable = job.findVersion(job.job().getStableVersion());
-    if (stable != null || job.job().getRollout().getPromoted()) {
-      return stable;
-    }
-    return job.findRevision(job.job().getRollout().getFallbackRevision());
+  /**
+   * A system job's rollout has no deadline while all workers that it matches take no task, unless
+   * another worker keeps an old one.
+   */
+  private boolean awaitsWorker(JobState job, Fallback fallback) {
+    JobSpec spec = job.getSpec();
+    List<WorkerState> workers = state.getWorkers().toList();
+    return !job.job().getBlockedReason().isEmpty()
+        && job.slots().toList().stream().noneMatch(Slot::hasTask)
+        && workers.stream()
+            .anyMatch(worker -> Placements.satisfiesConstraints(worker.info(), spec.getPlacement()))
+        && workers.stream().noneMatch(worker -> isEligible(worker, spec))
+        && (fallback == null
+            || !fallback.startsTasks()
+            || fallback.version().getSpec().getType() != JobType.SYSTEM
+            || workers.stream()
+                .noneMatch(worker -> isEligible(worker, fallback.version().getSpec())));
   }
 
-  /** A held version gets no further slot of a system job, even if the stable one cannot fill it. */
-  private boolean awaitsPromotion(JobState job, Slot slot, WorkerState worker) {
-    JobVersion stable = findFallbackVersion(job);
-    if (stable == null
-        || !isRolloutHeld(job)
-        || (slot != null
-            && slot.getRestoredRolloutVersion() == 0
-            && slot.getLastEnd().getRevision() == job.getCurrentVersion().getRevision())) {
+  /** Returns whether a held rollout has taken the empty {@code slot}, and has not given it back. */
+  private static boolean keepsNewVersion(JobState job, Slot slot) {
+    if (slot == null) {
       return false;
     }
-    return stable.getSpec().getType() == JobType.SYSTEM
-        ? !isEligible(worker, stable.getSpec())
-        : !job.job().getRollout().getPromoted()
-            && (slot == null
-                || slot.getLastEnd().getRevision() != stable.getRevision()
-                || !isEligible(worker, stable.getSpec()));
+    Rollout rollout = job.job().getRollout();
+    if (slot.getLastEnd().getRevision() == job.getCurrentVersion().getRevision()) {
+      return slot.getRestoredRolloutVersion() != rollout.getVersion() || slot.getFailureCount() > 0;
+    }
+    return slot.getLastEnd().getReason() == StopReason.UPDATED && rollout.getPromoted();
+  }
+
+  private boolean mayStartFallback(
+      JobState job, Fallback fallback, Slot slot, List<WorkerState> ownWorkers) {
+    JobVersion version = fallback.version();
+    if (!fallback.startsTasks() || job.getSpec().getType() != JobType.SYSTEM) {
+      return fallback.startsTasks();
+    }
+    // A former service restarts only the slots that ran it.
+    return version.getSpec().getType() == JobType.SYSTEM
+        ? ownWorkers.stream().anyMatch(worker -> isEligible(worker, version.getSpec()))
+        : slot != null
+            && slot.getLastEnd().getRevision() == version.getRevision()
+            && slot.getLastEnd().getReason() != StopReason.SCALED_DOWN;
   }
 
   /** Returns whether the slot has completed, or has used up its attempts. */

@@ -119,6 +119,25 @@ class ProgressCheckerTest extends DirectedTest {
     assertThat(getRunning("service")).hasSize(3).doesNotContain(outdated);
   }
 
+  @Test
+  void emptySlotOfAHeldRolloutIsReportedIfOnlyTheStableVersionFits() {
+    startCluster(3, 1);
+    JobSpec.Builder spec = setCpu(Jobs.createService("service", 2), 500);
+    spec.getUpdateBuilder().setCanary(1).setAutoPromote(false);
+    spec.getRestartBuilder().setDelayMs(60_000).setMaxDelayMs(60_000);
+    Jobs.setVariable(spec, SimulatedRuntime.RUN_MS, 20_000);
+    runJob(spec);
+    spec.getTaskBuilder().clearEnv();
+    runJob(setCpu(spec, 3_000));
+
+    // The stable task exits, and its slot waits for the restart delay.
+    cluster.runUntil("slot=1 is empty", 30 * SECOND, () -> getTask(1).getId() == 0);
+
+    assertThat(new ProgressChecker(cluster).findProblem())
+        .contains("leaves slot=1 empty, although it fits");
+    execute(Jobs.stopJob("service", false));
+  }
+
   /**
    * Returns the v1 task that a scale-up adopts from an extra slot after the rollout of v2 has
    * succeeded. Of five workers, three run the regular slots, one is draining, and one runs the job

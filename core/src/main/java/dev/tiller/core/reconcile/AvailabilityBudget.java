@@ -178,7 +178,9 @@ final class AvailabilityBudget {
 
   private int countSurgeSlots() {
     int maxSurge = Math.min(spec.getUpdate().getMaxSurge(), spec.getCount());
-    if (maxSurge == 0 || !goal.active() || goal.isFallbackDisabled()) {
+    // Otherwise a stable version that cannot start would never be replaced.
+    boolean replacesInPlace = goal.isFallbackDisabled() && goal.job().job().getStableVersion() != 0;
+    if (maxSurge == 0 || !goal.active() || replacesInPlace) {
       return 0;
     } else if (table.relay.isActive()) {
       return table.relay.hasStoppedTask() ? Math.min(maxSurge, RebalanceRelay.EXTRA_SLOT_COUNT) : 1;

@@ -215,8 +215,13 @@ final class Rollouts {
   /** A job may have fewer usable slots than {@code canary}. */
   private static boolean areCanariesHealthy(JobGoal goal, SlotTable table) {
     int updatedCount = table.getCount(SlotFlag.UPDATED);
+    // Without an extra task to cover for it, max_surge lets no healthy task become a canary.
+    boolean hasAllUsableSlots =
+        goal.isFallbackDisabled()
+            && table.getExtraCount() > 0
+            && table.getCount(SlotFlag.UNAVAILABLE) == 0;
     return updatedCount >= goal.getSpec().getUpdate().getCanary()
-        || (updatedCount > 0 && !table.hasAny(UNFINISHED_FLAGS));
+        || (updatedCount > 0 && (hasAllUsableSlots || !table.hasAny(UNFINISHED_FLAGS)));
   }
 
   private static boolean isStable(JobGoal goal) {

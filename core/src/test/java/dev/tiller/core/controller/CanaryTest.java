@@ -524,12 +524,27 @@ class CanaryTest {
     assertThat(job.listCommands()).containsExactly("v2", "v2", "v2");
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void slotOfAFormerBatchJobStaysEmptyOnceItsTaskHasCompleted(int maxSurge) {
+  @Test
+  void formerBatchJobWithMaxSurgeStopsNoTaskForItsCanaries() {
     spec.setType(JobType.BATCH);
     job.runRelease("v1");
-    spec.setType(JobType.SERVICE).getUpdateBuilder().setMaxSurge(maxSurge);
+    spec.setType(JobType.SERVICE).getUpdateBuilder().setCanary(2).setMaxSurge(1);
+    job.submitRelease("v2");
+    job.runSeconds(10);
+    assertThat(job.listCommands()).containsExactly("v1", "v1", "v1");
+    fleet.reportEnds(List.of(job.getTask(2)), StopReason.COMPLETED);
+    assertOneCanaryWaits();
+
+    job.promoteJob();
+
+    assertThat(job.listCommands()).containsExactly("v2", "v2", "v2");
+  }
+
+  @Test
+  void slotOfAFormerBatchJobStaysEmptyOnceItsTaskHasCompleted() {
+    spec.setType(JobType.BATCH);
+    job.runRelease("v1");
+    spec.setType(JobType.SERVICE);
     job.submitRelease("v2");
     assertOneCanaryWaits();
     fleet.reportEnds(List.of(job.getTask(2)), StopReason.COMPLETED);
