@@ -240,10 +240,10 @@ public final class Controller {
   }
 
   private CommandResult removeWorker(RemoveWorker command) {
+    // One command declares one machine off: the member, if the name has one.
+    boolean isMember = tip.getState().findWorker(command.getName()) != null;
     CommandResult result = leaseMonitor.removeWorker(command);
-    if (result.getCode() != Code.CONFLICT
-        && command.getForce()
-        && UnknownWorkers.declareOff(tip, command.getName())) {
+    if (!isMember && command.getForce() && UnknownWorkers.declareOff(tip, command.getName())) {
       result = Results.APPLIED;
     }
     if (result.getCode() == Code.APPLIED) {

@@ -115,6 +115,45 @@ class EpochTest {
     assertThat(releaseHold(fixture).getMessage()).contains("worker=b has connected");
   }
 
+  /** N481. */
+  @Test
+  void forcedRemovalOfAMemberDoesNotDeclareItsUnknownSuccessorOff() {
+    enrolWorker(ByteString.copyFromUtf8("earlier"));
+    reportUnknownWorker();
+    Command.Builder removal = Command.newBuilder();
+    removal.getRemoveWorkerBuilder().setName("b").setForce(true);
+    assertThat(fixture.decideCommand(removal).getCode()).isEqualTo(CommandResult.Code.APPLIED);
+    assertThat(fixture.getState().findWorker("b")).isNull();
+    assertThat(releaseHold(fixture).getMessage()).contains("worker=b has connected");
+
+    assertThat(fixture.decideCommand(removal).getCode()).isEqualTo(CommandResult.Code.APPLIED);
+    assertThat(releaseHold(fixture).getCode()).isEqualTo(CommandResult.Code.APPLIED);
+  }
+
+  /** N482. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void renewalWithTheEarlierKeyDoesNotResolveAnUnknownWorker(boolean renewsBeforeReport) {
+    enrolWorker(ByteString.copyFromUtf8("earlier"));
+    recordHistory(fixture, 1);
+    if (renewsBeforeReport) {
+      fixture.registerWorker("b", 1000, 1);
+      assertThat(UnknownWorkers.createIncident(fixture.getState(), "b", KEY_HASH, 0)).isNotNull();
+    }
+    reportUnknownWorker();
+    fixture.registerWorker("b", 1000, 1);
+    assertThat(releaseHold(fixture).getMessage()).contains("worker=b has connected");
+
+    Command.Builder revocation = Command.newBuilder();
+    revocation.getRevokeWorkerBuilder().setName("b");
+    fixture.decideCommand(revocation);
+    enrolWorker(ByteString.copyFromUtf8("next"));
+    assertThat(releaseHold(fixture).getMessage()).contains("worker=b has connected");
+
+    fixture.registerWorker("b", 1000, 2);
+    assertThat(releaseHold(fixture).getCode()).isEqualTo(CommandResult.Code.APPLIED);
+  }
+
   /** N325. */
   @Test
   void entityTagOfAnEarlierEpochMatchesNothing() {
