@@ -21,6 +21,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -70,15 +71,15 @@ final class TaskArtifacts {
     targetVolumes.forEach(
         volume -> targetMountPoints.add(getMountPoint(task.getTemplate(), volume)));
     List<Volume> volumes = listVolumes(task);
-    // The script locks the volumes in this order, which is the same for each version of the job.
-    volumes.sort(Comparator.comparing(Volume::source));
+    // The script locks the volumes in this order, which is the same for each version and worker.
+    volumes.sort(Comparator.comparing(volume -> getHostVolumeName(task, volume)));
     Set<Path> mountPoints = new LinkedHashSet<>();
     boolean changesHostVolume = false;
     for (Volume volume : volumes) {
       Path mountPoint = Path.of(".").resolve(volume.path());
       if (targetMountPoints.contains(mountPoint) || hasRecords(task, volume)) {
         mountPoints.add(mountPoint);
-        changesHostVolume |= isHostVolume(task, volume);
+        changesHostVolume |= !getHostVolumeName(task, volume).isEmpty();
       }
     }
     mountPoints.addAll(targetMountPoints);
@@ -143,9 +144,13 @@ final class TaskArtifacts {
     return Files.setAttribute(file, "unix:mode", 0644);
   }
 
-  private static boolean isHostVolume(TaskContext task, Volume volume) {
-    return task.settings().getHostVolumesMap().values().stream()
-        .anyMatch(declared -> Path.of(declared.getPath()).equals(volume.source()));
+  /** Returns "" for a slot's volume. */
+  private static String getHostVolumeName(TaskContext task, Volume volume) {
+    return task.settings().getHostVolumesMap().entrySet().stream()
+        .filter(declared -> Path.of(declared.getValue().getPath()).equals(volume.source()))
+        .map(Map.Entry::getKey)
+        .min(Comparator.naturalOrder())
+        .orElse("");
   }
 
   private static boolean hasRecords(TaskContext task, Volume volume) {

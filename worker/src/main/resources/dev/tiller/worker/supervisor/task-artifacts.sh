@@ -238,7 +238,6 @@ delete_outdated_files() {
   files=$(list_members | convert_member_names)
   [ -n "$files" ] || return 0
   mkdir -p -- "$records"
-  lock_records
   printf '%s\n' "$files" >"$records/$id.files"
   make_parents_writable "$volume" <"$records/$id.files" >/dev/null
   # Release 0.2.0 unpacked without a record.
@@ -317,7 +316,14 @@ delete_incomplete_files() {
   done
 }
 
+# The records must exist to be locked, and be locked before they are read.
+create_shared_records() {
+  [ -n "$job_lock_file" ] && [ ! -d "$records" ] && is_volume_targeted || return 0
+  [ -z "$(list_members | convert_member_names)" ] || mkdir -p -- "$records"
+}
+
 prepare_volume() {
+  visit_artifacts create_shared_records "$@"
   lock_records
   delete_incomplete_files
   [ ! -d "$records" ] || rm -f -- "$records"/*.pending "$records"/*.files
