@@ -4,7 +4,7 @@
 
 **Cause.** Every state but `starting` counted as started.
 
-**Fix.** The task must have a start time. A task that failed to start still counts, because its log can hold the reason.
+**Fix.** The task must have a start time. A task that ended by itself still counts ([N480](bug-N480-logs-of-failed-init-command.md)).
 
 **Test.** `MockApiTest.logsOfAJobSkipATaskThatWasStoppedBeforeItsStart` failed without the fix.
 

@@ -251,7 +251,15 @@ class MockApiTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"stopping, updated, 1", "stopped, lost, 1", "stopped, start_failed, 2"})
+  @CsvSource({
+    "stopping, updated, 1",
+    "stopped, lost, 1",
+    "stopped, start_failed, 2",
+    "stopped, failed, 2",
+    "stopped, completed, 2",
+    "stopped, out_of_memory, 2",
+    "stopped, timed_out, 2"
+  })
   void logsOfAJobSkipATaskThatWasStoppedBeforeItsStart(
       String state, String stopReason, long expectedTaskId) throws Exception {
     String tasks =

@@ -1,5 +1,6 @@
 package dev.tiller.cli.job;
 
+import com.google.common.collect.ImmutableSet;
 import dev.tiller.cli.support.ClientOptions;
 import dev.tiller.cli.support.CommandException;
 import dev.tiller.cli.support.ListOptions;
@@ -29,6 +30,9 @@ import picocli.CommandLine.Parameters;
     addMethodSubcommands = false)
 public final class TaskCommands {
   private static final Duration FOLLOW_INTERVAL = Duration.ofMillis(250);
+  private static final ImmutableSet<String> SELF_TERMINATION_REASONS =
+      ImmutableSet.of(
+          "completed", "failed", "start_failed", "timed_out", "unhealthy", "out_of_memory");
 
   /** One line of {@code task logs --json}. */
   record LogChunk(long taskId, String text) {}
@@ -181,9 +185,12 @@ public final class TaskCommands {
     }
   }
 
-  /** A task that failed to start can have the output of its setup. */
+  /**
+   * A task that ended by itself can lack a start time: if its setup or an init command failed, or
+   * if it exited at once under a server of version 0.2.0.
+   */
   private static boolean mayHaveOutput(TaskInfo task) {
-    return task.startedAt() != null || "start_failed".equals(task.stopReason());
+    return task.startedAt() != null || SELF_TERMINATION_REASONS.contains(task.stopReason());
   }
 
   private static long resolveTaskId(
