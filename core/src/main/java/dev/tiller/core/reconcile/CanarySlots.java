@@ -48,7 +48,7 @@ final class CanarySlots {
       int index =
           releases
               ? table.findNext(SlotFlag.SELECTED_CANARY, 0)
-              : missingCount > 0 ? findCandidate() : -1;
+              : missingCount > 0 ? findCandidate(goal) : -1;
       if (index < 0) {
         break;
       } else if (classifier.getWork() >= workLimit) {
@@ -62,9 +62,9 @@ final class CanarySlots {
   }
 
   /** The candidates rotate, because a pinned slot or a system job's fits on one worker at most. */
-  private int findCandidate() {
+  private int findCandidate(JobGoal goal) {
     int index = table.findNext(SlotFlag.VACATED_CANDIDATE, 0);
-    if (index >= 0 || !targetPreferred) {
+    if (index >= 0 || !(targetPreferred || goal.isFallbackDisabled())) {
       return index;
     }
     index = table.findNext(SlotFlag.CANARY_CANDIDATE, nextIndex);
@@ -91,6 +91,8 @@ final class CanarySlots {
       targetPreferred = false;
       return Long.MAX_VALUE;
     }
+    // Without a version to alternate with, each period only rotates the candidates.
+    targetPreferred |= goal.isFallbackDisabled();
     long remainingMillis = period.getRemainingMillis(nowNanos, periodMillis);
     if (remainingMillis > 0 && !(targetPreferred && hasNewStableVacancy)) {
       return remainingMillis;

@@ -48,6 +48,7 @@ final class JobEdit {
   private final JobState job;
   private final PlacementQueue placements;
   private final SlotReservations reservations;
+  private final SlotTable table;
   private final long startWork;
   private final JobWrite.Builder write;
   private final IntSet editedIndexes = new IntArraySet();
@@ -61,6 +62,7 @@ final class JobEdit {
     this.job = goal.job();
     this.placements = placements;
     this.reservations = new SlotReservations(tip, goal, tracked);
+    this.table = tracked.table;
     this.startWork = tip.getWork();
     this.write = JobWrite.newBuilder().setName(job.name());
     this.lastTaskId = tip.getState().getLastTaskId();
@@ -192,6 +194,8 @@ final class JobEdit {
         || !Fit.matchesPlacement(worker, JobSpecs.getEffectivePlacement(spec))
         || (needsCapacity && !Fit.hasCapacity(worker, resources, replaced))
         || (competes && placements.isReserved(worker, job))
+        || (!goal.isBoundToWorker(version)
+            && WorkerRequests.awaitsSystemCanary(goal, table, workerId))
         || (replaced == null
             && !goal.isPinned(slot, spec)
             && !reservations.admitsTask(
@@ -266,7 +270,9 @@ final class JobEdit {
     }
     boolean isPinned = goal.strategy().movesTasks() && goal.isPinned(slot, spec);
     if (replaced != null) {
+      // The task of a purged job with the same name has no successor.
       return !Slots.isStopping(replaced.getTask())
+          && job.findRevision(replaced.getTask().getRevision()) != null
           && (isPinned || goal.strategy().hasSlotPerWorker());
     }
     // A new version needs its further attempts, and its revert a start.

@@ -75,7 +75,7 @@ final class WorkerRequests {
   }
 
   /** A former service's task that was stopped to make room on the worker must not return to it. */
-  private static boolean awaitsSystemCanary(JobGoal goal, SlotTable table, int workerId) {
+  static boolean awaitsSystemCanary(JobGoal goal, SlotTable table, int workerId) {
     return goal.strategy().hasSlotPerWorker()
         && goal.job().job().getRollout().getStatus() == Rollout.Status.RUNNING
         && table.hasFlag(workerId, SlotFlag.TARGET_VACANCY);
