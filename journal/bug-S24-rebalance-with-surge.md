@@ -10,19 +10,18 @@ again.
 
 **No move is possible in the reported cluster.** It has room for three tasks, and `max_surge` promises two healthy ones
 throughout. A regular slot may stop only while the extra slot runs on the third worker, and can start there only once that has
-stopped. So the job is now `blocked`, restarts nothing, and says to add capacity or change `max_surge`.
+stopped. So the job is now `blocked`, restarts nothing, and says to add capacity or set `max_surge: 0`.
 
 A search of all schedules of starts and stops in that cluster confirms it. None moves the task with two healthy tasks and one extra
-slot. A move needs either a moment with one healthy task, or a second extra slot, and `max_surge: 1` forbids both.
-Stopping the task first is no way out: `max_unavailable` is 1 by default, so that would drop the promise of `max_surge` for every job.
-
-**With `max_surge: 2`** the controller relays the extra slots (`RebalanceRelay`): the first covers for the task on the destination, and the second on the vacated
-worker, until the slot has started on the destination. In the first attempt, the relay began only at the job's next change, and a new leader
-found no move while an extra task held the destination. The job now polls, and searches again once the extra tasks have ended.
-
-**Cost.** A relay starts two extra tasks for one move. The job is `blocked` while the second starts, so the command exits with 4 if that takes 10 s.
+slot. A move needs either a moment with one healthy task, or a second extra slot, and `max_surge: 1` forbids both. With
+`max_surge: 2` such a relay would be allowed, but the scheduler does not plan it;
+`RolloutProgressTest.rebalanceWithRoomForOneTaskRelaysTwoExtraSlots` is expected to fail.
 
 **Test.** `RolloutProgressTest.extraSlotLeavesTheOnlyDestinationToTheMovedSlot` and
-`rebalanceWithoutRoomForItsExtraSlotWaitsAndRestartsNothing` failed without the fix, as did `rebalanceWithRoomForOneTaskRelaysTwoExtraSlots`.
-`relayOutlastsALeaderChange` failed with the first attempt. The tester's reproduction expects a move, so
+`rebalanceWithoutRoomForItsExtraSlotWaitsAndRestartsNothing` failed without the fix. The tester's reproduction expects a move, so
 it still fails, now with exit status 4 and that reason.
+
+**Failed attempt.** f1509fd9 and b1421edc implemented that relay for `max_surge: 2`: one extra slot covered for the task on the destination, and a second on the vacated worker,
+until the slot had started on the destination. It moved the task on real processes, but preempted other jobs in a loop ([N490](bug-N490-relay-preempts-in-a-loop.md)), and could leave a
+regular slot empty for ever ([N491](bug-N491-relay-loses-vacated-worker.md)). Both are worse than a blocked rebalance, so it was reverted before the release.
+Another attempt must hold the vacated worker, request no worker for the waiting slot, and have a deadline.

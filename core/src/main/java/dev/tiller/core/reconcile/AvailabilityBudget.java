@@ -182,8 +182,6 @@ final class AvailabilityBudget {
     boolean replacesInPlace = goal.isFallbackDisabled() && goal.job().job().getStableVersion() != 0;
     if (maxSurge == 0 || !goal.active() || replacesInPlace) {
       return 0;
-    } else if (table.relay.isActive()) {
-      return table.relay.hasStoppedTask() ? Math.min(maxSurge, RebalanceRelay.EXTRA_SLOT_COUNT) : 1;
     }
     int waitingCount =
         countWaitingUpdates()

@@ -402,9 +402,6 @@ public final class Reconciler {
     }
     Moves moves =
         isRebalancing(goal) ? findMoves(goal, tracked, -record.getRebalanceSequence()) : null;
-    if (isRebalancing(goal) && (moves == null || tracked.rebalanceMoves == null)) {
-      tracked.searchedBesideExtraTask |= RebalanceRelay.hasExtraTask(goal);
-    }
     if (!Objects.equals(moves, tracked.rebalanceMoves)) {
       tracked.rebalanceMoves = moves;
       tracked.destinations =
@@ -445,8 +442,7 @@ public final class Reconciler {
       return;
     }
     if (tracked.finalSearchCount >= MAX_FINAL_SEARCH_COUNT
-        || !(tracked.searchedBesideExtraTask || destinations.hasRemainingMoves(tip, goal))) {
-      tracked.searchedBesideExtraTask = false;
+        || !destinations.hasRemainingMoves(tip, goal)) {
       tracked.finalSearchCount = 0;
       writeRecord(name, getJob(name).job().toBuilder().clearRebalanceSequence());
       queue.markDirty(name);
@@ -456,7 +452,6 @@ public final class Reconciler {
         || tracked.table.findNext(SlotFlag.LIVE, goal.getSpec().getCount()) < 0) {
       // Otherwise the search waits for former extra slots, which may hold a destination's room.
       tracked.finalSearchCount++;
-      tracked.searchedBesideExtraTask = false;
       tracked.hasStaleMoves = true;
       queue.markDirty(name);
     }

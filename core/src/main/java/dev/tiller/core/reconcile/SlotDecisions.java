@@ -118,46 +118,11 @@ final class SlotDecisions {
     }
     boolean overdue = isOverdue(tracked.misplacement, misplaced);
     forEachSlot(SlotFlag.MISPLACED, budget, () -> overdue || budget.allowsMove(), moveTask);
-    if (table.relay.updateState(goal, tracked.destinations != null)) {
-      queue.markDirty(goal.job().name());
-    } else if (table.relay.isActive()) {
-      advanceRelay(budget, Objects.requireNonNull(tracked.destinations));
-    } else if (tracked.destinations != null
+    if (tracked.destinations != null
         && table.getCount(SlotFlag.UNBALANCED) > 0
         && budget.allowsMove()) {
       rebalanceTasks(budget, tracked.destinations);
-    } else if (tracked.destinations != null
-        && table.countVacancies() > 0
-        && RebalanceRelay.isAllowed(goal)) {
-      // The search that finds no room for an extra slot does not wake the job.
-      queue.markDirtyAfter(goal.job().name(), MoveDestinations.POLL_INTERVAL_MILLIS);
     }
-  }
-
-  private void advanceRelay(AvailabilityBudget budget, MoveDestinations destinations) {
-    if (table.getCount(SlotFlag.EXTRA_AVAILABLE) <= table.getCount(SlotFlag.MOVING)
-        || edit.hasEdits()) {
-      return;
-    }
-    int extraIndex = findExtraSlotOn(destinations);
-    if (extraIndex >= 0 && !table.relay.hasStoppedTask()) {
-      evictTask(getSlot(table.findNext(SlotFlag.UNBALANCED, 0)), budget);
-      return;
-    } else if (extraIndex >= 0) {
-      edit.stopTask(getSlot(extraIndex), StopReason.SCALED_DOWN);
-      budget.recordStop();
-    }
-    table.relay.end();
-    queue.markDirty(goal.job().name());
-  }
-
-  /** Returns the index of an available extra slot on one of {@code destinations}, or -1. */
-  private int findExtraSlotOn(MoveDestinations destinations) {
-    return table
-        .streamIndexes(SlotFlag.EXTRA_AVAILABLE)
-        .filter(index -> destinations.containsWorker(getSlot(index).getTask().getWorkerId()))
-        .findFirst()
-        .orElse(-1);
   }
 
   /** Stops only as many tasks as their destinations can take now. */
@@ -188,7 +153,12 @@ final class SlotDecisions {
     } else {
       queue.markDirty(goal.job().name());
     }
-    int extraIndex = findExtraSlotOn(destinations);
+    int extraIndex =
+        table
+            .streamIndexes(SlotFlag.EXTRA_AVAILABLE)
+            .filter(index -> destinations.containsWorker(getSlot(index).getTask().getWorkerId()))
+            .findFirst()
+            .orElse(-1);
     if (destinations.hasDisconnectedWorker(tip.getState())) {
       return;
     } else if (extraIndex < 0) {
@@ -356,7 +326,6 @@ final class SlotDecisions {
       boolean needsWorker =
           table.hasFlag(index, flag)
               && !edit.hasEdited(index)
-              && !(table.relay.isActive() && table.hasFlag(index, SlotFlag.MOVING))
               && !(table.hasFlag(index, SlotFlag.LOCAL_VACANCY) && startOnOwnWorker(index));
       if (needsWorker && goal.isPinned(slot)) {
         needsWorker = false;

@@ -62,9 +62,6 @@ final class SlotReservations {
    * @param unwrittenCount the tasks that have been placed, but are not in the state yet
    */
   boolean admitsExtraTask(WorkerState worker, int unwrittenCount) {
-    if (destinations != null && table.relay.isActive()) {
-      return !table.relay.hasStoppedTask() || !destinations.containsWorker(worker.id());
-    }
     int requiredCount = Math.max(1, table.getCount(SlotFlag.MOVING)) + unwrittenCount;
     return destinations == null || destinations.admitsExtraTask(tip, goal, worker, requiredCount);
   }
@@ -116,7 +113,7 @@ final class SlotReservations {
   /** Returns a suffix for the job's blocked reason, which is empty if nothing is reserved. */
   String describeReservations() {
     if (destinations != null && hasOnlyExtraVacancies()) {
-      return "; the extra slot must leave room for the task that the rebalance moves, so add capacity or set max_surge to 0 or to at least 2";
+      return "; the extra slot must leave room for the task that the rebalance moves, so add capacity or set max_surge to 0";
     }
     return mayHaveWaitingSlots()
         ? "; a worker is also held for the empty slots whose volumes it has"

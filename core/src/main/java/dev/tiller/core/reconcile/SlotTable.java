@@ -21,7 +21,6 @@ final class SlotTable {
   private static final long[] NO_FLAGS = {};
 
   final CanarySlots canaries = new CanarySlots(this);
-  final RebalanceRelay relay = new RebalanceRelay(this);
 
   private final int[] counts = new int[SlotFlag.COUNT];
   private @Nullable BitSet @Nullable [] indexesByFlag;

@@ -54,9 +54,6 @@ final class TrackedJob {
   /** Whether the remaining moves fit nowhere, so that the rebalance needs a new search. */
   boolean hasStaleMoves;
 
-  /** Whether an extra task may have held a destination's room during the search for the moves. */
-  boolean searchedBesideExtraTask;
-
   /** How often the rebalance has searched again after its last move. */
   int finalSearchCount;
 

@@ -165,6 +165,8 @@ class RolloutProgressTest {
   }
 
   @Test
+  @ExpectedToFail(
+      "S24: a rebalance does not pass its extra slot from the destination to the source")
   void rebalanceWithRoomForOneTaskRelaysTwoExtraSlots() {
     rebalanceWithSurge(2);
     spec.getUpdateBuilder().setMaxSurge(2);
@@ -174,18 +176,38 @@ class RolloutProgressTest {
     assertThat(job.listWorkerIds()).hasSize(2).contains(2);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
-  void relayOutlastsALeaderChange(int seconds) {
-    rebalanceWithSurge(2);
-    spec.getUpdateBuilder().setMaxSurge(2);
-    job.submitRelease("v1");
-    assertThat(job.runSeconds(seconds)).isEqualTo(2);
-    fixture.changeLeader();
+  private void runServiceOnTwoFullWorkers() {
+    fleet.addWorkers(2, 100, "dc1");
+    spec.setCount(2).setPriority(50).getUpdateBuilder().setMaxSurge(2);
+    spec.getPlacementBuilder().setSpread("datacenter");
+    job.runRelease("v1");
+  }
 
-    assertThat(job.runSeconds(60)).isEqualTo(2);
-    assertThat(job.listWorkerIds()).hasSize(2).contains(2);
-    assertThat(job.getJob().job().getRebalanceSequence()).isZero();
+  /** N490. */
+  @Test
+  void rebalanceWithRoomOnlyOnItsDestinationPreemptsNothing() {
+    runServiceOnTwoFullWorkers();
+    fleet.addWorkers(1, 200, "dc2");
+    fleet.runJob(createSpec("low", 2, 50).setPriority(10));
+    var expectedTasks = fixture.getTasks("low");
+    rebalanceJob();
+    job.runSeconds(20);
+
+    assertThat(fixture.getTasks("low")).hasSize(2).isEqualTo(expectedTasks);
+  }
+
+  /** N491. */
+  @Test
+  void rebalanceBesideAWaitingJobLeavesNoRegularSlotEmpty() {
+    runServiceOnTwoFullWorkers();
+    JobSpec.Builder waitingSpec = createSpec("waiting", 1, 100).setPriority(50);
+    waitingSpec.getPlacementBuilder().clearDatacenters().addDatacenters("dc1");
+    fleet.runJob(waitingSpec);
+    fleet.addWorkers(1, 100, "dc2");
+    rebalanceJob();
+    job.runSeconds((int) (3 * DEADLINE_MILLIS / 1_000));
+
+    assertThat(fleet.getHealthyIndexes(NAME)).containsExactly(0, 1);
   }
 
   @Test
