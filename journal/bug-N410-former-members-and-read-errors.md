@@ -11,6 +11,6 @@
 **Tests.** `UnreadableFileTest.removedServersAreNoReasonToDiscardAFile` and `serversOfAnEarlierEpochAreNoReasonToDiscardASegment` failed without the fix. The tester's script passes its three cases with a segment.
 
 **What stays open.** The epoch is in the metadata file. If that is the unreadable one, servers that a forced recovery left out can still cause its removal, which a test that is expected to fail shows.
-The log and the snapshot stay in place. Taking the epoch from them needs a scan that changes nothing, which was not built.
+For the log and the snapshot, see [N484](bug-N484-unknown-epoch-and-read-errors.md). Taking the epoch from them needs a scan that changes nothing, which was not built.
 
 **Cost.** One more read of the metadata for each failed attempt to open the directory.

@@ -11,9 +11,7 @@ import dev.tiller.client.Api;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.model.JobDefinition;
 import dev.tiller.client.model.ServerStatus;
-import dev.tiller.core.model.Command;
 import dev.tiller.core.model.Member;
-import dev.tiller.core.model.ReleaseHold;
 import dev.tiller.protocol.enrolment.CertificateClient;
 import dev.tiller.protocol.enrolment.WorkerCredentials;
 import dev.tiller.protocol.transport.Transport;
@@ -73,9 +71,8 @@ class RecoveryScheduleTest {
       assertThat(replacing.getVersion()).isGreaterThan(lost.getVersion());
       assertThat(replacing.getLaunchesList()).isEmpty();
       second.sendRenewal();
-      Command release =
-          Command.newBuilder().setReleaseHold(ReleaseHold.getDefaultInstance()).build();
-      script.cluster.getServer(4).getNode().submitCommand(release).join();
+      // It repeats the 409 that lasts until the leader has seen the renewals.
+      script.execute(4, Api.releaseHold());
       assertThat(awaitLaunch(second).getLaunches(0).getTaskId())
           .isGreaterThan(lost.getLaunches(0).getTaskId());
     }

@@ -7,6 +7,7 @@ import dev.tiller.raft.model.Membership;
 import dev.tiller.raft.model.Peer;
 import dev.tiller.raft.model.RaftMessage;
 import dev.tiller.server.consensus.model.PeerFrame;
+import dev.tiller.server.consensus.storage.DataDirectory;
 import dev.tiller.server.consensus.storage.UnreadableFileException;
 import java.io.IOException;
 import java.util.Comparator;
@@ -37,6 +38,7 @@ final class UnreadableFileRecovery {
 
   private @Nullable String fileName;
   private int failureCount;
+  private boolean peersHaveLeader;
   private @Nullable Epoch ownEpoch;
 
   UnreadableFileRecovery(RaftLogOptions options, LogEnvironment environment) {
@@ -58,6 +60,7 @@ final class UnreadableFileRecovery {
     }
     discoveredPeers.clear();
     membershipsBySenderId.clear();
+    peersHaveLeader = false;
   }
 
   /** {@code epoch} is null if the metadata file cannot tell it. */
@@ -76,6 +79,7 @@ final class UnreadableFileRecovery {
     addPeer(sender);
     List<Membership> memberships = message.getRecoveryAnswer().getMembershipsList();
     if (!memberships.isEmpty() && (ownEpoch == null || ownEpoch.equals(message.getEpoch()))) {
+      peersHaveLeader |= message.getRecoveryAnswer().getHasLeader();
       membershipsBySenderId.put(sender.getId(), memberships);
       memberships.forEach(membership -> Peers.listPeers(membership).forEach(this::addPeer));
     }
@@ -89,7 +93,10 @@ final class UnreadableFileRecovery {
             .max(Comparator.comparing(answer -> answer.getLast().getPosition(), Positions.ORDER))
             .filter(memberships -> memberships.stream().allMatch(this::canRecoverFrom))
             .isPresent();
-    return failureCount >= MIN_FAILURE_COUNT && isReplaceable ? fileName : null;
+    // Servers that know of a later epoch elect no leader. The metadata file holds no entry.
+    boolean isOwnEpoch =
+        ownEpoch != null || peersHaveLeader || DataDirectory.isMetadataFile(fileName);
+    return failureCount >= MIN_FAILURE_COUNT && isReplaceable && isOwnEpoch ? fileName : null;
   }
 
   private boolean canRecoverFrom(Membership membership) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.raft.Operation;
 import dev.tiller.server.consensus.VirtualTimeCluster.Server;
+import dev.tiller.server.consensus.storage.DataDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -94,6 +95,57 @@ class UnreadableFileTest {
   @ExpectedToFail("N410: a server that cannot read its metadata does not know its own epoch")
   void serversOfAnEarlierEpochAreNoReasonToDiscardTheMetadata() throws IOException {
     assertSurvivorKeepsFile("metadata");
+  }
+
+  @Test
+  void serverWithoutMetadataDiscardsASegmentOnceItsPeersHaveALeader() throws IOException {
+    try (var cluster = new VirtualTimeCluster(directory, 3)) {
+      cluster.commitValue();
+      cluster.stopServers();
+      // No message of the former leader is in flight afterwards.
+      cluster.runFor(Duration.ofSeconds(1));
+      for (Server server : cluster.servers) {
+        server.forceMembers(cluster.servers.toArray(Server[]::new));
+      }
+      startServers(cluster);
+      long value = cluster.commitValue();
+      Path segment = restartWithoutMetadataAndSegment(cluster.getServer(1));
+
+      cluster.runFor(Duration.ofSeconds(15));
+      assertThat(segment.resolveSibling("discarded").resolve(segment.getFileName())).exists();
+      awaitValue(cluster, value);
+    }
+  }
+
+  @Test
+  void survivorWithoutMetadataKeepsItsSegmentBesideFormerServers() throws IOException {
+    try (var cluster = new VirtualTimeCluster(directory, 3)) {
+      cluster.commitValue();
+      cluster.stopServers();
+      Server survivor = cluster.getServer(1);
+      survivor.forceMembers(survivor);
+      survivor.start();
+      cluster.commitValue();
+      cluster.getServer(2).start();
+      cluster.getServer(3).start();
+      cluster.runFor(Duration.ofSeconds(5));
+      Path segment = restartWithoutMetadataAndSegment(survivor);
+
+      cluster.runFor(Duration.ofSeconds(30));
+      assertThat(survivor.getRecoveryDetail()).contains("cannot read " + segment.getFileName());
+    }
+  }
+
+  /** Returns the segment that {@code server} cannot read. */
+  private static Path restartWithoutMetadataAndSegment(Server server) throws IOException {
+    server.stop();
+    server.deleteFiles("metadata");
+    // An opening writes new metadata before it reads a segment.
+    DataDirectory.open(server.getStorageOptions()).close();
+    Path segment = server.listFiles(".log").getFirst();
+    server.unreadableFile = segment;
+    server.start();
+    return segment;
   }
 
   private void assertSurvivorKeepsFile(String suffix) throws IOException {

@@ -111,12 +111,19 @@ public final class DataDirectory implements Closeable {
     }
   }
 
-  /** Reads only the metadata file, and changes nothing. Returns null if there is none. */
+  /** Reads only the metadata file, and changes nothing. Returns null if it has no epoch. */
   public static @Nullable Epoch readEpoch(Options options) throws IOException {
     var directory = new DurableFiles(options.disk(), options.diskHook(), options.random());
     var metadata =
         new MetadataFile(directory, new HighWaterMark(options.disk()), options.serverId());
-    return metadata.loadFile() ? metadata.get().getHardState().getEpoch() : null;
+    // The file that replaces a lost one records only the damage.
+    return metadata.loadFile() && metadata.get().hasHardState()
+        ? metadata.get().getHardState().getEpoch()
+        : null;
+  }
+
+  public static boolean isMetadataFile(@Nullable String fileName) {
+    return MetadataFile.FILE_NAME.equals(fileName);
   }
 
   /** Stores the snapshot from which a founding server starts. */
