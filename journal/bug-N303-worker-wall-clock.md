@@ -9,7 +9,7 @@
 **Fix.** It ignores the start of that period, which protects nothing. It refuses an expired certificate only if that had expired when the worker's own was issued, which is a time from a server's clock.
 Ignoring the expiry altogether would trust a leaked server key for ever. Giving PKIX that time as its date would refuse the newer certificates of 0.2.0, which are valid from only a day before their issue.
 
-**Test.** In `WorkerClockTest`, the cases with a clock that is ahead and behind failed without the fix.
+**Test.** In `WorkerClockTest`, the cases with a clock that is ahead and behind failed without the fix. The tester's script passes on real processes.
 
 **Cost.** A worker accepts a server's expired certificate until its own next renewal, which is at most half a year later. A first enrolment still needs a clock that is not past the server's certificate.
 By reading, a worker whose clock stays behind by more than half a year renews too late, and is refused once its own certificate has expired.

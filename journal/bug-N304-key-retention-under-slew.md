@@ -8,7 +8,7 @@
 
 **Fix.** The leader keeps generations and protected records a ninth longer. The check of a key's age allows for a slow clock on the client, and a fast one on the server.
 
-**Test.** `IdempotencyTest.keyLastsFiveMinutesAlthoughTheLeadersClockIsATenthFast` failed without the fix, and `KeyHorizonTest` covers the check.
+**Test.** `IdempotencyTest.keyLastsFiveMinutesAlthoughTheLeadersClockIsATenthFast` failed without the fix, and `KeyHorizonTest` covers the check. The tester's script passes on real processes.
 
 **Cost.** Up to a ninth more idempotency records, within the same bounds of size. A repeat that has no record can get 409 from an age of 270 s, instead of 300.
 A leader whose clock is faster than NTP can make it still shortens the retention in proportion.

@@ -8,6 +8,6 @@
 
 **Fix.** An earlier version's placement is tested under a limit of its own. Beyond it, the task counts as rightly placed, and the rollout replaces it.
 
-**Test.** `CostlyInputTest.submissionWithoutTheCostlyRegexpEndsTheQuarantine`; its two cases of a service failed without the fix.
+**Test.** `CostlyInputTest.submissionWithoutTheCostlyRegexpEndsTheQuarantine`; its two cases of a service failed without the fix. The tester's script passes on real processes.
 
 **Cost.** None measured; the same matches are made. If a slot must start the earlier version again, as after a revert, its regexp still quarantines the job; [N455](bug-N455-quarantine-beside-canary.md) was such a case.

@@ -8,6 +8,6 @@
 
 **Fix.** The pass that completes such a job's earlier stops also stops its tasks at a drain's deadline.
 
-**Test.** `CostlyInputTest.drainStopsTheTaskOfAQuarantinedJobAtItsDeadline` failed without the fix.
+**Test.** `CostlyInputTest.drainStopsTheTaskOfAQuarantinedJobAtItsDeadline` failed without the fix. The tester's script passes on real processes.
 
 **Cost.** The task has no replacement until the job is submitted again.

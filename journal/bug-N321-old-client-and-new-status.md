@@ -7,3 +7,5 @@
 **Why the server cannot fix it.** Clients of 0.1.0 and 0.2.0 send no version, and those of 0.2.0 are promised the new status. The upgrade steps now replace the clients right after the servers.
 
 **Test.** Today's client would refuse a further status too. `UnknownStatusTest.clientReadsAStatusOfANewerServer` is expected to fail.
+
+**Cost.** None, because nothing was fixed.

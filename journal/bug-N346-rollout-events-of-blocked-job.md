@@ -8,6 +8,6 @@
 
 **Fix.** Such a write also gives the rollout's event if its status has changed. The first attempt lacked that condition, which was [N469](bug-N469-false-rollout-event.md). It comes last in its entry, so that the other events keep their cursors.
 
-**Test.** `BlockedJobViewsApiTest.rolloutOfABlockedJobHasItsEvents` failed without the fix.
+**Test.** `BlockedJobViewsApiTest.rolloutOfABlockedJobHasItsEvents` failed without the fix. The tester's script passes on real processes.
 
 **Cost.** One more event for each such change.

@@ -8,6 +8,6 @@
 
 **Fix.** Such a child has its own series until it has finished.
 
-**Test.** `BlockedJobViewsApiTest.childOfAPurgedTemplateHasItsOwnMetrics` failed without the fix.
+**Test.** `BlockedJobViewsApiTest.childOfAPurgedTemplateHasItsOwnMetrics` failed without the fix. The tester's script passes on real processes.
 
 **Cost.** More series after a purge, within `job_limit`.

@@ -1,6 +1,6 @@
 # N360: a secret of the fallback version could be deleted without force
 
-**Found by** a reading of the code. It was not run on real processes.
+**Found by** a reading of the code, and as N353 by an independent tester of the API (a model), whose script passes with the fix.
 
 **Cause.** Without a stable version, the slots outside the canaries start the fallback version. The search for a secret's users examined only the
 current and the stable version. So did the search for a volume's missing directories.

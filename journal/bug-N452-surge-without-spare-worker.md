@@ -10,3 +10,5 @@ tasks, and `max_surge` promises `count`. Freeing the extra slot earlier changes 
 The job needs another worker, or `max_surge: 0`.
 
 **Test.** `LostWorkerSurgeTest.rolloutEndsWithOneVersionAfterTheSpareWorkerIsLost` is expected to fail.
+
+**Cost.** None, because nothing was fixed.

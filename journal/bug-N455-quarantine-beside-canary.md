@@ -8,6 +8,6 @@
 
 **Fix.** If a submission ends a quarantine and changes the placement, no task of the earlier version starts before the promotion.
 
-**Test.** The case with a canary and an extra slot of `CostlyInputTest.submissionWithoutTheCostlyRegexpEndsTheQuarantine` failed without the fix.
+**Test.** The case with a canary and an extra slot of `CostlyInputTest.submissionWithoutTheCostlyRegexpEndsTheQuarantine` failed without the fix. The tester's script passes on real processes.
 
 **Cost.** In that one rollout, a canary has no extra slot, and a slot whose old task ends stays empty until the promotion.

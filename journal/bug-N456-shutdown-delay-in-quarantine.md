@@ -8,6 +8,6 @@
 
 **Fix.** Both order the stop as for any other job.
 
-**Test.** `CostlyInputTest.drainOfAQuarantinedJobKeepsItsShutdownDelay` failed without the fix.
+**Test.** `CostlyInputTest.drainOfAQuarantinedJobKeepsItsShutdownDelay` failed without the fix. The tester's script passes on real processes.
 
 **Cost.** Such a stop takes its delay.

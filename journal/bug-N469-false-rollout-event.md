@@ -8,6 +8,6 @@
 
 **Fix.** The leader marks the write that changes the status of a blocked job's rollout, and only that has the event.
 
-**Test.** `BlockedJobViewsApiTest.rolloutOfABlockedJobHasItsEvents` now also requires that the scaling has none, which failed without the fix.
+**Test.** `BlockedJobViewsApiTest.rolloutOfABlockedJobHasItsEvents` now also requires that the scaling has none, which failed without the fix. The tester's script passes on real processes.
 
 **Cost.** One lookup for each write of a blocked job's record, and a field in the entry that no state holds. While a server of 0.2.0 leads, these events are missing, as before.
