@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Task;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** N125: the choice of victims among more workers than one search compares or one plan uses. */
 class VictimChoiceTest {
@@ -66,6 +68,30 @@ class VictimChoiceTest {
     assertThat(fixture.getTasks("production"))
         .filteredOn(task -> task.getId() <= 4)
         .hasSize(expectedProductionCount);
+  }
+
+  /** N494. One worker has all tasks of the lowest priority, and each victim needs 8 s to exit. */
+  @Test
+  @ExpectedToFail("N494: a worker has one hold, so each job waits for the previous job's victims")
+  void concurrentJobsPreemptOnOneWorkerWithoutWaitingForEachOther() {
+    fillNewWorkers("production", 40, 3, 10);
+    fillNewWorkers("filler", 0, 1, 10);
+    List<Task> productionTasks = fixture.getTasks("production");
+    List<String> jobNames = IntStream.range(0, 10).mapToObj(index -> "urgent" + index).toList();
+
+    jobNames.forEach(name -> fixture.putJob(createSpec(name, 1, 100).setPriority(90)));
+    for (int elapsedSeconds = 1; elapsedSeconds <= 30; elapsedSeconds++) {
+      fixture.advanceBy(1_000);
+      if (elapsedSeconds % 8 == 0) {
+        fleet.reportChanges();
+      }
+    }
+
+    assertThat(fixture.getTasks("production")).isEqualTo(productionTasks);
+    assertThat(jobNames)
+        .filteredOn(name -> fixture.getTasks(name).isEmpty())
+        .as("jobs without a task after 30 s")
+        .isEmpty();
   }
 
   @Test
