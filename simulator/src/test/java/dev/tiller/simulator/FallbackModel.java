@@ -116,8 +116,16 @@ final class FallbackModel {
             new Fallback(
                 version,
                 version.getSpec().getType() != JobType.BATCH
-                    && streamSlots(job, version.getRevision()).findAny().isPresent()))
+                    && hasHadSlot(job, version.getRevision())))
         .toList();
+  }
+
+  /** A slot's last end also counts beside a live task of another revision. */
+  private static boolean hasHadSlot(JobState job, long revision) {
+    return job.slots().toList().stream()
+        .anyMatch(slot ->
+            slot.getTask().getRevision() == revision
+                || slot.getLastEnd().getRevision() == revision);
   }
 
   private static long countHealthyTasks(JobState job, long revision) {
