@@ -14,3 +14,6 @@ first. The tester's reproduction on real processes passes.
 
 The reproduction failed once on an overloaded machine. By its log, the agent's JVM took about 7 s to start, so less than 3 s remained before the stop signal.
 A downtime of 13 s repeats that on purpose: the task is lost if the agent tries both silent servers first, and survives if it does not.
+
+**Open.** `AgentRestartTest.agentThatRestartsLateInTheLeaseSavesItsTaskBesideTwoSilentServers` shows that case in virtual time, and is expected to fail: after a downtime
+of 15 s, the task stops with `LEASE_EXPIRED`. `agentThatRestartsLateInTheLeaseSavesItsTask` passes with the same downtime and no silent server.

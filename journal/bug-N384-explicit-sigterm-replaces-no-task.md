@@ -12,3 +12,6 @@
 
 **Cost.** A rollout, and a field of the spec. Version 0.2.0 stored both forms alike, and an unchanged submission must replace no task. So for a job from that version, until its
 image changes, the removal of `stop_signal: SIGTERM` applies only to new tasks.
+
+**Open.** `RestartTest.removalOfTheExplicitDefaultStopSignalReplacesTheTasksOfALegacyJob` shows that case, and is expected to fail: the removal creates no task.
+The third step of `explicitDefaultStopSignalReplacesTheTasksThatHaveTheImagesSignal` asserts today's result for the same submissions, so a fix must change that step.

@@ -12,4 +12,8 @@ beside healthy canaries, and the message names `job promote`.
 **Test.** `CanaryTest.versionThatHasNeverStartedGetsNoSlotBesideTheCanaries` checks that the job is not blocked, and failed without the
 fix.
 
+`JobProgressTest.healthyCanarySucceedsWhileThePreviousVersionCrashLoops` shows the open second case, and is expected to fail: the phase
+is `FAILED`. A job's summary does not say which version crash-loops, so a fix must add that to the summary and to this test's input, or
+change docs/cli.md and the row of `phaseFollowsStatusAndGoal` that requires the failure.
+
 **Cost.** That of N450.

@@ -9,12 +9,15 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Large commands on links with a high latency and no limit of bandwidth. */
 class LongRoundTripTest {
   private static final int JOB_BYTES = 18 << 10;
+  private static final int VERY_LARGE_JOB_BYTES = 200 << 10;
   private static final int JOBS_PER_SECOND = 20;
 
   private final Cluster cluster = new Cluster(Cluster.Options.createDefault(1, 3, 1));
@@ -42,6 +45,25 @@ class LongRoundTripTest {
     requireApplied(submitLargeJobs(10));
   }
 
+  @Test
+  void veryLargeJobsCommitOnLinksWithAShortRoundTrip() {
+    requireVeryLargeJobsApplied(2);
+  }
+
+  @Test
+  @ExpectedToFail("N485: jobs of 200 KiB commit at a low rate with a round trip of 140 ms")
+  void veryLargeJobsCommitOnLinksWithALongRoundTrip() {
+    requireVeryLargeJobsApplied(140);
+  }
+
+  private void requireVeryLargeJobsApplied(long roundTripMillis) {
+    startCluster();
+    delayPackets(roundTripMillis);
+    cluster.runFor(15 * SECOND);
+
+    requireApplied(submitJobs(5, VERY_LARGE_JOB_BYTES));
+  }
+
   private void startCluster() {
     cluster.start();
     cluster.runFor(6 * SECOND);
@@ -53,10 +75,14 @@ class LongRoundTripTest {
     var _ = faults.impairPackets(serverIds, serverIds, 0, roundTripMillis * MILLISECOND / 2);
   }
 
-  /** Makes one attempt for each job. */
   private List<Clients.Write> submitLargeJobs(int durationSeconds) {
+    return submitJobs(durationSeconds, JOB_BYTES);
+  }
+
+  /** Makes one attempt for each job. */
+  private List<Clients.Write> submitJobs(int durationSeconds, int jobBytes) {
     List<Clients.Write> writes = new ArrayList<>();
-    var bytes = new byte[JOB_BYTES / 2];
+    var bytes = new byte[jobBytes / 2];
     while (writes.size() < durationSeconds * JOBS_PER_SECOND) {
       random.nextBytes(bytes);
       var spec = Jobs.createService("job-" + jobCount++, 0);

@@ -14,6 +14,7 @@ import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JobProgressTest {
   @ParameterizedTest
@@ -70,6 +71,30 @@ class JobProgressTest {
     JobSummary job = createCanaryJob(null, namespace);
     assertThat(JobProgress.evaluateJob(job, 2, Goal.DEPLOYED).description())
         .contains(expectedCommand);
+  }
+
+  @Test
+  @ExpectedToFail("N454: the previous version's crash loop counts as a failure of the new version")
+  void healthyCanarySucceedsWhileThePreviousVersionCrashLoops() {
+    var job =
+        new JobSummary(
+            "job",
+            JobType.SERVICE,
+            JobStatus.CRASH_LOOPING,
+            2,
+            50,
+            3,
+            new JobSummary.TaskCounts(0, 1, 1, 0, 0, 0),
+            new RolloutProgress(RolloutStatus.AWAITING_PROMOTION, 2, 3, 1, 1, null, null, null),
+            null,
+            null,
+            Instant.EPOCH,
+            "2 slots keep failing",
+            null,
+            "default");
+
+    assertThat(JobProgress.evaluateJob(job, 2, Goal.DEPLOYED))
+        .returns(Phase.SUCCEEDED, JobProgress::phase);
   }
 
   private static JobSummary createCanaryJob(RebalanceProgress rebalance, String namespace) {

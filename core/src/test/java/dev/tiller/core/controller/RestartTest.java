@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A user's restart of a job, and stop of a task. */
 class RestartTest {
@@ -84,6 +85,20 @@ class RestartTest {
             Stream.of(putExplicit, putImplicit, () -> revertTo(1), () -> revertTo(2))
                 .map(this::countTasksCreatedBy))
         .containsExactly(1L, 1L, 1L, 1L);
+  }
+
+  @Test
+  @ExpectedToFail("N384: a job stored by 0.2.0 does not record that its SIGTERM is explicit")
+  void removalOfTheExplicitDefaultStopSignalReplacesTheTasksOfALegacyJob() {
+    // Version 0.2.0 stores neither flag. The unchanged submission shows that the field is set.
+    fixture.putJob(createImageSpec());
+    fixture.putJob(createImageSpec().setOverridesImageStopSignal(true));
+    fixture.reportAssignedChanges();
+
+    long createdTaskCount =
+        countTasksCreatedBy(() -> fixture.putJob(createImageSpec().setUsesImageStopSignal(true)));
+
+    assertThat(createdTaskCount).isEqualTo(1);
   }
 
   @Test

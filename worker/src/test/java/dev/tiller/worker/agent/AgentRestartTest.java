@@ -23,6 +23,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an agent may assume before a server has granted it a lease. */
 class AgentRestartTest {
@@ -99,11 +100,27 @@ class AgentRestartTest {
   @ParameterizedTest
   @MethodSource("listServerPairs")
   void restartedAgentSavesItsTaskBesideTwoSilentServers(Set<Integer> silentServerIds) {
+    requireTaskSurvivesRestart(silentServerIds, 10_000);
+  }
+
+  @Test
+  void agentThatRestartsLateInTheLeaseSavesItsTask() {
+    requireTaskSurvivesRestart(Set.of(), 15_000);
+  }
+
+  /** With the fixture's random seed, the agent tries servers 4 and 5 first. */
+  @Test
+  @ExpectedToFail("N123: each silent server that a restarted agent tries takes 2 s of the lease")
+  void agentThatRestartsLateInTheLeaseSavesItsTaskBesideTwoSilentServers() {
+    requireTaskSurvivesRestart(Set.of(4, 5), 15_000);
+  }
+
+  private void requireTaskSurvivesRestart(Set<Integer> silentServerIds, long downtimeMillis) {
     startTaskWithTemplate();
     agent.close();
     gateways.sessions.clear();
     gateways.pausedServerIds.addAll(silentServerIds);
-    loop.advanceMillis(10_000);
+    loop.advanceMillis(downtimeMillis);
 
     startAgent();
     while (agent.getPrimaryServerId() == 0) {
