@@ -10,6 +10,7 @@ Beside the servers that the recovery had left out, it discarded the only copy of
 **Fix.** Such a server's epoch is unknown. It then discards a segment or snapshot only if its peers have a leader, because servers that know of a later epoch elect none.
 
 **Tests.** `UnreadableFileTest.serverWithoutMetadataDiscardsASegmentOnceItsPeersHaveALeader` and `survivorWithoutMetadataKeepsItsSegmentBesideFormerServers` failed without the fix.
+On real processes the script of N483 passes. That of N484 keeps the log, but still fails for the discarded metadata, which is the open part of N410.
 
 **Cost.** A server with both faults waits for an operator if its peers cannot elect a leader without it. Former servers that restart during the read errors forget the later epoch,
 and can elect a leader of their own, as in L4. By reading, the file is then still moved to `discarded/`.
