@@ -216,8 +216,10 @@ final class Rollouts {
   private static boolean areCanariesHealthy(JobGoal goal, SlotTable table) {
     int updatedCount = table.getCount(SlotFlag.UPDATED);
     // Without an extra task to cover for it, max_surge lets no healthy task become a canary.
+    // Only a user may accept fewer canaries for that reason, because those tasks may yet end.
     boolean hasAllUsableSlots =
         goal.isFallbackDisabled()
+            && !goal.getSpec().getUpdate().getAutoPromote()
             && table.getExtraCount() > 0
             && table.getCount(SlotFlag.UNAVAILABLE) == 0;
     return updatedCount >= goal.getSpec().getUpdate().getCanary()

@@ -4,10 +4,15 @@ import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Rollout;
+import dev.tiller.core.model.StopReason;
+import dev.tiller.core.model.Task;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A canary that waits for capacity gets it once it is free. */
 class CanaryCapacityTest {
@@ -29,6 +34,59 @@ class CanaryCapacityTest {
     assertThat(job.getStatus()).isEqualTo(Rollout.Status.AWAITING_PROMOTION);
     assertThat(job.listCommands()).containsExactlyInAnyOrder("v2", "v1", "v1", "v1", "v1", "v1");
     assertThat(fixture.getState().getLastTaskId()).isLessThanOrEqualTo(10);
+  }
+
+  @Test
+  @ExpectedToFail("N500: the canary's selection follows the stopped slot to another worker")
+  void systemCanaryStartsAlthoughEachOldSlotIsOnAnotherSlotsWorker() {
+    fleet.addWorkers(1, 400, "dc1");
+    fleet.runJob(createSpec("filler", 1, 400));
+    fleet.addWorkers(1, 400, "dc1");
+    spec.setCount(2).getUpdateBuilder().setCanary(1);
+    spec.getTaskBuilder().getResourcesBuilder().setCpuMillis(300);
+    job.runRelease("v1");
+    fixture.stopJob("filler", false);
+    fleet.reportUntilSettled();
+    assertThat(fixture.getTasks(spec.getName()))
+        .extracting(Task::getWorkerId)
+        .containsExactly(1, 0);
+    job.makeSystemJob();
+    job.submitRelease("v2");
+    job.runSeconds(20);
+
+    assertThat(job.listCommands()).containsExactlyInAnyOrder("v2", "v1");
+    assertThat(fixture.getState().getLastTaskId()).isLessThanOrEqualTo(6);
+  }
+
+  @Test
+  @ExpectedToFail("N501: every task on the canary's worker stops, although the canary cannot fit")
+  void systemVersionThatFitsNowhereKeepsTheFormerServiceUp() {
+    fleet.addWorkers(1, 400, "dc1");
+    spec.setCount(4).getUpdateBuilder().setCanary(1).setMaxParallel(1);
+    job.runRelease("v1");
+    job.makeSystemJob();
+    spec.getTaskBuilder().getResourcesBuilder().setCpuMillis(800);
+    job.submitRelease("v2");
+    job.runSeconds(10);
+
+    assertThat(job.listCommands()).hasSizeGreaterThanOrEqualTo(2).containsOnly("v1");
+  }
+
+  @Test
+  void formerBatchJobIsPromotedOnlyWithAllItsCanaries() {
+    fleet.addWorkers(3, 1000, "dc1");
+    spec.setType(JobType.BATCH).setCount(4);
+    job.runRelease("v1");
+    fleet.reportEnds(List.of(job.getTask(3)), StopReason.COMPLETED);
+    spec.setType(JobType.SERVICE)
+        .getUpdateBuilder()
+        .setCanary(3)
+        .setMaxSurge(1)
+        .setAutoPromote(true);
+    job.submitRelease("v2");
+    job.runSeconds(10);
+
+    assertThat(job.listCommands()).containsExactlyInAnyOrder("v1", "v1", "v1", "v2");
   }
 
   @ParameterizedTest

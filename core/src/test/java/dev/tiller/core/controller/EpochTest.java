@@ -16,6 +16,7 @@ import dev.tiller.core.model.ReleaseHold;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
+import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.Histories;
 import java.util.stream.Stream;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EpochTest {
   private static final ByteString KEY_HASH = ByteString.copyFromUtf8("key");
@@ -152,6 +154,26 @@ class EpochTest {
 
     fixture.registerWorker("b", 1000, 2);
     assertThat(releaseHold(fixture).getCode()).isEqualTo(CommandResult.Code.APPLIED);
+  }
+
+  @Test
+  @ExpectedToFail("N502: a report is resolved only while the member is ready")
+  void rejoinedWorkerStaysKnownAfterItDisconnects() {
+    enrolWorker(ByteString.copyFromUtf8("earlier"));
+    reportUnknownWorker();
+    Command.Builder revocation = Command.newBuilder();
+    revocation.getRevokeWorkerBuilder().setName("b");
+    fixture.decideCommand(revocation);
+    enrolWorker(ByteString.copyFromUtf8("next"));
+    fixture.registerWorker("b", 1000, 2);
+    WorkerBatch.Builder batch = WorkerBatch.newBuilder();
+    batch
+        .addDisconnectionsBuilder()
+        .setWorkerId(fixture.getState().findWorker("b").id())
+        .setIncarnation(2);
+    fixture.decideBatch(batch);
+
+    assertThat(releaseHold(fixture).getMessage()).doesNotContain("is not a member");
   }
 
   /** N325. */
