@@ -835,13 +835,19 @@ record TaskFeaturesTest(User user) {
   }
 
   /** Returns the output of {@code script}, which has the volume at the path {@code data}. */
+  /** Returns the task's stdout, followed by its report and stderr unless it has completed. */
   private String runWithVolume(int volumeId, String script, Artifact.Builder... artifacts)
       throws Exception {
     TaskLaunch.Builder launch = createTask(script).setVolumeId(volumeId).setSlotIndex(volumeId);
     launch.getTemplateBuilder().addVolumes(VolumeMount.newBuilder().setName("d").setPath("data"));
     List.of(artifacts).forEach(launch.getTemplateBuilder()::addArtifacts);
-    gateway.runTask(launch);
-    return gateway.readStdout(launch.getTaskId());
+    TaskReport report = gateway.runTask(launch);
+    String stdout = gateway.readStdout(launch.getTaskId());
+    return report.getStopReason() == StopReason.COMPLETED
+        ? stdout
+        : "%sreport: %sstderr: %s"
+            .formatted(
+                stdout, report, gateway.readLog(launch.getTaskId(), true).getData().toStringUtf8());
   }
 
   @Test
