@@ -14,13 +14,16 @@ import dev.tiller.worker.supervisor.WorkerDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +33,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +42,9 @@ import org.slf4j.LoggerFactory;
  * because a supervisor with tasks outlasts an upgrade.
  */
 public final class DiskVolumeStore implements VolumeStore, AutoCloseable {
+  /** {@code volume} is null if the directory holds none, or if its scan has failed. */
+  private record ScanResult(@Nullable HeldVolume volume, boolean hasFailed) {}
+
   private static final Logger logger = LoggerFactory.getLogger(DiskVolumeStore.class);
   private static final Duration SCAN_INTERVAL = Duration.ofSeconds(2);
 
@@ -54,7 +61,8 @@ public final class DiskVolumeStore implements VolumeStore, AutoCloseable {
 
   // Confined to the thread.
   private final DirectoryOperations operations = new DirectoryOperations();
-  private final Map<Path, Optional<HeldVolume>> heldByPath = new HashMap<>();
+  private final Map<Path, ScanResult> heldByPath = new HashMap<>();
+  private List<Path> listedPaths = List.of();
   private boolean closed;
   private VolumeInventory scanned = VolumeInventory.getDefaultInstance();
   private Set<Long> requestedDeletionIds = Set.of();
@@ -148,8 +156,8 @@ public final class DiskVolumeStore implements VolumeStore, AutoCloseable {
 
   /** The rename is atomic, so a deletion that is interrupted leaves no partial volume. */
   private boolean deleteDirectory(Path path) {
-    VolumeDirectory volume = VolumeDirectory.parse(path);
-    if (volume == null) {
+    OptionalLong volumeId = VolumeDirectory.parseId(path);
+    if (volumeId.isEmpty()) {
       return false;
     }
     long deletionId = ThreadLocalRandom.current().nextLong(Long.MIN_VALUE, 0);
@@ -157,7 +165,7 @@ public final class DiskVolumeStore implements VolumeStore, AutoCloseable {
       Files.move(path, path.resolveSibling(DELETED_PREFIX + deletionId));
     } catch (IOException e) {
       logger.warn("cannot rename {}; deleting it in place: {}", path, e.toString());
-      treeDeleter.accept(List.of(volume.id()));
+      treeDeleter.accept(List.of(volumeId.getAsLong()));
     }
     return true;
   }
@@ -217,8 +225,8 @@ public final class DiskVolumeStore implements VolumeStore, AutoCloseable {
   }
 
   /**
-   * Leaves out the volumes that it cannot read, and repeats the last result of an unresponsive one.
-   * Also resumes the deletions of an earlier agent.
+   * Lists only the id of a volume that it cannot read, and repeats the last result of an
+   * unresponsive one. Also resumes the deletions of an earlier agent.
    */
   private VolumeInventory scanVolumes() {
     VolumeInventory.Builder inventory = VolumeInventory.newBuilder();
@@ -236,11 +244,13 @@ public final class DiskVolumeStore implements VolumeStore, AutoCloseable {
             operations.runOperation(path, () -> scanDirectory(path)),
             result -> heldByPath.put(path, result));
       }
-      Optional<HeldVolume> held = heldByPath.get(path);
-      if (held == null && inventory.getUnresponsiveIdsCount() < Volumes.MAX_HELD_COUNT) {
-        VolumeDirectory.parseId(path).ifPresent(inventory::addUnresponsiveIds);
-      } else if (held != null && inventory.getVolumesCount() < Volumes.MAX_HELD_COUNT) {
-        held.ifPresent(inventory::addVolumes);
+      ScanResult result = heldByPath.get(path);
+      if (result == null || result.hasFailed()) {
+        if (inventory.getUnresponsiveIdsCount() < Volumes.MAX_HELD_COUNT) {
+          VolumeDirectory.parseId(path).ifPresent(inventory::addUnresponsiveIds);
+        }
+      } else if (result.volume() != null && inventory.getVolumesCount() < Volumes.MAX_HELD_COUNT) {
+        inventory.addVolumes(result.volume());
       }
     }
     if (!requestedDeletionIds.containsAll(deletionIds)) {
@@ -250,22 +260,27 @@ public final class DiskVolumeStore implements VolumeStore, AutoCloseable {
     return inventory.build();
   }
 
-  private static Optional<HeldVolume> scanDirectory(Path path) {
+  private static ScanResult scanDirectory(Path path) {
     try {
+      // Files.isDirectory would take an I/O error for the absence of the directory.
+      var _ = Files.readAttributes(path, BasicFileAttributes.class);
       VolumeDirectory volume = VolumeDirectory.parse(path);
-      return Optional.ofNullable(volume == null ? null : volume.scanDirectory());
+      return new ScanResult(volume == null ? null : volume.scanDirectory(), /* hasFailed= */ false);
+    } catch (NoSuchFileException _) {
+      return new ScanResult(null, /* hasFailed= */ false);
     } catch (IOException | RuntimeException e) {
       logger.warn("cannot read {}: {}", path, e.toString());
-      return Optional.empty();
+      return new ScanResult(null, /* hasFailed= */ true);
     }
   }
 
+  /** Returns the previous result after an error. */
   private List<Path> listPaths() {
     try (Stream<Path> paths = Files.list(directory.getVolumesDirectory())) {
-      return paths.sorted().toList();
+      listedPaths = paths.sorted().toList();
     } catch (IOException | UncheckedIOException e) {
       logger.warn("cannot list {}: {}", directory.getVolumesDirectory(), e.toString());
-      return List.of();
     }
+    return listedPaths;
   }
 }

@@ -47,7 +47,7 @@ record VolumeDirectory(Path path, String jobName, long id) {
   }
 
   /** Returns null unless {@code path} has the name of a volume's directory. */
-  static @Nullable VolumeDirectory parse(Path path) {
+  static @Nullable VolumeDirectory parse(Path path) throws IOException {
     Matcher name = NAME.matcher(path.getFileName().toString());
     if (!name.matches()) {
       return null;
@@ -67,14 +67,9 @@ record VolumeDirectory(Path path, String jobName, long id) {
     return name.matches() ? OptionalLong.of(Long.parseLong(name.group(2))) : OptionalLong.empty();
   }
 
-  private static @Nullable String readJobName(Path path) {
-    try {
-      VolumeFile file = parseFile(path);
-      return file == null || !file.hasManifest() ? null : file.getManifest().getJobName();
-    } catch (IOException e) {
-      logger.warn("cannot read {}: {}", path, e.toString());
-      return null;
-    }
+  private static @Nullable String readJobName(Path path) throws IOException {
+    VolumeFile file = parseFile(path);
+    return file == null || !file.hasManifest() ? null : file.getManifest().getJobName();
   }
 
   /** Returns null if the directory is absent or empty. Records new names in the manifest. */

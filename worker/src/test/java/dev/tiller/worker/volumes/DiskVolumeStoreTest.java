@@ -176,6 +176,39 @@ class DiskVolumeStoreTest {
     }
   }
 
+  @Test
+  void unreadableDirectoryIsNotAbsentFromTheInventory() throws IOException {
+    Files.createDirectories(volume.resolve(".manifest"));
+    Files.createDirectories(volume.resolveSibling("long~hash.6/.manifest"));
+    Path loop = volume.resolveSibling("team+db.1.7");
+    Files.createSymbolicLink(loop, loop);
+    Files.createDirectory(volume.resolveSibling("team+empty.8"));
+    List<VolumeInventory> inventories = new ArrayList<>();
+
+    useStore(store -> store.attachListener(inventories::add));
+
+    assertThat(inventories.getFirst().getUnresponsiveIdsList())
+        .containsExactlyInAnyOrder(5L, 6L, 7L);
+    useStore(store -> store.deleteVolumes(List.of(5L, 6L, 7L)));
+    assertThat(deletedIds).hasSize(3);
+  }
+
+  @Test
+  void failedListingOfTheVolumesRemovesNoneFromTheInventory() throws IOException {
+    prepareVolume(false);
+    Path volumes = directory.getVolumesDirectory();
+    List<VolumeInventory> inventories = new ArrayList<>();
+
+    try (var store = new DiskVolumeStore(directory, Runnable::run, deletedIds::addAll)) {
+      store.attachListener(inventories::add);
+      Files.move(volumes, volumes.resolveSibling("moved"));
+      Files.createSymbolicLink(volumes, volumes);
+      store.writeManifests(List.of());
+    }
+
+    assertThat(inventories.getLast().getUnresponsiveIdsList()).containsExactly(5L);
+  }
+
   private TaskReport prepareVolume(boolean created) {
     List<TaskReport> reports = new ArrayList<>();
     useStore(store -> store.prepareVolume(launch.setVolumeCreated(created).build(), reports::add));
