@@ -12,4 +12,7 @@ Ignoring the expiry altogether would trust a leaked server key for ever. Giving 
 **Test.** In `WorkerClockTest`, the cases with a clock that is ahead and behind failed without the fix. The tester's script passes on real processes.
 
 **Cost.** A worker accepts a server's expired certificate until its own next renewal, which is at most half a year later. A first enrolment still needs a clock that is not past the server's certificate.
-By reading, a worker whose clock stays behind by more than half a year renews too late, and is refused once its own certificate has expired.
+
+**Second fix.** By reading, a worker whose clock stayed behind by more than half a year renewed too late, and was refused once its own certificate had expired. It now also renews while its clock
+shows more than an hour before the certificate's issue. Counting its uptime instead would start again with each restart.
+`WorkerSecurityTest.workerWhoseClockIsBehindTheIssueOfItsCertificateRenewsIt` failed without this fix. It costs one renewal an hour for such a worker.

@@ -189,6 +189,26 @@ class WorkerSecurityTest {
   }
 
   @Test
+  void workerWhoseClockIsBehindTheIssueOfItsCertificateRenewsIt(@TempDir Path directory)
+      throws Exception {
+    KeyPair keys = Keys.generateKeyPair();
+    Instant expiry = Instant.now().plus(CertificateAuthority.CERTIFICATE_LIFETIME.plusDays(200));
+    var old =
+        new Credentials(
+            authority.getCertificate(),
+            authority.issueCertificate(
+                new Identity.Worker("behind"), keys.getPublic(), List.of(), expiry),
+            keys.getPrivate());
+    old.writeTo(directory);
+
+    try (var _ = WorkerCredentials.open(directory, "behind", certificates, null)) {
+      await()
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> !Credentials.readFrom(directory).certificate().equals(old.certificate()));
+    }
+  }
+
+  @Test
   void certificateNearItsExpiryIsRenewedWithoutClosingConnections(@TempDir Path directory)
       throws Exception {
     KeyPair keys = Keys.generateKeyPair();
@@ -326,22 +346,35 @@ class WorkerSecurityTest {
         request.setEnrolment(
             enrolment.setPublicKey(damageBytes(enrolment.getPublicKey().toByteArray(), random)));
       }
-      var response = new CompletableFuture<CertificateResponse>();
-      transport
-          .openConnection(
-              server.getHost(),
-              server.getWorkerPort(),
-              tls,
-              Limits.ANONYMOUS,
-              _ -> frame -> response.complete(CertificateResponse.parseFrom(frame)))
-          .join()
-          .sendMessage(request.build());
+      // A server is unavailable during a change of the leader, and a worker then retries.
+      CertificateResponse response =
+          await()
+              .atMost(30, SECONDS)
+              .pollDelay(Duration.ZERO)
+              .until(
+                  () -> sendCertificateRequest(server, tls, request.build()),
+                  answer -> !answer.hasUnavailableReason());
 
       // A key whose point is damaged still parses. Its certificate is useless, and harmless.
-      assertThat(response.get(30, SECONDS))
+      assertThat(response)
           .matches(
               answer -> answer.hasRefusal() || (request.hasEnrolment() && answer.hasCertificate()));
     }
+  }
+
+  private static CertificateResponse sendCertificateRequest(
+      Member server, TlsContext tls, CertificateRequest request) throws Exception {
+    var response = new CompletableFuture<CertificateResponse>();
+    transport
+        .openConnection(
+            server.getHost(),
+            server.getWorkerPort(),
+            tls,
+            Limits.ANONYMOUS,
+            _ -> frame -> response.complete(CertificateResponse.parseFrom(frame)))
+        .join()
+        .sendMessage(request);
+    return response.get(30, SECONDS);
   }
 
   @Test

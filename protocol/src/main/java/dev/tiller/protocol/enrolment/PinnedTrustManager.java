@@ -28,12 +28,7 @@ final class PinnedTrustManager implements X509TrustManager {
 
   PinnedTrustManager(Credentials credentials) {
     this.isPinnedCa = credentials.caCertificate()::equals;
-    this.issueTime =
-        credentials
-            .certificate()
-            .getNotAfter()
-            .toInstant()
-            .minus(CertificateAuthority.CERTIFICATE_LIFETIME);
+    this.issueTime = credentials.getIssueTime();
   }
 
   /** Returns the CA certificate of the latest successful handshake. */

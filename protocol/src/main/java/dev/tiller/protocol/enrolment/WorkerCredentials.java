@@ -111,7 +111,10 @@ public final class WorkerCredentials implements AutoCloseable {
         replaceCredentials(() -> renewOrEnrol(token));
       }
       while (true) {
-        if (credentials.isRenewalDue(Instant.now())) {
+        Instant now = Instant.now();
+        // A clock that is behind the issue time cannot tell the certificate's age.
+        if (credentials.isRenewalDue(now)
+            || now.plus(CHECK_INTERVAL).isBefore(credentials.getIssueTime())) {
           replaceCredentials(() -> client.renewCertificate(credentials));
         }
         Thread.sleep(CHECK_INTERVAL);

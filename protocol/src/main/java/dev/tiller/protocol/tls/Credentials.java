@@ -63,6 +63,11 @@ public record Credentials(
     return !now.isBefore(expiry.minus(lifetime.dividedBy(2)));
   }
 
+  /** Returns the time of the certificate's issue, by its issuer's clock. */
+  public Instant getIssueTime() {
+    return certificate.getNotAfter().toInstant().minus(CertificateAuthority.CERTIFICATE_LIFETIME);
+  }
+
   public Credentials withCertificate(X509Certificate renewedCertificate) {
     return new Credentials(caCertificate, renewedCertificate, privateKey);
   }
