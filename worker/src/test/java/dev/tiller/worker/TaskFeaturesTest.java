@@ -834,7 +834,6 @@ record TaskFeaturesTest(User user) {
     assertThat(gateway.runTask(launch).getDetail()).contains("cannot overwrite directory");
   }
 
-  /** Returns the output of {@code script}, which has the volume at the path {@code data}. */
   /** Returns the task's stdout, followed by its report and stderr unless it has completed. */
   private String runWithVolume(int volumeId, String script, Artifact.Builder... artifacts)
       throws Exception {
