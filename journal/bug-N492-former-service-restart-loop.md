@@ -9,4 +9,5 @@ again, about 7 times a second, until the healthy version was reverted.
 
 **Test.** `CanaryCapacityTest.formerServicesTaskDoesNotReturnToTheWorkerOfASystemCanary` failed without the fix.
 
-**Cost.** While the rollout runs, an old task cannot restart on a worker that a canary waits for, even if the canary never fits there.
+**Cost.** While the rollout runs, an old task cannot restart on a worker that a canary waits for. Until the fix of
+[N501](bug-N501-oversized-system-canary.md), that held even if the canary never fitted there.

@@ -48,7 +48,7 @@ final class JobEdit {
   private final JobState job;
   private final PlacementQueue placements;
   private final SlotReservations reservations;
-  private final SlotTable table;
+  private final BlockingTasks blockingTasks;
   private final long startWork;
   private final JobWrite.Builder write;
   private final IntSet editedIndexes = new IntArraySet();
@@ -62,7 +62,7 @@ final class JobEdit {
     this.job = goal.job();
     this.placements = placements;
     this.reservations = new SlotReservations(tip, goal, tracked);
-    this.table = tracked.table;
+    this.blockingTasks = new BlockingTasks(tip, goal, tracked.table);
     this.startWork = tip.getWork();
     this.write = JobWrite.newBuilder().setName(job.name());
     this.lastTaskId = tip.getState().getLastTaskId();
@@ -194,8 +194,7 @@ final class JobEdit {
         || !Fit.matchesPlacement(worker, JobSpecs.getEffectivePlacement(spec))
         || (needsCapacity && !Fit.hasCapacity(worker, resources, replaced))
         || (competes && placements.isReserved(worker, job))
-        || (!goal.isBoundToWorker(version)
-            && WorkerRequests.awaitsSystemCanary(goal, table, workerId))
+        || (!goal.isBoundToWorker(version) && blockingTasks.isWorkerReserved(workerId))
         || (replaced == null
             && !goal.isPinned(slot, spec)
             && !reservations.admitsTask(

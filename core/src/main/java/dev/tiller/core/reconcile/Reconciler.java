@@ -289,9 +289,14 @@ public final class Reconciler {
 
   private void alternateVersions(JobGoal goal, SlotTable table) {
     String name = goal.job().name();
+    boolean keepsSelection =
+        goal.isFormerService()
+            && table
+                .streamIndexes(SlotFlag.SELECTED_CANARY)
+                .anyMatch(new BlockingTasks(tip, goal, table)::isWorkerReserved);
     long delayMillis =
         table.canaries.alternateVersions(
-            goal, tip.getNowNanos(), placements.isAwaitingVictims(name));
+            goal, tip.getNowNanos(), placements.isAwaitingVictims(name), keepsSelection);
     if (delayMillis == 0) {
       queue.markDirty(name);
     } else if (delayMillis != Long.MAX_VALUE) {

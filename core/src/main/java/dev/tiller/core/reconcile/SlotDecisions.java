@@ -8,7 +8,6 @@ import dev.tiller.core.decision.Tip;
 import dev.tiller.core.decision.Work;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobVersion;
-import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
@@ -30,6 +29,8 @@ import java.util.stream.Collectors;
 final class SlotDecisions {
   /** By this time a vacancy has a worker, or its job is blocked. */
   private static final int PLANNING_MILLIS = 100;
+
+  private static final int BLOCKING_TASK_POLL_MILLIS = 1_000;
 
   /** With one of these, a slot has yet to show whether its task becomes healthy. */
   private static final long UNSETTLED_FLAGS =
@@ -212,8 +213,8 @@ final class SlotDecisions {
         updateUnlessDeferred);
     forEachSlot(SlotFlag.EXTRA_OUTDATED, Integer.MAX_VALUE, budget::allowsExtraUpdate, updateTask);
     forEachSlot(SlotFlag.OUTDATED, budget, budget::allowsUpdate, updateUnlessDeferred);
-    if (table.getCount(SlotFlag.ON_OTHER_WORKER) > 0 && !edit.hasEdits()) {
-      stopBlockingTask();
+    if (table.getCount(SlotFlag.ON_OTHER_WORKER) > 0) {
+      stopBlockingTasks();
     }
   }
 
@@ -237,28 +238,22 @@ final class SlotDecisions {
             .anyMatch(index -> !table.hasFlag(index, SlotFlag.UPDATE_DEFERRED));
   }
 
-  /**
-   * After a change from a service, a system task may fit only once another slot's old task has left
-   * its worker. Stops one such task beyond the budget, if nothing else can advance the rollout.
-   */
-  private void stopBlockingTask() {
-    Rollout rollout = goal.job().job().getRollout();
-    if (table.hasAny(UNSETTLED_FLAGS)
-        || table.getCount(SlotFlag.TARGET_VACANCY) == 0
-        || rollout.getStatus() != Rollout.Status.RUNNING
-        || (table.getCount(SlotFlag.UNAVAILABLE)
-                > Math.max(1, goal.getSpec().getUpdate().getMaxParallel())
-            && table.getCount(SlotFlag.OUTDATED) > 0)) {
+  /** Stops {@link BlockingTasks} if nothing else can advance the rollout. */
+  private void stopBlockingTasks() {
+    var blockingTasks = new BlockingTasks(tip, goal, table);
+    if (table.hasAny(UNSETTLED_FLAGS) || !blockingTasks.hasRolloutVacancy()) {
       return;
     }
-    tip.addWork(table.getCount(SlotFlag.ON_OTHER_WORKER) / 4);
-    table
-        .streamIndexes(SlotFlag.ON_OTHER_WORKER)
-        .mapToObj(this::getSlot)
-        .filter(slot -> table.hasFlag(slot.getTask().getWorkerId(), SlotFlag.TARGET_VACANCY))
-        .findFirst()
-        .filter(slot -> !Slots.isStopping(slot.getTask()))
-        .ifPresent(slot -> edit.stopTask(slot, StopReason.UPDATED));
+    // The end of another job's task causes no pass, but may let the target version fit.
+    queue.markDirtyAfter(goal.job().name(), BLOCKING_TASK_POLL_MILLIS);
+    if (edit.hasEdits()) {
+      return;
+    }
+    // A slot whose task stops as UPDATED would count as a canary.
+    StopReason reason = goal.isLimitedToCanaries() ? StopReason.REBALANCED : StopReason.UPDATED;
+    blockingTasks.selectSlotsToStop().stream()
+        .limit(JobEdit.MAX_SLOT_COUNT)
+        .forEach(slot -> edit.stopTask(getSlot(slot.getIndex()), reason));
   }
 
   /**
@@ -272,6 +267,17 @@ final class SlotDecisions {
             table.clearFlag(slot.getIndex(), SlotFlag.REPLACEABLE);
           }
         });
+    if (goal.isFormerService()) {
+      // The job requests workers for a blocking task that has ended, so no offer reaches the
+      // canary.
+      table
+          .streamIndexes(SlotFlag.UPDATE_BEGUN)
+          .filter(index ->
+              table.hasFlag(index, SlotFlag.TARGET_VACANCY)
+                  && !table.hasFlag(index, SlotFlag.LOCAL_VACANCY)
+                  && !edit.isFull())
+          .forEach(this::startOnOwnWorker);
+    }
     for (int index = table.findNext(SlotFlag.LOCAL_VACANCY, 0), count = 0;
         index >= 0 && count < vacancyLimit && !edit.isFull();
         count++, index = table.findNext(SlotFlag.LOCAL_VACANCY, index + 1)) {

@@ -71,7 +71,7 @@ final class StableCapacity {
     return Fit.isOnePerWorker(stable.getPlacement(), resources) ? Math.min(1, fitCount) : fitCount;
   }
 
-  private static boolean holdsStaticPort(Slot slot, Resources resources) {
+  static boolean holdsStaticPort(Slot slot, Resources resources) {
     return resources.getStaticPortsCount() > 0
         && Slots.getLiveTasks(slot).stream()
             .anyMatch(

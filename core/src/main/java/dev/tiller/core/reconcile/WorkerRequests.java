@@ -3,7 +3,6 @@ package dev.tiller.core.reconcile;
 import dev.tiller.core.decision.Tip;
 import dev.tiller.core.model.Constraint;
 import dev.tiller.core.model.JobSpec;
-import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.placement.WorkerRequest;
@@ -57,6 +56,7 @@ final class WorkerRequests {
     if (!isPinned) {
       avoidedWorkerIds.addAll(reservations.listWorkersOfRemovedSlots(spec));
     }
+    var blockingTasks = new BlockingTasks(tip, goal, table);
     return new WorkerRequest(
         goal.job().name(),
         isPinned ? constrainToWorkers(spec, pinnedWorkerNames) : spec,
@@ -70,15 +70,8 @@ final class WorkerRequests {
             : workerId ->
                 isPinned
                     || (reservations.acceptsWorker(workerId, spec)
-                        && !awaitsSystemCanary(goal, table, workerId)),
+                        && !blockingTasks.isWorkerReserved(workerId)),
         isPinned ? "" : reservations.describeReservations());
-  }
-
-  /** A former service's task that was stopped to make room on the worker must not return to it. */
-  static boolean awaitsSystemCanary(JobGoal goal, SlotTable table, int workerId) {
-    return goal.strategy().hasSlotPerWorker()
-        && goal.job().job().getRollout().getStatus() == Rollout.Status.RUNNING
-        && table.hasFlag(workerId, SlotFlag.TARGET_VACANCY);
   }
 
   private static JobSpec constrainToWorkers(JobSpec spec, List<String> workerNames) {
