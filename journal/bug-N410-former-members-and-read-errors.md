@@ -10,7 +10,19 @@
 
 **Tests.** `UnreadableFileTest.removedServersAreNoReasonToDiscardAFile` and `serversOfAnEarlierEpochAreNoReasonToDiscardASegment` failed without the fix. The tester's script passes its three cases with a segment.
 
-**What stays open.** The epoch is in the metadata file. If that is the unreadable one, servers that a forced recovery left out can still cause its removal, which a test that is expected to fail shows.
-For the log and the snapshot, see [N484](bug-N484-unknown-epoch-and-read-errors.md). Taking the epoch from them needs a scan that changes nothing, which was not built.
-
 **Cost.** One more read of the metadata for each failed attempt to open the directory.
+
+## The metadata itself
+
+**Symptom.** If the metadata was the unreadable file, servers that a forced recovery had left out still caused its removal. The log could follow ([N484](bug-N484-unknown-epoch-and-read-errors.md)).
+
+**Cause.** The metadata held the only record of the epoch that the server consulted.
+
+**Fix.** From epoch 1 on, the name of an empty file repeats the epoch (`EpochFile`). A scan of the log for the epoch was rejected, because a failing disk returns errors for the log too.
+
+**Tests.** `UnreadableFileTest.serversOfAnEarlierEpochAreNoReasonToDiscardTheMetadata` and `survivorOfAnEarlierVersionRecordsItsEpochWhenItOpensItsFiles` failed without the fix.
+The tester's script passes on real processes, with read errors of a loop device.
+
+**Limit.** A directory that 0.2.0 recovered gets the file when 0.3.0 first opens it. Read errors during that very first opening meet the earlier rule.
+
+**Cost.** One empty file and two syncs for each new epoch, and a listing of the directory at each opening. Version 0.2.0 selects its files by other suffixes.

@@ -10,7 +10,9 @@ Beside the servers that the recovery had left out, it discarded the only copy of
 **Fix.** Such a server's epoch is unknown. It then discards a segment or snapshot only if its peers have a leader, because servers that know of a later epoch elect none.
 
 **Tests.** `UnreadableFileTest.serverWithoutMetadataDiscardsASegmentOnceItsPeersHaveALeader` and `survivorWithoutMetadataKeepsItsSegmentBesideFormerServers` failed without the fix.
-On real processes the script of N483 passes. That of N484 keeps the log, but still fails for the discarded metadata, which is the open part of N410.
 
-**Cost.** A server with both faults waits for an operator if its peers cannot elect a leader without it. Former servers that restart during the read errors forget the later epoch,
-and can elect a leader of their own, as in L4. By reading, the file is then still moved to `discarded/`.
+**Second fix.** Former servers that restarted during the read errors forgot the later epoch and elected a leader, and the survivor still discarded its segment. It now takes its epoch from the name of a file,
+as [N410](bug-N410-former-members-and-read-errors.md#the-metadata-itself) describes. The first fix remains for a server without that file.
+`UnreadableFileTest.survivorWithoutMetadataKeepsItsSegmentBesideFormerServersWithALeader` failed without the second fix. On real processes, the scripts of N483 and N484 pass.
+
+**Cost.** In a cluster that has had no forced recovery or restore, a server with both faults waits for an operator if its peers cannot elect a leader without it.

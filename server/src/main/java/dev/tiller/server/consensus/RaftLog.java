@@ -367,7 +367,7 @@ public final class RaftLog implements ReplicatedLog {
     try {
       return DataDirectory.readEpoch(createStorageOptions());
     } catch (IOException _) {
-      // The metadata is the file that cannot be read, or is damaged too.
+      // The directory cannot be listed.
       return null;
     }
   }

@@ -63,7 +63,7 @@ final class UnreadableFileRecovery {
     peersHaveLeader = false;
   }
 
-  /** {@code epoch} is null if the metadata file cannot tell it. */
+  /** {@code epoch} is null if the metadata is unusable, and there is no epoch file. */
   void setOwnEpoch(@Nullable Epoch epoch) {
     ownEpoch = epoch;
   }

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UnreadableFileTest {
   @TempDir Path directory;
@@ -92,7 +91,6 @@ class UnreadableFileTest {
   }
 
   @Test
-  @ExpectedToFail("N410: a server that cannot read its metadata does not know its own epoch")
   void serversOfAnEarlierEpochAreNoReasonToDiscardTheMetadata() throws IOException {
     assertSurvivorKeepsFile("metadata");
   }
@@ -100,14 +98,7 @@ class UnreadableFileTest {
   @Test
   void serverWithoutMetadataDiscardsASegmentOnceItsPeersHaveALeader() throws IOException {
     try (var cluster = new VirtualTimeCluster(directory, 3)) {
-      cluster.commitValue();
-      cluster.stopServers();
-      // No message of the former leader is in flight afterwards.
-      cluster.runFor(Duration.ofSeconds(1));
-      for (Server server : cluster.servers) {
-        server.forceMembers(cluster.servers.toArray(Server[]::new));
-      }
-      startServers(cluster);
+      recoverAllServers(cluster);
       long value = cluster.commitValue();
       Path segment = restartWithoutMetadataAndSegment(cluster.getServer(1));
 
@@ -134,6 +125,67 @@ class UnreadableFileTest {
       cluster.runFor(Duration.ofSeconds(30));
       assertThat(survivor.getRecoveryDetail()).contains("cannot read " + segment.getFileName());
     }
+  }
+
+  @Test
+  void survivorWithoutMetadataKeepsItsSegmentBesideFormerServersWithALeader() throws IOException {
+    try (var cluster = new VirtualTimeCluster(directory, 3)) {
+      cluster.commitValue();
+      cluster.stopServers();
+      Server survivor = cluster.getServer(1);
+      survivor.forceMembers(survivor);
+      survivor.start();
+      cluster.commitValue();
+      Path segment = restartWithoutMetadataAndSegment(survivor);
+      cluster.getServer(2).start();
+      cluster.getServer(3).start();
+
+      cluster.runFor(Duration.ofSeconds(30));
+      assertThat(cluster.servers).anyMatch(Server::isLeader);
+      assertThat(segment.resolveSibling("discarded")).doesNotExist();
+    }
+  }
+
+  @Test
+  void survivorsReplaceTheUnreadableMetadataOfOneOfThem() throws IOException {
+    try (var cluster = new VirtualTimeCluster(directory, 3)) {
+      recoverAllServers(cluster);
+      recoverAllServers(cluster);
+      long value = cluster.commitValue();
+      Server faulty = cluster.getServer(1);
+      faulty.stop();
+      faulty.unreadableFile = faulty.listFiles("metadata").getFirst();
+      faulty.start();
+
+      cluster.runFor(Duration.ofSeconds(11));
+      assertThat(faulty.dataDirectory.resolve("discarded/metadata")).exists();
+      awaitValue(cluster, value);
+    }
+  }
+
+  @Test
+  void survivorOfAnEarlierVersionRecordsItsEpochWhenItOpensItsFiles() throws IOException {
+    try (var cluster = new VirtualTimeCluster(directory, 3)) {
+      cluster.commitValue();
+      cluster.stopServers();
+      Server survivor = cluster.getServer(1);
+      survivor.forceMembers(survivor);
+      survivor.deleteFiles(".epoch");
+      DataDirectory.open(survivor.getStorageOptions()).close();
+
+      assertThat(survivor.listFiles(".epoch")).hasSize(1);
+    }
+  }
+
+  private static void recoverAllServers(VirtualTimeCluster cluster) throws IOException {
+    cluster.commitValue();
+    cluster.stopServers();
+    // No message of the former leader is in flight afterwards.
+    cluster.runFor(Duration.ofSeconds(1));
+    for (Server server : cluster.servers) {
+      server.forceMembers(cluster.servers.toArray(Server[]::new));
+    }
+    startServers(cluster);
   }
 
   /** Returns the segment that {@code server} cannot read. */

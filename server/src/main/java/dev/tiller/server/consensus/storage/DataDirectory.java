@@ -101,6 +101,7 @@ public final class DataDirectory implements Closeable {
       directory.checkTokenUnused();
       directory.compareLogWithMark();
       directory.upgradeMetadata();
+      directory.metadata.updateEpochFile();
       directory.checkLogExists();
       directory.prefixWallMillisByIndex =
           directory.log.readPrefixWallMillis(directory.getSnapshotPosition().getIndex());
@@ -111,15 +112,11 @@ public final class DataDirectory implements Closeable {
     }
   }
 
-  /** Reads only the metadata file, and changes nothing. Returns null if it has no epoch. */
+  /** Reads neither the log nor the snapshot, and changes nothing. Returns null if unknown. */
   public static @Nullable Epoch readEpoch(Options options) throws IOException {
     var directory = new DurableFiles(options.disk(), options.diskHook(), options.random());
-    var metadata =
-        new MetadataFile(directory, new HighWaterMark(options.disk()), options.serverId());
-    // The file that replaces a lost one records only the damage.
-    return metadata.loadFile() && metadata.get().hasHardState()
-        ? metadata.get().getHardState().getEpoch()
-        : null;
+    return new MetadataFile(directory, new HighWaterMark(options.disk()), options.serverId())
+        .readEpoch();
   }
 
   public static boolean isMetadataFile(@Nullable String fileName) {

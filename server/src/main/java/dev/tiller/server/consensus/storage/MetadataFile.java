@@ -1,9 +1,11 @@
 package dev.tiller.server.consensus.storage;
 
+import dev.tiller.raft.model.Epoch;
 import dev.tiller.server.consensus.model.Metadata;
 import dev.tiller.server.consensus.storage.DiskHook.Target;
 import java.io.IOException;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The durable term, vote and recovery state. Each update replaces the file atomically. */
 final class MetadataFile {
@@ -11,6 +13,7 @@ final class MetadataFile {
 
   private final DurableFiles directory;
   private final HighWaterMark mark;
+  private final EpochFile epochFile;
   private final int serverId;
   private volatile Metadata metadata = Metadata.getDefaultInstance();
 
@@ -18,6 +21,7 @@ final class MetadataFile {
     this.directory = directory;
     this.mark = mark;
     this.serverId = serverId;
+    epochFile = new EpochFile(directory);
   }
 
   /** Returns what is durable. */
@@ -35,6 +39,26 @@ final class MetadataFile {
     directory.writeFile(FILE_NAME, Target.METADATA, output -> output.write(content));
     mark.setMetadataSequence(sequence);
     metadata = updated;
+    updateEpochFile();
+  }
+
+  /** The file that replaces lost metadata has no hard state, and leaves the epoch file as it is. */
+  void updateEpochFile() throws IOException {
+    if (metadata.getHardState().hasEpoch()) {
+      epochFile.recordEpoch(metadata.getHardState().getEpoch());
+    }
+  }
+
+  /** Changes no file. Returns null if neither the metadata nor the epoch file has an epoch. */
+  @Nullable Epoch readEpoch() throws IOException {
+    try {
+      if (loadFile() && metadata.hasHardState()) {
+        return metadata.getHardState().getEpoch();
+      }
+    } catch (IOException _) {
+      // The epoch file exists for this case.
+    }
+    return epochFile.findEpoch();
   }
 
   /**
