@@ -14,6 +14,11 @@ after each start, and the rollout never ended. A slot now returns once in a roll
 **No fix is possible for `attempts: 1`.** A command that starts and fails on a broken worker cannot be told from one that did part
 of its work. A repeat would break the promise that it runs once. `BatchTest.onlyAttemptThatFailsOnABrokenWorkerIsRepeated` is expected to fail.
 
+**The part that can be prevented.** Such jobs never succeed elsewhere, so they never marked the worker as faulty, and it kept getting them: 13 of 20 consecutive jobs failed on one of two workers.
+A batch job's only attempt now prefers workers whose latest task has not failed, unless the job has a `spread`. One of the 20 then fails, and none is repeated.
+`FaultyWorkerTest.onlyAttemptAvoidsAWorkerWhoseLatestTaskFailed` failed without that. The broken worker still gets the tasks that fit nowhere else, and a new leader knows no earlier failure.
+The cost: after a bad job's failure, a healthy worker is the last choice of these jobs until a task succeeds on it.
+
 **Test.** `SystemRolloutTest.badVersionTakesOneSlotAtATime` failed without the fix. It was not run on real processes.
 
 **Cost.** The revert comes one start of the stable version later.

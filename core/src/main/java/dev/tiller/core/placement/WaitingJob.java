@@ -227,7 +227,10 @@ final class WaitingJob {
     }
   }
 
-  /** A task that leaves a worker because it failed there also avoids {@code suspectIds}. */
+  /**
+   * A task that leaves a worker because it failed there also avoids {@code suspectIds}. So does a
+   * batch task's only attempt, unless the job has a spread, which avoiding a worker would override.
+   */
   Evaluation.Builder createEvaluation(Tip tip, IntSet suspectIds) {
     failedWorkerIds.clear();
     if (!request.failedWorkerIds().isEmpty()) {
@@ -242,7 +245,11 @@ final class WaitingJob {
             .addAllFailedWorkerIds(failedWorkerIds)
             .setHasVacatedWorker(request.hasVacatedWorker())
             .addAllConflictingWorkerIds(conflictingWorkerIds);
-    if (!request.avoidedWorkerIds().isEmpty()) {
+    JobSpec spec = request.spec();
+    if (!request.avoidedWorkerIds().isEmpty()
+        || (spec.getType() == JobType.BATCH
+            && spec.getRestart().getMaxAttempts() == 1
+            && spec.getPlacement().getSpread().isEmpty())) {
       evaluation.addAllAvoidedWorkerIds(suspectIds);
     }
     if (!evaluation.hasOccupancy()) {

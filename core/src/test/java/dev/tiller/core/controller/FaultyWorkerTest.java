@@ -87,6 +87,41 @@ class FaultyWorkerTest {
     IntStream.range(0, jobCount).forEach(index -> fixture.putJob(createBatch(prefix + index, 1)));
   }
 
+  /** L25. No task is repeated, so no success elsewhere can mark the worker as faulty. */
+  @Test
+  void onlyAttemptAvoidsAWorkerWhoseLatestTaskFailed() {
+    fleet.addWorkers(2, 1000, "dc1");
+    fails = task -> task.getWorkerId() == 0;
+    failureReason = StopReason.FAILED;
+
+    for (int index = 0; index < 20; index++) {
+      submitSingleAttempt("job-" + index, 1, "");
+      runSeconds(BATCH_SECONDS + 2);
+    }
+
+    assertThat(failuresByWorker).containsExactly(0);
+    assertThat(fixture.getState().getLastTaskId()).isEqualTo(20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, ''", "2000, meta.rack"})
+  void onlyAttemptUsesASuspectWorkerForItsCapacityOrTheSpread(int cpuMillis, String spread) {
+    fleet.addWorkers(2, cpuMillis, "dc1");
+    submitSingleAttempt("bad", 1, "");
+    fleet.reportEnds(fixture.getTasks("bad"), StopReason.FAILED);
+
+    submitSingleAttempt("good", 2, spread);
+
+    assertThat(fixture.getTasks("good")).extracting(Task::getWorkerId).containsExactlyInAnyOrder(0, 1);
+  }
+
+  private void submitSingleAttempt(String name, int count, String spread) {
+    JobSpec.Builder spec = createBatch(name, count);
+    spec.getRestartBuilder().setMaxAttempts(1);
+    spec.getPlacementBuilder().setSpread(spread);
+    fixture.putJob(spec);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "2, 1, 10, START_FAILED",
