@@ -17,8 +17,14 @@ That search prefers, among equal victims, the worker that lacks the least.
 
 **Tests.** `JobPreviewTest.rolloutThatEnlargesTasksPreemptsAsManyAsItsPreview` failed without the fix, and with only its first half on three workers.
 
-**What remains.** Each step preempts the fewest tasks, but several slots at a time can move between workers, which changes how they pack. The preview replaces
-all slots at once, so its count can differ: 9 for 10 in `parallelRolloutOnSeveralWorkersPreemptsAsManyAsItsPreview`, which is expected to fail, and 156 for 150 on 50 workers.
+**A later fix.** On 50 workers the preview, and a rollout of all slots at once, preempted 156 tasks where 150 suffice. A search preferred two victims on another worker
+to one where the job already awaited others. A job can now extend its hold, so the number of victims decides first. The case `50, 100, 0, 110` of that test showed 150 for a preview of 156 before.
+It replaces 100 slots at a time, because with 10 or fewer it takes too long for CI; with 10 it passed too.
+
+**What remains.** Each step preempts the fewest tasks, but slots can move between workers, which changes how they pack. The preview replaces all slots at once, so its count can differ:
+9 for 10 and 19 for 18 in the two tests of `JobPreviewTest` that are expected to fail, and 150 for 173 on 50 workers with 30 slots at a time.
+
+**No preview can be exact.** The count depends on the order in which tasks exit and start. From one state, six random orders made the first of those rollouts preempt 9, 10 or 12 tasks, and the second 18 or 19.
 
 **Cost.** Two writes of the worker's record for each contended step, and the other job waits for one search. A new leader treats such a hold as a reservation, which lasts
 until the slot is placed or at least 10 s. `Evaluation` has a new field, which planners of 0.2.0 ignore.

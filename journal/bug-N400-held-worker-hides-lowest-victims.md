@@ -8,4 +8,4 @@
 
 **Test.** `VictimChoiceTest.jobWaitsForAHeldWorkerWhoseVictimsHaveALowerPriority` failed without the fix.
 
-**Cost.** Jobs that need the same few workers preempt one after another: each waits for the earlier one's victims to exit, and up to 1 s for its next search. Not measured at scale. A job with volumes does not wait.
+**Cost.** Jobs that need the same few workers preempt one after another: each waits for the earlier one's victims to exit, and up to 1 s for its next search. Not measured at scale. A job with volumes does not wait. The fix of N494 removed most of that wait.

@@ -5,10 +5,10 @@ import dev.tiller.core.decision.Work;
 import dev.tiller.core.model.Hold;
 import dev.tiller.core.model.Placement;
 import dev.tiller.core.model.Slots;
-import dev.tiller.core.model.Task;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.planner.Fit;
+import dev.tiller.core.planner.HoldQueues;
 import dev.tiller.core.planner.LongStops;
 import dev.tiller.core.planner.Ranks;
 import dev.tiller.core.planner.ReservationSearch;
@@ -24,6 +24,7 @@ import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -31,6 +32,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,6 +111,9 @@ final class Holds {
         notifyContender(workerId);
       }
     }
+    if (old == null || worker == null || old.worker() != worker.worker()) {
+      recordQueueChange(workerId, getQueuedHolds(old), getQueuedHolds(worker));
+    }
     if (hold == null) {
       return;
     }
@@ -128,6 +133,25 @@ final class Holds {
       }
       onChanged.accept(hold.getJobName());
     }
+  }
+
+  /** Call it after the removal of the old active hold, and before the addition of the new one. */
+  private void recordQueueChange(int workerId, List<Hold> oldHolds, List<Hold> newHolds) {
+    for (Hold hold : oldHolds) {
+      if (!newHolds.contains(hold)) {
+        updateIndexes(workerId, hold, false);
+        onChanged.accept(hold.getJobName());
+      }
+    }
+    for (Hold hold : newHolds) {
+      if (!oldHolds.contains(hold)) {
+        updateIndexes(workerId, hold, true);
+      }
+    }
+  }
+
+  private static List<Hold> getQueuedHolds(@Nullable WorkerState worker) {
+    return worker == null ? List.of() : worker.worker().getQueuedHoldsList();
   }
 
   /** {@code old} is a worker that has since lost a slot. A service that crashes comes back. */
@@ -205,7 +229,7 @@ final class Holds {
         && getAwaitedTaskCount(job.name) >= Math.max(1, job.getTaskCount());
   }
 
-  /** Queues the job's holds for {@link #checkHold}. */
+  /** Queues the job's holds for {@link #checkHolds}. */
   void requestChecks(String jobName) {
     if (!holdsByJob.isEmpty()) {
       uncheckedWorkerIds.addAll(holdsByJob.getOrDefault(jobName, NO_HOLDS).workerIds);
@@ -229,40 +253,45 @@ final class Holds {
     return null;
   }
 
-  /**
-   * Ends the worker's hold if it has served its purpose. {@code job} is the hold's, if it waits.
-   */
-  void checkHold(WorkerState worker, @Nullable WaitingJob job) {
+  /** Ends the worker's holds that have served their purpose. {@code findJob} finds waiting jobs. */
+  void checkHolds(WorkerState worker, Function<String, @Nullable WaitingJob> findJob) {
+    for (Hold queued : worker.worker().getQueuedHoldsList()) {
+      WaitingJob job = findJob.apply(queued.getJobName());
+      if (job == null || isObsolete(worker, queued, job)) {
+        removeHold(worker.id(), queued.getJobName());
+      }
+    }
     Hold hold = worker.worker().getHold();
-    if (job == null
-        || job.getTaskCount() == 0
-        || job.rank != hold.getRank()
-        || !Fit.isPlaceable(worker)
-        || (Fit.isFaulty(worker) && !job.usesFaultyWorkers)
-        || isUnsuitable(job, worker)) {
-      writeHold(worker.id(), null);
+    WaitingJob job = findJob.apply(hold.getJobName());
+    if (job == null || isObsolete(worker, hold, job)) {
+      removeHold(worker.id(), hold.getJobName());
       return;
     }
     tip.addWork(worker.getSlotCount());
-    int placedCount = 0;
+    int placedCount = HoldQueues.countPlacedTasks(worker, hold);
     boolean hasExitingTask = false;
     for (AssignedSlot assigned : worker.slots()) {
-      Task task = assigned.slot().getTask();
-      if (task.getId() <= hold.getLastTaskId()) {
+      if (assigned.slot().getTask().getId() <= hold.getLastTaskId()) {
         hasExitingTask |= LongStops.endsSoon(tip.getState(), assigned, Ranks.getPriority(job.rank));
-      } else if (assigned.jobName().equals(job.name)) {
-        placedCount++;
       }
     }
     // Without the hold, only a job in the index of blocked jobs gets the capacity in its turn.
     if (placedCount >= Math.max(1, hold.getAwaitedTaskCount())
         || (hold.getAwaitedTaskCount() > 0 && !hasExitingTask && job.isBlocked())) {
-      writeHold(worker.id(), null);
+      removeHold(worker.id(), job.name);
     } else if (hold.getAwaitedTaskCount() == 0 && needsServiceExit(job, worker)) {
       serviceBoundWorkerIds.add(worker.id());
     } else {
       serviceBoundWorkerIds.remove(worker.id());
     }
+  }
+
+  private boolean isObsolete(WorkerState worker, Hold hold, WaitingJob job) {
+    return job.getTaskCount() == 0
+        || job.rank != hold.getRank()
+        || !Fit.isPlaceable(worker)
+        || (Fit.isFaulty(worker) && !job.usesFaultyWorkers)
+        || isUnsuitable(job, worker);
   }
 
   /** A job keeps its rank when its resources or placement change. */
@@ -289,14 +318,30 @@ final class Holds {
 
   /** Replaces any other hold on the worker. */
   void holdWorker(int workerId, WaitingJob job, int awaitedTaskCount) {
-    writeHold(
-        workerId,
+    enqueueHold(workerId, List.of(), job, awaitedTaskCount);
+  }
+
+  /** Replaces the worker's holds by {@code earlierHolds} and a new one for {@code job}. */
+  void enqueueHold(int workerId, List<Hold> earlierHolds, WaitingJob job, int awaitedTaskCount) {
+    List<Hold> holds = new ArrayList<>(earlierHolds);
+    holds.add(
         Hold.newBuilder()
             .setJobName(job.name)
             .setRank(job.rank)
             .setAwaitedTaskCount(awaitedTaskCount)
             .setLastTaskId(tip.getState().getLastTaskId())
             .build());
+    writeHolds(workerId, holds);
+  }
+
+  private void removeHold(int workerId, String jobName) {
+    WorkerState worker = tip.getState().findWorker(workerId);
+    if (worker != null) {
+      List<Hold> holds = HoldQueues.listHolds(worker);
+      if (holds.removeIf(hold -> hold.getJobName().equals(jobName))) {
+        writeHolds(workerId, holds);
+      }
+    }
   }
 
   /** Ends those of the job's holds on vacated workers that no preemption has replaced. */
@@ -304,19 +349,22 @@ final class Holds {
     for (int workerId : job.heldVacatedWorkerIds) {
       Hold hold = findHold(tip.getState().findWorker(workerId));
       if (hold != null && hold.getAwaitedTaskCount() == 0 && hold.getJobName().equals(job.name)) {
-        writeHold(workerId, null);
+        writeHolds(workerId, List.of());
       }
     }
     job.heldVacatedWorkerIds.clear();
   }
 
-  private void writeHold(int workerId, @Nullable Hold hold) {
+  private void writeHolds(int workerId, List<Hold> holds) {
     WorkerState worker = tip.getState().findWorker(workerId);
     if (worker != null) {
-      Worker.Builder record = worker.worker().toBuilder();
+      Worker.Builder record = worker.worker().toBuilder().clearHold().clearQueuedHolds();
+      if (!holds.isEmpty()) {
+        record.setHold(holds.getFirst()).addAllQueuedHolds(holds.subList(1, holds.size()));
+      }
       tip.commitTransaction(
           Transaction.newBuilder()
-              .addPutWorkers(hold == null ? record.clearHold() : record.setHold(hold))
+              .addPutWorkers(record)
               .setWorkerChange(Transaction.WorkerChange.HOLD)
               .build());
     }
@@ -384,7 +432,7 @@ final class Holds {
       }
       allowedCount--;
       if (!displaceableIds.rem(workerId) && unusedCount-- <= 0) {
-        writeHold(displaceableIds.removeInt(displaceableIds.size() - 1), null);
+        writeHolds(displaceableIds.removeInt(displaceableIds.size() - 1), List.of());
       }
       holdWorker(workerId, job, 0);
     }
@@ -413,7 +461,7 @@ final class Holds {
           && expiredCount++ < MAX_RESERVATIONS_PER_PLAN) {
         job.reservationAllowedAtNanos = tip.getNowNanos() + idleNanos;
         suspensionEndsByWorker.put(workerId, tip.getNowNanos() + Math.max(idleNanos, waitedNanos));
-        writeHold(workerId, null);
+        writeHolds(workerId, List.of());
       }
     }
   }

@@ -5,7 +5,9 @@ import dev.tiller.core.decision.JobQueue;
 import dev.tiller.core.decision.Tip;
 import dev.tiller.core.decision.Work;
 import dev.tiller.core.decision.WorkQueue;
+import dev.tiller.core.model.Hold;
 import dev.tiller.core.model.Plan;
+import dev.tiller.core.planner.HoldQueues;
 import dev.tiller.core.planner.Ranks;
 import dev.tiller.core.state.WorkerState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -88,7 +90,7 @@ public final class Placer {
     claims = queue.claims;
     wakeUps = queue.wakeUps;
     vacatedWorkers = queue.vacatedWorkers;
-    preemptions = new Preemptions(tip, holds, jobQueue::markDirty);
+    preemptions = new Preemptions(tip, holds, waitingJobs, jobQueue::markDirty);
     claimChecks = queue.claimChecks;
     offers = queue.offers;
     deferrals = new PreemptionDeferrals(tip, offers);
@@ -312,14 +314,15 @@ public final class Placer {
     if (held == null) {
       return false;
     }
-    String jobName = held.worker().getHold().getJobName();
-    if (waitingJobs.findJob(jobName) == null) {
-      // A new leader may not have reconciled the job yet.
-      client.runGuarded(jobName, () -> resumeJob(jobName));
+    for (Hold hold : HoldQueues.listHolds(held)) {
+      if (waitingJobs.findJob(hold.getJobName()) == null) {
+        // A new leader may not have reconciled the job yet.
+        client.runGuarded(hold.getJobName(), () -> resumeJob(hold.getJobName()));
+      }
     }
     // The job gets its offer first, after which the worker is checked again.
     if (!offers.containsWorker(held.id())) {
-      holds.checkHold(held, waitingJobs.findJob(jobName));
+      holds.checkHolds(held, waitingJobs::findJob);
     }
     return true;
   }

@@ -3,6 +3,7 @@ package dev.tiller.core.placement;
 import dev.tiller.core.decision.ExpeditedStops;
 import dev.tiller.core.decision.TaskEnds;
 import dev.tiller.core.decision.Tip;
+import dev.tiller.core.model.Hold;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Preemption;
@@ -11,6 +12,7 @@ import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Volumes;
 import dev.tiller.core.planner.Fit;
+import dev.tiller.core.planner.HoldQueues;
 import dev.tiller.core.planner.LongStops;
 import dev.tiller.core.planner.PreemptibleCapacities;
 import dev.tiller.core.planner.Ranks;
@@ -36,15 +38,33 @@ final class Preemptions {
     final WaitingJob job;
     final WorkerState worker;
     final int maxTaskCount;
+    final List<Hold> earlierHolds;
+
+    /** The tasks for which the job already holds the worker. */
+    final int awaitedTaskCount;
+
+    /** The worker's capacity less the demand of those tasks, and of {@code earlierHolds}. */
+    final WorkerUsage capacity;
+
     final ArrayDeque<Long> victimTaskIds = new ArrayDeque<>();
     WorkerUsage free;
     int taskCount;
 
-    Target(ClusterState state, WaitingJob job, WorkerState worker, int maxTaskCount) {
+    Target(
+        ClusterState state,
+        WaitingJob job,
+        WorkerState worker,
+        int maxTaskCount,
+        List<Hold> earlierHolds,
+        int awaitedTaskCount,
+        WorkerUsage capacity) {
       this.job = job;
       this.maxTaskCount = maxTaskCount;
       this.worker = worker;
-      free = worker.capacity();
+      this.earlierHolds = earlierHolds;
+      this.awaitedTaskCount = awaitedTaskCount;
+      this.capacity = capacity;
+      free = capacity;
       for (AssignedSlot assigned : worker.slots()) {
         if (!LongStops.endsSoon(state, assigned, Ranks.getPriority(job.rank))) {
           free = free.minus(WorkerUsage.ofSlot(assigned.slot()));
@@ -58,15 +78,17 @@ final class Preemptions {
 
   private final Tip tip;
   private final Holds holds;
+  private final WaitingJobs waitingJobs;
   private final Consumer<String> onVictimStopped;
 
   /** A new leader lacks these, and searches again once the stopped victims have exited. */
   private final ArrayDeque<Target> unfinishedTargets = new ArrayDeque<>();
 
   /** {@code onVictimStopped} gets the victim's job. */
-  Preemptions(Tip tip, Holds holds, Consumer<String> onVictimStopped) {
+  Preemptions(Tip tip, Holds holds, WaitingJobs waitingJobs, Consumer<String> onVictimStopped) {
     this.tip = tip;
     this.holds = holds;
+    this.waitingJobs = waitingJobs;
     this.onVictimStopped = onVictimStopped;
   }
 
@@ -86,7 +108,11 @@ final class Preemptions {
     for (Target target : targets.values()) {
       if (target.taskCount > 0) {
         stopCount += stopVictims(target, MAX_STOPS_PER_STEP - stopCount);
-        holds.holdWorker(target.worker.id(), job, target.taskCount);
+        holds.enqueueHold(
+            target.worker.id(),
+            target.earlierHolds,
+            job,
+            target.awaitedTaskCount + target.taskCount);
       }
     }
     return taskCount;
@@ -99,7 +125,7 @@ final class Preemptions {
   /** Stops further victims, unless the worker is no longer held for the target's job. */
   void continuePreemption(Target target) {
     WorkerState worker = tip.getState().findWorker(target.worker.id());
-    if (worker != null && worker.worker().getHold().getJobName().equals(target.job.name)) {
+    if (worker != null && HoldQueues.findPreemptionHold(worker, target.job.name) != null) {
       stopVictims(target, MAX_STOPS_PER_STEP);
     }
   }
@@ -138,19 +164,59 @@ final class Preemptions {
   private @Nullable Target findTarget(WaitingJob job, int workerId) {
     WorkerState worker = tip.getState().findWorker(workerId);
     if (worker == null
-        || !job.acceptsWorker(tip, worker)
+        || !job.acceptsWorkerIgnoringHold(tip.getState(), new WorkerTenants(tip, worker))
         || !job.request.mayUseWorker().test(workerId)
-        || !Fit.matchesPlacement(worker.info(), JobSpecs.getEffectivePlacement(job.request.spec()))
-        || (worker.worker().getHold().getAwaitedTaskCount() > 0
-            && worker.worker().getHold().getJobName().equals(job.name))) {
+        || !Fit.matchesPlacement(
+            worker.info(), JobSpecs.getEffectivePlacement(job.request.spec()))) {
       return null;
     }
+    Hold ownHold = HoldQueues.findPreemptionHold(worker, job.name);
+    if (ownHold != null
+        && (job.isOnePerWorker || job.request.isPinned() || hasUnfinishedTarget(workerId))) {
+      return null;
+    }
+    List<Hold> earlierHolds = HoldQueues.listEarlierHolds(worker, job.name, job.rank);
+    if (!earlierHolds.isEmpty() && !mayEnqueueHold(job, workerId, earlierHolds)) {
+      return null;
+    }
+    WorkerUsage capacity = worker.capacity();
+    for (Hold hold : earlierHolds) {
+      WaitingJob holder = waitingJobs.findJob(hold.getJobName());
+      if (holder == null) {
+        // Its demand is unknown until the hold's check, which resumes the job or ends the hold.
+        return null;
+      }
+      tip.addWork(worker.getSlotCount());
+      int unplacedCount = HoldQueues.countUnplacedTasks(worker, hold);
+      for (int count = Math.min(unplacedCount, holder.getTaskCount()); count > 0; count--) {
+        capacity = capacity.minus(holder.demand);
+      }
+    }
     tip.addWork(worker.getSlotCount());
+    int awaitedCount = ownHold == null ? 0 : HoldQueues.countUnplacedTasks(worker, ownHold);
+    for (int count = 0; count < awaitedCount; count++) {
+      capacity = capacity.minus(job.demand);
+    }
     return new Target(
         tip.getState(),
         job,
         worker,
-        job.request.isPinned() ? countPinnedSlots(job, worker) : Integer.MAX_VALUE);
+        job.request.isPinned() ? countPinnedSlots(job, worker) : Integer.MAX_VALUE,
+        earlierHolds,
+        awaitedCount,
+        capacity);
+  }
+
+  private boolean mayEnqueueHold(WaitingJob job, int workerId, List<Hold> earlierHolds) {
+    return !job.isSystemJob
+        && HoldQueues.mayEnqueue(
+            tip.getState(), earlierHolds, job.request.spec().getTask().getResources())
+        && !hasUnfinishedTarget(workerId);
+  }
+
+  /** A further preemption would also free the capacity of that target's remaining victims. */
+  private boolean hasUnfinishedTarget(int workerId) {
+    return unfinishedTargets.stream().anyMatch(target -> target.worker.id() == workerId);
   }
 
   /** Returns how many of the job's empty slots have their volume on {@code worker}. */
@@ -195,7 +261,7 @@ final class Preemptions {
   private int expediteStops(WaitingJob job, Target target, int maxCount) {
     ClusterState state = tip.getState();
     WorkerState worker = Objects.requireNonNull(state.findWorker(target.worker.id()));
-    WorkerUsage free = worker.capacity();
+    WorkerUsage free = target.capacity;
     List<AssignedSlot> longStops = new ArrayList<>();
     tip.addWork(worker.getSlotCount());
     for (AssignedSlot assigned : worker.slots()) {

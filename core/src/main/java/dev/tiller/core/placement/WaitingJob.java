@@ -171,6 +171,11 @@ final class WaitingJob {
   }
 
   boolean acceptsWorker(ClusterState state, WorkerTenants tenants) {
+    return !Fit.isHeldAgainst(tenants.worker, name, rank)
+        && acceptsWorkerIgnoringHold(state, tenants);
+  }
+
+  boolean acceptsWorkerIgnoringHold(ClusterState state, WorkerTenants tenants) {
     WorkerState worker = tenants.worker;
     if (isSystemJob && worker.isSlotListed(name, worker.id())) {
       return false;
@@ -183,7 +188,6 @@ final class WaitingJob {
       }
     }
     if (!Fit.isPlaceable(worker)
-        || Fit.isHeldAgainst(worker, name, rank)
         || failedWorkerIds.contains(worker.id())
         || (!usesFaultyWorkers && Fit.isFaulty(worker))) {
       return false;

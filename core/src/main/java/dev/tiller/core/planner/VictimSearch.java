@@ -43,6 +43,7 @@ final class VictimSearch {
       int workerId,
       Estimate estimate,
       boolean isDeferred,
+      boolean hasEarlierVictims,
       WorkerUsage promised,
       double shortfall,
       int randomIndex)
@@ -53,6 +54,7 @@ final class VictimSearch {
           .compare(estimate.highestPriority(), other.estimate.highestPriority())
           .compareFalseFirst(isDeferred, other.isDeferred)
           .compare(estimate.victimCount(), other.estimate.victimCount())
+          .compareFalseFirst(hasEarlierVictims, other.hasEarlierVictims)
           .compare(shortfall, other.shortfall)
           .compare(randomIndex, other.randomIndex)
           .result();
@@ -76,7 +78,8 @@ final class VictimSearch {
    * Returns preemptions for up to {@code taskCount} tasks, the least disruptive first: by the
    * highest priority among the victims, and then by their number. It estimates the victims of every
    * worker, and selects them on the workers with the best estimates. A task gets no preemption yet
-   * if its best victims are on a worker where the job awaits others. It reorders {@code hostIds}.
+   * if its best victims are on a worker whose hold queue it may not join. It reorders {@code
+   * hostIds}.
    */
   List<Preemption> findPreemptions(IntArrayList hostIds, int taskCount) {
     var selections =
@@ -125,7 +128,7 @@ final class VictimSearch {
 
   /**
    * Returns {@code hostIds}, and those of {@code contendedIds} on which another job awaits its
-   * victims. A task waits for such a worker if its further victims have the lowest priority.
+   * victims. A task uses such a worker only if its further victims have the lowest priority.
    */
   IntArrayList addHeldWorkers(IntArrayList hostIds, IntArrayList contendedIds) {
     if (candidates.evaluation.getKind() == Evaluation.Kind.SYSTEM_TASKS || usesVolumes()) {
@@ -143,14 +146,30 @@ final class VictimSearch {
     return workerIds;
   }
 
+  private List<Hold> listEarlierHolds(int workerId) {
+    return HoldQueues.listEarlierHolds(
+        candidates.getWorker(workerId),
+        candidates.evaluation.getJobName(),
+        candidates.evaluation.getRank());
+  }
+
   private WorkerUsage sumHeldDemand(int workerId) {
-    Hold hold = candidates.getWorker(workerId).worker().getHold();
-    JobState holder = candidates.state.findVisibleJob(hold.getJobName());
+    WorkerState worker = candidates.getWorker(workerId);
     WorkerUsage sum = WorkerUsage.NONE;
-    for (int count = 0; holder != null && count < hold.getAwaitedTaskCount(); count++) {
-      sum = sum.plus(Fit.getDemand(holder.getSpec().getTask().getResources()));
+    for (Hold hold : listEarlierHolds(workerId)) {
+      candidates.meter.addUnits(worker.getSlotCount());
+      JobState holder = candidates.state.findVisibleJob(hold.getJobName());
+      int unplacedCount = HoldQueues.countUnplacedTasks(worker, hold);
+      for (int count = 0; holder != null && count < unplacedCount; count++) {
+        sum = sum.plus(Fit.getDemand(holder.getSpec().getTask().getResources()));
+      }
     }
     return sum;
+  }
+
+  private boolean mayEnqueueHold(int workerId) {
+    return HoldQueues.mayEnqueue(
+        candidates.state, listEarlierHolds(workerId), candidates.evaluation.getResources());
   }
 
   /** A slot with a volume cannot use another worker's capacity. */
@@ -165,7 +184,7 @@ final class VictimSearch {
         candidates.evaluation.getKind() == Evaluation.Kind.SYSTEM_TASKS
             ? sampleSize
             : Integer.MAX_VALUE;
-    boolean mayDefer = !candidates.isOnePerWorker && !usesVolumes();
+    boolean mayExtendHold = !candidates.isOnePerWorker && !usesVolumes();
     List<Host> hosts = new ArrayList<>();
     for (int index = 0; index < hostIds.size() && hosts.size() < maxCount; index++) {
       int workerId = candidates.drawElement(hostIds, index);
@@ -174,7 +193,11 @@ final class VictimSearch {
         continue;
       }
       candidates.meter.addUnits(UNITS_PER_HOST);
-      int awaitedCount = countAwaitedTasks(workerId);
+      Hold ownHold = findOwnHold(workerId);
+      int awaitedCount =
+          ownHold == null
+              ? 0
+              : HoldQueues.countUnplacedTasks(candidates.getWorker(workerId), ownHold);
       boolean isHeld = heldWorkerIds.contains(workerId);
       WorkerUsage promised = isHeld ? sumHeldDemand(workerId) : WorkerUsage.NONE;
       for (int count = awaitedCount + chosenCountsByWorkerId.get(workerId); count > 0; count--) {
@@ -183,12 +206,13 @@ final class VictimSearch {
       if (!promised.equals(WorkerUsage.NONE)) {
         estimate = estimateVictims(workerId, promised.plus(candidates.demand));
       }
-      if (estimate != null && (awaitedCount == 0 || mayDefer)) {
+      if (estimate != null && (ownHold == null || mayExtendHold)) {
         hosts.add(
             new Host(
                 workerId,
                 estimate,
-                awaitedCount > 0 || isHeld,
+                isHeld && !mayEnqueueHold(workerId),
+                isHeld || ownHold != null,
                 promised,
                 computeShortfall(workerId, promised),
                 index));
@@ -213,15 +237,11 @@ final class VictimSearch {
     return preemptibleCapacities.estimateVictims(candidates.state, workerId, priority, demand);
   }
 
-  /** Returns for how many of the job's tasks victims are exiting on {@code workerId}. */
-  private int countAwaitedTasks(int workerId) {
-    if (candidates.evaluation.getAwaitedTaskCount() == 0) {
-      return 0;
-    }
-    WorkerState worker = candidates.getWorker(workerId);
-    return worker.worker().getHold().getJobName().equals(candidates.evaluation.getJobName())
-        ? worker.worker().getHold().getAwaitedTaskCount()
-        : 0;
+  private @Nullable Hold findOwnHold(int workerId) {
+    return candidates.evaluation.getAwaitedTaskCount() == 0
+        ? null
+        : HoldQueues.findPreemptionHold(
+            candidates.getWorker(workerId), candidates.evaluation.getJobName());
   }
 
   private void addSelection(PriorityQueue<Selection> selections, VictimSelector selector) {
@@ -250,6 +270,7 @@ final class VictimSearch {
         victims.add(new Candidate(slot, victimPriority, usage));
       }
     }
-    return new VictimSelector(worker.id(), host.isDeferred(), free, candidates.demand, victims);
+    return new VictimSelector(
+        worker.id(), host.isDeferred(), host.hasEarlierVictims(), free, candidates.demand, victims);
   }
 }

@@ -19,11 +19,13 @@ final class VictimSelector {
         Comparator.comparingInt(Selection::highestPriority)
             .thenComparing(selection -> selection.selector().isDeferred())
             .thenComparingInt(selection -> selection.victims().size())
+            .thenComparing(selection -> selection.selector().hasEarlierVictims)
             .thenComparingLong(Selection::prioritySum);
   }
 
   private final int workerId;
   private final boolean isDeferred;
+  private final boolean hasEarlierVictims;
   private final WorkerUsage demand;
   private final List<Candidate> candidates;
   private WorkerUsage free;
@@ -32,11 +34,13 @@ final class VictimSelector {
   VictimSelector(
       int workerId,
       boolean isDeferred,
+      boolean hasEarlierVictims,
       WorkerUsage free,
       WorkerUsage demand,
       List<Candidate> candidates) {
     this.workerId = workerId;
     this.isDeferred = isDeferred;
+    this.hasEarlierVictims = hasEarlierVictims;
     this.free = free;
     this.demand = demand;
     this.candidates = candidates;

@@ -112,7 +112,9 @@ class FaultyWorkerTest {
 
     submitSingleAttempt("good", 2, spread);
 
-    assertThat(fixture.getTasks("good")).extracting(Task::getWorkerId).containsExactlyInAnyOrder(0, 1);
+    assertThat(fixture.getTasks("good"))
+        .extracting(Task::getWorkerId)
+        .containsExactlyInAnyOrder(0, 1);
   }
 
   private void submitSingleAttempt(String name, int count, String spread) {

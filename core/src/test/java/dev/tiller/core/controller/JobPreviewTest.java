@@ -71,7 +71,8 @@ class JobPreviewTest {
     "1, 1, 2, 110",
     "3, 1, 0, 110",
     "3, 0, 0, 110",
-    "3, 3, 2, 110"
+    "3, 3, 2, 110",
+    "50, 100, 0, 110"
   })
   void rolloutThatEnlargesTasksPreemptsAsManyAsItsPreview(
       int workerCount, int maxParallel, int maxSurge, int newCpuMillis) {
@@ -84,6 +85,12 @@ class JobPreviewTest {
     JobPreview preview = JobPreview.previewJob(fixture.getState(), spec.build(), 1);
 
     assertThat(countVictimsOfRollout(spec)).isEqualTo(preview.preemptedCount());
+  }
+
+  @Test
+  @ExpectedToFail("N215: the rollout preempts 18 tasks, and its preview 19")
+  void rolloutThatPacksBetterThanItsPreviewPreemptsAsManyAsThat() {
+    rolloutThatEnlargesTasksPreemptsAsManyAsItsPreview(3, 3, 0, 120);
   }
 
   @Test

@@ -11,7 +11,9 @@ import org.junit.jupiter.api.Test;
 
 /** N18: the volumes that were recorded at feature level 2, which is that of version 0.2.0. */
 class LegacyVolumeTest {
-  /** Returns a job whose first task ended with {@code firstReason}, and two more failed to start. */
+  /**
+   * Returns a job whose first task ended with {@code firstReason}, and two more failed to start.
+   */
   private static JobState runFailingJob(StopReason firstReason) {
     var fixture = new ControllerFixture(2);
     fixture.registerWorker("a", 1000, 1);

@@ -10,7 +10,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** N125: the choice of victims among more workers than one search compares or one plan uses. */
 class VictimChoiceTest {
@@ -72,7 +71,6 @@ class VictimChoiceTest {
 
   /** N494. One worker has all tasks of the lowest priority, and each victim needs 8 s to exit. */
   @Test
-  @ExpectedToFail("N494: a worker has one hold, so each job waits for the previous job's victims")
   void concurrentJobsPreemptOnOneWorkerWithoutWaitingForEachOther() {
     fillNewWorkers("production", 40, 3, 10);
     fillNewWorkers("filler", 0, 1, 10);
