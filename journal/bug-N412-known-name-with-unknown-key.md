@@ -4,7 +4,7 @@
 
 **Cause.** The server refused the worker for its key, but reported only names without a record.
 
-**Fix.** It reports every key that the name's record lacks. The report is resolved once a member of that name, with another key than at the time of the report, has renewed in the new epoch.
+**Fix.** It reports every key that the name's record lacks. The report is resolved once that machine has renewed as a member in the new epoch.
 
 **Failed attempt.** At first only a member with the reported key resolved it. But an agent enrols again with a new key, so on real processes the hold could not be released.
 If two live machines share the name, and the member is one of them, the other then went unreported: [N482](bug-N482-earlier-key-resolves-unknown-worker.md).

@@ -1,14 +1,20 @@
-# N482: `release-hold` took an earlier machine's renewal for the unknown worker's
+# N482: `release-hold` took another machine's renewal for the unknown worker's
 
 **Found by** an independent tester (a model) of the fix of [N412](bug-N412-known-name-with-unknown-key.md), before the release. In the entries that a forced recovery lost, a worker's key was revoked,
 and another machine enrolled with its name. The recovery made the revoked key valid, and its agent renewed. `release-hold` succeeded, and the other machine's slot ran twice.
 
-**Cause.** Any renewal under the name resolved the report of an unknown worker, or prevented it.
+**Cause.** The report of an unknown worker had only a name, so any renewal under that name resolved it, or prevented it.
 
-**Fix.** The report names the key that the member had at that time. Only a `ready` member with another key resolves it. The status matters because a record keeps its last renewal
-when its key is revoked and replaced.
+**Failed attempt.** Only a `ready` member with another key than at the time of the report resolved it. But the earlier machine gets such a key too if it enrols again:
+on real processes, the slot then still ran twice. That attempt also caused [N502](bug-N502-rejoined-worker-is-unknown-again.md).
 
-**Test.** `EpochTest.renewalWithTheEarlierKeyDoesNotResolveAnUnknownWorker` failed without the fix, with the renewal before and after the report.
+**Fix.** The report identifies the machine, by the key and the incarnation of its refused connection. It is resolved once that incarnation has renewed in the new epoch,
+or the key that replaced the reported one has. For the latter, an enrolment names the machine's previous key, and during a hold the worker's record keeps it.
+`worker remove --force` declares the machine of one key off.
 
-**Cost.** While two agents run with one name, `release-hold` is refused, even if the refused agent has no task. The operator stops one and enrols the other again, or waits for the hold to end.
-The server cannot tell which machine enrols with the new key, so that must be the unknown one unless it is off.
+**Tests.** `EpochTest.enrolmentOfAnotherMachineDoesNotResolveAnUnknownWorker` and `renewalWithTheEarlierKeyDoesNotResolveAnUnknownWorker` failed without the fix.
+`renewalWithTheSuccessorOfItsKeyResolvesAnUnknownWorker` and `forcedRemovalDeclaresOneOfTwoUnknownMachinesOff` cover the rest. On real processes, the release is refused until the
+right machine has joined, with a worker of 0.2.0 too.
+
+**Cost.** One more field in an enrolment, and one in a worker's record at feature level 3. The servers do not recognize a machine that returns with a new supervisor if its data directory was emptied,
+or if it or a server runs 0.2.0. The operator then declares it off, or waits for the hold to end.

@@ -242,15 +242,12 @@ public final class WorkerCommands {
         return Results.createError(
             Code.CONFLICT, "this key of worker=%s was revoked; enrol another", command.getName());
       }
-      putWorker(
-          changeStatus(tip, worker, worker.status())
-              .setKeyHash(command.getKeyHash())
-              .clearKeyRevoked());
+      putWorker(setKey(changeStatus(tip, worker, worker.status()), command).clearKeyRevoked());
       return Results.APPLIED;
     }
     if (worker != null && worker.incarnation() == 0 && worker.worker().getKeyHash().isEmpty()) {
       // A restore releases every name, since the new cluster has another CA.
-      putWorker(worker.worker().toBuilder().setKeyHash(command.getKeyHash()));
+      putWorker(setKey(worker.worker().toBuilder(), command));
       return Results.APPLIED;
     }
     if (worker != null) {
@@ -262,10 +259,21 @@ public final class WorkerCommands {
               command.getName());
     }
     putWorker(
-        createWorker()
-            .setInfo(WorkerInfo.newBuilder().setName(command.getName()))
-            .setKeyHash(command.getKeyHash()));
+        setKey(createWorker(), command).setInfo(WorkerInfo.newBuilder().setName(command.getName())));
     return Results.APPLIED;
+  }
+
+  private Worker.Builder setKey(Worker.Builder worker, EnrolWorker command) {
+    worker.setKeyHash(command.getKeyHash()).clearKeyReplacement();
+    if (!command.getPreviousKeyHash().isEmpty()
+        && tip.getState().getClusterInfo().getHoldMs() > 0
+        && FeatureLevels.hasLevel3(tip.getState())) {
+      worker
+          .getKeyReplacementBuilder()
+          .setPreviousKeyHash(command.getPreviousKeyHash())
+          .setSequence(tip.getSequence());
+    }
+    return worker;
   }
 
   private void putWorker(Worker.Builder worker) {

@@ -94,7 +94,7 @@ public final class Epochs {
           CommandResult.Code.CONFLICT,
           "worker=%s has connected but is not a member, so it may run tasks that the cluster does not know;"
               + " restart it with a join token, or power its machine off and run `tiller worker remove --force` for it."
-              + " If an earlier machine is listed with that name, first stop its agent, and run `tiller worker revoke`"
+              + " If a worker is listed with that name, first stop its agent, and run `tiller worker revoke`"
               + " before the restart, or `tiller worker remove` before the forced removal",
           unknownNames.getLast());
     }

@@ -3,19 +3,22 @@ package dev.tiller.core.leases;
 import com.google.protobuf.ByteString;
 import dev.tiller.core.decision.Tip;
 import dev.tiller.core.model.Incident;
-import dev.tiller.core.model.Worker;
+import dev.tiller.core.model.KeyReplacement;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.WorkerState;
-import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The workers that have connected during a hold with a key that no record has. One that enrolled in
  * the entries that a forced recovery has lost keeps its tasks until their leases end, even if its
- * agent stops. So it counts until it renews as a member, or an operator declares its machine off. A
- * member that had its name at the time of the report is another machine, and resolves nothing.
+ * agent stops. So it counts until its machine renews as a member, or an operator declares it off.
+ * Several machines can have had one name, so a machine is identified by its key and incarnation.
  */
 public final class UnknownWorkers {
   /** Further ones are reported once some of these are resolved. */
@@ -27,76 +30,116 @@ public final class UnknownWorkers {
       "the worker is not a member, and may run tasks that `cluster recover` has forgotten";
   private static final String OFF_DETAIL =
       "an operator has declared the unknown worker's machine off";
+  private static final Pattern DETAIL_PATTERN =
+      Pattern.compile("(.*); keyHash=([0-9a-f]*) incarnation=([0-9a-f]{1,16})");
+
+  private record Report(String workerName, String keyHash, long incarnation) {
+    Incident createIncident(String description) {
+      return Incident.newBuilder()
+          .setKind(Incident.Kind.HISTORY_FORKED)
+          .setSubject(SUBJECT_PREFIX + workerName)
+          .setDetail("%s; keyHash=%s incarnation=%x".formatted(description, keyHash, incarnation))
+          .build();
+    }
+
+    boolean isSameMachine(Report other) {
+      return workerName.equals(other.workerName) && keyHash.equals(other.keyHash);
+    }
+  }
 
   private UnknownWorkers() {}
 
   /** Returns the incident to record for a refused connection of {@code workerName}, if any. */
   public static @Nullable Incident createIncident(
-      ClusterState state, String workerName, ByteString keyHash, long wallMillis) {
+      ClusterState state,
+      String workerName,
+      ByteString keyHash,
+      long incarnation,
+      long wallMillis) {
     WorkerState worker = state.findWorker(workerName);
-    if (worker != null && worker.worker().getKeyHash().equals(keyHash)) {
-      return null;
-    }
-    List<String> names = listNames(state, wallMillis);
     if (state.getClusterInfo().getHoldMs() == 0
-        || names.contains(workerName)
-        || names.size() >= MAX_REPORTED_COUNT) {
+        || (worker != null && worker.worker().getKeyHash().equals(keyHash))) {
       return null;
     }
-    return Incident.newBuilder()
-        .setKind(Incident.Kind.HISTORY_FORKED)
-        .setSubject(SUBJECT_PREFIX + workerName)
-        .setDetail(worker == null ? UNKNOWN_DETAIL : formatDetail(worker))
-        .build();
+    var report = new Report(workerName, formatKeyHash(keyHash), incarnation);
+    SequencedSet<Report> reports = listReports(state, wallMillis);
+    return hasRejoined(state, report)
+            || reports.contains(report)
+            || reports.size() >= MAX_REPORTED_COUNT
+        ? null
+        : report.createIncident(UNKNOWN_DETAIL);
   }
 
-  /** Returns false if {@code workerName} is not an unknown worker. */
+  /** Declares one machine off. Returns false if {@code workerName} is not an unknown worker. */
   public static boolean declareOff(Tip tip, String workerName) {
-    boolean isUnknown = listNames(tip.getState(), tip.getWallMillis()).contains(workerName);
-    if (isUnknown) {
-      tip.recordIncident(Incident.Kind.HISTORY_FORKED, SUBJECT_PREFIX + workerName, OFF_DETAIL);
+    for (Report report : listReports(tip.getState(), tip.getWallMillis())) {
+      if (report.workerName().equals(workerName)) {
+        Incident incident = report.createIncident(OFF_DETAIL);
+        tip.recordIncident(incident.getKind(), incident.getSubject(), incident.getDetail());
+        return true;
+      }
     }
-    return isUnknown;
+    return false;
+  }
+
+  static List<String> listNames(ClusterState state, long wallMillis) {
+    return listReports(state, wallMillis).stream().map(Report::workerName).toList();
   }
 
   /** No lease outlasts the length of the hold, so earlier reports do not count. */
-  static List<String> listNames(ClusterState state, long wallMillis) {
+  private static SequencedSet<Report> listReports(ClusterState state, long wallMillis) {
     int holdMillis = state.getClusterInfo().getHoldMs();
-    List<String> names = new ArrayList<>();
+    SequencedSet<Report> reports = new LinkedHashSet<>();
     for (Incident incident : holdMillis == 0 ? List.<Incident>of() : state.getIncidents()) {
       if (incident.getKind() != Incident.Kind.HISTORY_FORKED
           || !incident.getSubject().startsWith(SUBJECT_PREFIX)
           || incident.getRecordedAtMs() <= wallMillis - holdMillis) {
         continue;
       }
-      String name = incident.getSubject().substring(SUBJECT_PREFIX.length());
-      if (incident.getDetail().equals(OFF_DETAIL)) {
-        names.removeIf(name::equals);
-      } else if (incident.getDetail().startsWith(UNKNOWN_DETAIL)
-          && !hasRejoined(state, name, incident.getDetail())) {
-        names.add(name);
+      Matcher detail = DETAIL_PATTERN.matcher(incident.getDetail());
+      if (!detail.matches()) {
+        continue;
+      }
+      var report =
+          new Report(
+              incident.getSubject().substring(SUBJECT_PREFIX.length()),
+              detail.group(2),
+              Long.parseUnsignedLong(detail.group(3), 16));
+      if (detail.group(1).equals(OFF_DETAIL)) {
+        reports.removeIf(report::isSameMachine);
+      } else if (!hasRejoined(state, report)) {
+        reports.add(report);
       }
     }
-    return names;
+    return reports;
   }
 
-  private static boolean hasRejoined(ClusterState state, String name, String detail) {
-    WorkerState worker = state.findWorker(name);
-    if (worker == null
-        || worker.incarnation() == 0
-        || state.getRenewalSequence(worker.id()) < state.getClusterInfo().getEpochSequence()) {
+  /**
+   * Returns whether the reported incarnation has renewed in this epoch, or the key that replaced
+   * the reported one has. Only the latter identifies a machine that has a new supervisor, and only
+   * the former a worker of 0.2.0.
+   */
+  private static boolean hasRejoined(ClusterState state, Report report) {
+    WorkerState worker = state.findWorker(report.workerName());
+    if (worker == null || worker.incarnation() == 0) {
       return false;
     }
-    // A record keeps the earlier key's renewal through a revocation, but not its READY status.
-    return detail.equals(UNKNOWN_DETAIL)
-        || (worker.status() == Worker.Status.READY && !detail.equals(formatDetail(worker)));
+    long epochSequence = state.getClusterInfo().getEpochSequence();
+    long renewalSequence = state.getRenewalSequence(worker.id());
+    KeyReplacement replacement = worker.worker().getKeyReplacement();
+    boolean isCurrent =
+        worker.incarnation() == report.incarnation()
+            || (formatKeyHash(replacement.getPreviousKeyHash()).equals(report.keyHash())
+                && renewalSequence > replacement.getSequence());
+    return (isCurrent && renewalSequence >= epochSequence)
+        || worker.worker().getRetiredIncarnationsList().stream()
+            .anyMatch(retired ->
+                retired.getIncarnation() == report.incarnation()
+                    && retired.getRenewalSequence() >= epochSequence);
   }
 
-  /** Returns the detail for an unknown worker that has the name of {@code member}. */
-  private static String formatDetail(WorkerState member) {
-    byte[] keyHash = member.worker().getKeyHash().toByteArray();
-    return UNKNOWN_DETAIL
-        + "; the member of that name has keyHash="
-        + HexFormat.of().formatHex(keyHash, 0, Math.min(keyHash.length, MAX_SHOWN_HASH_BYTES));
+  private static String formatKeyHash(ByteString keyHash) {
+    return HexFormat.of()
+        .formatHex(keyHash.toByteArray(), 0, Math.min(keyHash.size(), MAX_SHOWN_HASH_BYTES));
   }
 }

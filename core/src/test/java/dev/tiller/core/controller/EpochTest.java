@@ -16,18 +16,22 @@ import dev.tiller.core.model.ReleaseHold;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
+import dev.tiller.core.model.Worker;
 import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.Histories;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EpochTest {
   private static final ByteString KEY_HASH = ByteString.copyFromUtf8("key");
+
+  /** Of the unknown worker. It is negative, as half of all incarnations are. */
+  private static final long INCARNATION = -2;
 
   private final ControllerFixture fixture = new ControllerFixture();
 
@@ -65,8 +69,8 @@ class EpochTest {
     fixture.decideCommand(
         Command.newBuilder()
             .setRecordIncident(
-                UnknownWorkers.createIncident(fixture.getState(), "b", KEY_HASH, 0)));
-    assertThat(UnknownWorkers.createIncident(fixture.getState(), "b", KEY_HASH, 0)).isNull();
+                UnknownWorkers.createIncident(fixture.getState(), "b", KEY_HASH, INCARNATION, 0)));
+    assertThat(UnknownWorkers.createIncident(fixture.getState(), "b", KEY_HASH, INCARNATION, 0)).isNull();
     assertThat(releaseHold(fixture).getMessage()).contains("worker=b");
   }
 
@@ -76,16 +80,22 @@ class EpochTest {
             .setEnrolWorker(EnrolWorker.newBuilder().setName("b").setKeyHash(keyHash)));
   }
 
+  private void revokeWorker() {
+    Command.Builder revocation = Command.newBuilder();
+    revocation.getRevokeWorkerBuilder().setName("b");
+    fixture.decideCommand(revocation);
+  }
+
   /** N323. */
   @Test
   void holdIsNotReleasedUntilAnUnknownWorkerHasEnrolledAndRenewed() {
-    assertThat(UnknownWorkers.createIncident(fixture.getState(), "b", KEY_HASH, 0)).isNull();
+    assertThat(UnknownWorkers.createIncident(fixture.getState(), "b", KEY_HASH, INCARNATION, 0)).isNull();
     reportUnknownWorker();
     // An agent enrols again with a new key.
     enrolWorker(ByteString.copyFromUtf8("next"));
     assertThat(releaseHold(fixture).getMessage()).contains("worker=b");
 
-    fixture.registerWorker("b", 1000, 1);
+    fixture.registerWorker("b", 1000, INCARNATION);
     assertThat(releaseHold(fixture).getCode()).isEqualTo(CommandResult.Code.APPLIED);
   }
 
@@ -140,40 +150,105 @@ class EpochTest {
     recordHistory(fixture, 1);
     if (renewsBeforeReport) {
       fixture.registerWorker("b", 1000, 1);
-      assertThat(UnknownWorkers.createIncident(fixture.getState(), "b", KEY_HASH, 0)).isNotNull();
+      assertThat(UnknownWorkers.createIncident(fixture.getState(), "b", KEY_HASH, INCARNATION, 0)).isNotNull();
     }
     reportUnknownWorker();
     fixture.registerWorker("b", 1000, 1);
     assertThat(releaseHold(fixture).getMessage()).contains("worker=b has connected");
 
-    Command.Builder revocation = Command.newBuilder();
-    revocation.getRevokeWorkerBuilder().setName("b");
-    fixture.decideCommand(revocation);
+    revokeWorker();
     enrolWorker(ByteString.copyFromUtf8("next"));
     assertThat(releaseHold(fixture).getMessage()).contains("worker=b has connected");
 
-    fixture.registerWorker("b", 1000, 2);
+    fixture.registerWorker("b", 1000, INCARNATION);
     assertThat(releaseHold(fixture).getCode()).isEqualTo(CommandResult.Code.APPLIED);
   }
 
+  /** N482. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void enrolmentOfAnotherMachineDoesNotResolveAnUnknownWorker(boolean isEarlierMember) {
+    if (isEarlierMember) {
+      enrolWorker(ByteString.copyFromUtf8("earlier"));
+      fixture.registerWorker("b", 1000, 1);
+    }
+    reportUnknownWorker();
+    revokeWorker();
+    enrolWorker(ByteString.copyFromUtf8("next"));
+    fixture.registerWorker("b", 1000, 1);
+
+    assertThat(releaseHold(fixture).getMessage()).contains("worker=b has connected");
+  }
+
+  /** N502. */
   @Test
-  @ExpectedToFail("N502: a report is resolved only while the member is ready")
   void rejoinedWorkerStaysKnownAfterItDisconnects() {
     enrolWorker(ByteString.copyFromUtf8("earlier"));
     reportUnknownWorker();
-    Command.Builder revocation = Command.newBuilder();
-    revocation.getRevokeWorkerBuilder().setName("b");
-    fixture.decideCommand(revocation);
+    revokeWorker();
     enrolWorker(ByteString.copyFromUtf8("next"));
-    fixture.registerWorker("b", 1000, 2);
+    fixture.registerWorker("b", 1000, INCARNATION);
     WorkerBatch.Builder batch = WorkerBatch.newBuilder();
     batch
         .addDisconnectionsBuilder()
         .setWorkerId(fixture.getState().findWorker("b").id())
-        .setIncarnation(2);
+        .setIncarnation(INCARNATION);
     fixture.decideBatch(batch);
+    assertThat(fixture.getState().findWorker("b").status()).isEqualTo(Worker.Status.DISCONNECTED);
 
-    assertThat(releaseHold(fixture).getMessage()).doesNotContain("is not a member");
+    assertThat(releaseHold(fixture).getCode()).isEqualTo(CommandResult.Code.APPLIED);
+  }
+
+  /** N502. */
+  @Test
+  void rejoinedWorkerStaysKnownWithANewSupervisor() {
+    reportUnknownWorker();
+    enrolWorker(ByteString.copyFromUtf8("next"));
+    fixture.registerWorker("b", 1000, INCARNATION);
+    fixture.registerWorker("b", 1000, 3);
+
+    assertThat(releaseHold(fixture).getCode()).isEqualTo(CommandResult.Code.APPLIED);
+  }
+
+  /** N482. The earlier machine has renewed in this epoch, and the unknown one has rebooted. */
+  @Test
+  void renewalWithTheSuccessorOfItsKeyResolvesAnUnknownWorker() {
+    enrolWorker(ByteString.copyFromUtf8("earlier"));
+    reportUnknownWorker();
+    fixture.registerWorker("b", 1000, 1);
+    revokeWorker();
+    Command.Builder enrolment = Command.newBuilder();
+    enrolment
+        .getEnrolWorkerBuilder()
+        .setName("b")
+        .setKeyHash(ByteString.copyFromUtf8("next"))
+        .setPreviousKeyHash(KEY_HASH);
+    fixture.decideCommand(enrolment);
+    assertThat(releaseHold(fixture).getMessage()).contains("worker=b has connected");
+
+    fixture.registerWorker("b", 1000, 3);
+    assertThat(releaseHold(fixture).getCode()).isEqualTo(CommandResult.Code.APPLIED);
+  }
+
+  /** N482. */
+  @Test
+  void forcedRemovalDeclaresOneOfTwoUnknownMachinesOff() {
+    reportUnknownWorker();
+    // The first machine has rebooted, and the second has another key.
+    for (ByteString keyHash : List.of(KEY_HASH, ByteString.copyFromUtf8("other"))) {
+      fixture.decideCommand(
+          Command.newBuilder()
+              .setRecordIncident(
+                  UnknownWorkers.createIncident(
+                      fixture.getState(), "b", keyHash, keyHash.size(), 0)));
+    }
+    Command.Builder removal = Command.newBuilder();
+    removal.getRemoveWorkerBuilder().setName("b").setForce(true);
+    fixture.decideCommand(removal);
+    assertThat(releaseHold(fixture).getMessage()).contains("worker=b has connected");
+
+    fixture.decideCommand(removal);
+    assertThat(releaseHold(fixture).getCode()).isEqualTo(CommandResult.Code.APPLIED);
   }
 
   /** N325. */

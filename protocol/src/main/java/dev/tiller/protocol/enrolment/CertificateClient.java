@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.security.KeyPair;
+import java.security.PublicKey;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
@@ -51,13 +52,22 @@ public final class CertificateClient {
   /** Binds {@code workerName} to {@code keys}. Repeating it with the same keys is harmless. */
   public Credentials enrolWorker(String workerName, KeyPair keys, JoinToken token)
       throws IOException, InterruptedException {
+    return enrolWorker(workerName, keys, token, null);
+  }
+
+  /** {@code previousKey} is the key that {@code keys} replace on this machine, if any. */
+  Credentials enrolWorker(
+      String workerName, KeyPair keys, JoinToken token, @Nullable PublicKey previousKey)
+      throws IOException, InterruptedException {
     var trustManager = new PinnedTrustManager(token);
-    Enrolment enrolment =
+    Enrolment.Builder enrolment =
         Enrolment.newBuilder()
             .setWorkerName(workerName)
             .setJoinSecret(token.secret())
-            .setPublicKey(ByteString.copyFrom(keys.getPublic().getEncoded()))
-            .build();
+            .setPublicKey(ByteString.copyFrom(keys.getPublic().getEncoded()));
+    if (previousKey != null) {
+      enrolment.setPreviousPublicKey(ByteString.copyFrom(previousKey.getEncoded()));
+    }
     X509Certificate certificate =
         requestCertificate(
             trustManager, CertificateRequest.newBuilder().setEnrolment(enrolment).build());

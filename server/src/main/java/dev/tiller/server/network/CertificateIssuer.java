@@ -118,8 +118,12 @@ final class CertificateIssuer {
     }
     var worker = new Identity.Worker(enrolment.getWorkerName());
     PublicKey key = Keys.parsePublicKey(enrolment.getPublicKey().toByteArray());
-    EnrolWorker command =
-        EnrolWorker.newBuilder().setName(worker.name()).setKeyHash(Keys.hashKey(key)).build();
+    EnrolWorker.Builder command =
+        EnrolWorker.newBuilder().setName(worker.name()).setKeyHash(Keys.hashKey(key));
+    if (!enrolment.getPreviousPublicKey().isEmpty()) {
+      command.setPreviousKeyHash(
+          Keys.hashKey(Keys.parsePublicKey(enrolment.getPreviousPublicKey().toByteArray())));
+    }
     CommandResult result =
         node.submitCommand(Command.newBuilder().setEnrolWorker(command).build()).join();
     return switch (result.getCode()) {

@@ -52,6 +52,9 @@ record WorkerListener(
 
     private volatile boolean standby;
 
+    /** From the registration, which is an agent's first frame. */
+    private volatile long incarnation;
+
     WorkerHandler(String workerName, Connection connection) {
       this.connection = connection;
       this.authorization =
@@ -100,6 +103,11 @@ record WorkerListener(
 
     @Override
     public void onFrame(ByteBuffer frame) throws IOException {
+      int frameBytes = frame.remaining();
+      WorkerMessage message = WorkerMessage.parseFrom(frame);
+      if (message.hasRegistration()) {
+        incarnation = message.getRegistration().getIncarnation();
+      }
       if (!checkAuthorization()) {
         return;
       }
@@ -107,8 +115,6 @@ record WorkerListener(
         admitted = true;
         connections.addConnection(getWorkerName(), connection);
       }
-      int frameBytes = frame.remaining();
-      WorkerMessage message = WorkerMessage.parseFrom(frame);
       // A log chunk never waits for the gateway.
       if (!message.hasLogChunk() && !backlog.tryAdmit(frameBytes)) {
         throw new IOException(
@@ -147,6 +153,7 @@ record WorkerListener(
                 node.getLocalState(),
                 getWorkerName(),
                 authorization.keyHash(),
+                incarnation,
                 node.readWallMillis());
         if (incident != null) {
           var _ =
