@@ -13,4 +13,4 @@ treats it as possibly applied, until a success or a refusal of the request itsel
 
 **Cost.** Behind a load balancer, a write that meets only 429 or 503 ends as unknown, at its timeout. So can one within 5 s of its server's restart; forgetting the readings with their connection caused [N467](bug-N467-reading-lost-with-connection.md).
 
-**Limits.** Servers of 0.2.0 send no readings. A proxy that repeats a write on the same server, or a token's revocation between the two deliveries, goes unnoticed.
+**Limits.** Servers of 0.2.0 send no readings. A proxy that repeats a write on the same server goes unnoticed. A token's revocation between the two deliveries is [N576](bug-N576-revocation-between-deliveries.md).

@@ -7,6 +7,7 @@ import java.security.cert.CertificateException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -19,6 +20,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Call {
   private static final int PREDECESSOR_UNKNOWN_STATUS = 424;
+
+  /** These refuse one delivery of a write, and not the request. A token can end between two. */
+  private static final Set<Integer> DELIVERY_REFUSAL_STATUSES =
+      Set.of(401, 408, ServerClocks.MISSING_READING_STATUS);
 
   /** Increases in the order of submission. */
   final long number;
@@ -429,7 +434,6 @@ final class Call {
     } else if (status == 500) {
       pendingRefusal = new AttemptFailure(problem.detail(), problem);
     } else if (status == 502) {
-      proxyMayHaveRepeated = false;
       // Only logs and exec get this, and no other write depends on their order.
       failCall(problem.detail(), mayTakeEffect());
     } else {
@@ -495,7 +499,7 @@ final class Call {
       return;
     }
     Problem problem = recordProblem(attempt, reply);
-    proxyMayHaveRepeated &= status == ServerClocks.MISSING_READING_STATUS;
+    proxyMayHaveRepeated &= DELIVERY_REFUSAL_STATUSES.contains(status);
     if (status == PREDECESSOR_UNKNOWN_STATUS && sentRequest != request) {
       replaceKey();
     } else if (reply.headers().contains(ApiHeaders.FINAL_REFUSAL, "true")) {
@@ -547,7 +551,10 @@ final class Call {
     if (ExceptionUtils.indexOfType(cause, CertificateException.class) >= 0) {
       certificateFailureCount++;
     }
-    if (certificateFailureCount >= dispatcher.pool.routes.size() && !endedAttemptMayArrive) {
+    // The failures may all be of one server. A connected server has a valid certificate.
+    if (certificateFailureCount >= dispatcher.pool.routes.size()
+        && !endedAttemptMayArrive
+        && dispatcher.pool.routes.stream().noneMatch(route -> route.transport.isConnected())) {
       failCall(
           "TLS handshake failed; check the CA certificate (TILLER_CA_FILE): %s: %s"
               .formatted(attempt.route.name, ExceptionUtils.getRootCause(cause).getMessage()),

@@ -8,6 +8,7 @@ import dev.tiller.client.model.ClusterStatus;
 import dev.tiller.client.model.Problem;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import java.io.IOException;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,6 +60,8 @@ class DispatcherTest {
     boolean answersProbesAtOnce;
     boolean refusesConnections;
     boolean dropsConnections;
+    boolean hasInvalidCertificate;
+    boolean isBehindLoadBalancer;
 
     @Override
     public void sendRequest(ApiRequest<?> request, String idempotencyKey, Listener listener) {
@@ -82,6 +85,11 @@ class DispatcherTest {
     }
 
     @Override
+    public boolean isConnected() {
+      return !hasInvalidCertificate && !refusesConnections;
+    }
+
+    @Override
     public void closeConnection() {}
 
     @Override
@@ -97,7 +105,12 @@ class DispatcherTest {
           && !pending.isEmpty()
           && nowMillis - pending.getFirst().sentMillis() >= latencyMillis) {
         Transport.Listener listener = pending.removeFirst().listener();
-        if (refusesConnections || dropsConnections) {
+        if (isBehindLoadBalancer && status >= 400) {
+          listener.onAmbiguousRefusal();
+        }
+        if (hasInvalidCertificate) {
+          listener.onFailure(new CertificateException("invalid certificate"), false);
+        } else if (refusesConnections || dropsConnections) {
           listener.onFailure(new IOException("connection failed"), dropsConnections);
         } else if (body != null) {
           listener.onReply(new HttpReply(status, new DefaultHttp2Headers(), body));
@@ -133,6 +146,45 @@ class DispatcherTest {
     runLoad(1000, 2);
     assertThat(servers.getFirst().receivedKeys).hasSize(400);
     assertThat(results).allSatisfy(result -> assertThat(result.failure()).isNull());
+  }
+
+  /** N576. */
+  @ParameterizedTest
+  @CsvSource({"401, true", "408, true", "502, true", "400, false", "403, false", "409, false"})
+  void onlyARefusalOfTheRequestItselfRulesOutADeliveryToAnotherServer(
+      int status, boolean isOutcomeUnknown) {
+    servers.forEach(server -> {
+      server.status = status;
+      server.isBehindLoadBalancer = true;
+    });
+
+    assertThat(runFailingWrite().isOutcomeUnknown()).isEqualTo(isOutcomeUnknown);
+  }
+
+  /** N578. */
+  @Test
+  void invalidCertificatesOfAMinorityDoNotFailAWriteDuringAnElection() {
+    servers.forEach(server -> server.status = 503);
+    List<FakeServer> minority = servers.subList(0, 2);
+    minority.forEach(server -> server.hasInvalidCertificate = true);
+    startWrite();
+    runLoad(3500, 0);
+    assertThat(minority.stream().flatMap(server -> server.receivedKeys.stream()))
+        .hasSizeGreaterThanOrEqualTo(servers.size());
+    servers.forEach(server -> server.status = 200);
+    runLoad(1000, 0);
+
+    assertThat(results).singleElement().extracting(Result::failure).isNull();
+  }
+
+  @Test
+  void invalidCertificatesFailAWriteEarlyAlsoIfAServerIsDown() {
+    servers.forEach(server -> server.hasInvalidCertificate = true);
+    servers.getFirst().hasInvalidCertificate = false;
+    servers.getFirst().refusesConnections = true;
+
+    assertThat(runFailingWrite()).hasMessageContaining("TLS handshake failed");
+    assertThat(getMaxLatencyMillis()).isLessThan(1000);
   }
 
   @Test

@@ -172,6 +172,40 @@ class RepeatedWriteApiTest {
     assertThat(submitJob.apply("second")).contains("\"status\":403");
   }
 
+  /** N577. */
+  @Test
+  void repeatInANamespaceThatTheTokenHasLostIsNotReportedAsRefused() {
+    api.cluster.execute(Api.putNamespace("lost", new NamespaceDefinition(null, null)));
+    String tokenRequest =
+        """
+        {"name": "lost", "role": "deploy", "namespaces": ["default", "lost"]}
+        """;
+    String token =
+        parseBody(sendWrite("/v1/tokens", tokenRequest, "lost")).at("/secret").asString();
+    Function<String, String> submitJob =
+        key ->
+            awaitValue(
+                    () ->
+                        api.sendTo(
+                            1,
+                            token,
+                            "PUT",
+                            "/v1/jobs/web?namespace=lost",
+                            "{\"command\": [\"run\"], \"count\": 0}",
+                            "Idempotency-Key",
+                            key),
+                    response -> response.statusCode() < 503)
+                .body();
+    assertThat(submitJob.apply("first")).contains("created");
+    api.cluster.execute(Api.stopJob("web", true).withNamespace("lost"));
+    api.cluster.execute(Api.deleteNamespace("lost"));
+
+    // Server 1 may not have applied the deletion yet.
+    assertThat(awaitValue(() -> submitJob.apply("first"), body -> body.contains("\"status\":403")))
+        .contains("\"outcome\":\"unknown\"");
+    assertThat(submitJob.apply("second")).contains("\"status\":403", "\"outcome\":\"refused\"");
+  }
+
   private static String transferLeader(int serverId, String key) {
     return sendWrite("/v1/cluster/transfer-leader", "{\"server_id\": %d}".formatted(serverId), key)
         .body();

@@ -100,13 +100,23 @@ public final class Exchange {
     if (route.role != null) {
       query.names().forEach(this::checkParameterName);
     }
-    scope =
-        new NamespaceScope(
-            caller.token(), route.role == null ? null : findParameter(NamespaceScope.PARAMETER));
     write =
         route.isWrite()
             ? new WriteRequest(caller, request.headers(), route.takesPrecondition())
             : null;
+    try {
+      scope =
+          new NamespaceScope(
+              caller.token(), route.role == null ? null : findParameter(NamespaceScope.PARAMETER));
+    } catch (ProblemException refusal) {
+      // A state in which the token has lost the namespace has every write that it made there.
+      throw write != null && write.isKeyApplied(node.getLocalState())
+          ? new ProblemException(
+              403,
+              refusal.getMessage() + "; an earlier request with this Idempotency-Key has succeeded",
+              /* outcomeUnknown= */ true)
+          : refusal;
+    }
     Map<String, String> sortedQuery = new TreeMap<>();
     query.forEach(parameter -> sortedQuery.put(parameter.getKey(), parameter.getValue()));
     addToRequestHash(List.of(route.operationId, pathVariable, sortedQuery));

@@ -98,6 +98,11 @@ final class WriteRequest {
     return record != null && !ProblemException.isSuccess(record.getResult());
   }
 
+  boolean isKeyApplied(ClusterState state) {
+    IdempotencyRecord record = findRecord(state, 0);
+    return record != null && ProblemException.isSuccess(record.getResult());
+  }
+
   private @Nullable IdempotencyRecord findRecord(ClusterState state, int itemNumber) {
     return idempotencyKey == null
         ? null
