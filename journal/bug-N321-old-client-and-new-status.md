@@ -4,7 +4,8 @@
 
 **Cause.** Version 0.2.0 added the status `crash_looping`, and the client refuses a value that it does not know.
 
-**Why the server cannot fix it.** Clients of 0.1.0 and 0.2.0 send no version, and those of 0.2.0 are promised the new status. The upgrade steps now replace the clients right after the servers.
+**Why the server cannot fix it.** Clients of 0.1.0 and 0.2.0 send no version, and those of 0.2.0 are promised the new status. The released client of 0.1.0 cannot be changed. So a server could only guess its version from incidental
+properties of its requests, and report a false status to it, with code that nothing else needs. The upgrade steps now replace the clients right after the servers.
 
 **Test.** Today's client would refuse a further status too. `UnknownStatusTest.clientReadsAStatusOfANewerServer` is expected to fail.
 
