@@ -259,7 +259,8 @@ public final class WorkerCommands {
               command.getName());
     }
     putWorker(
-        setKey(createWorker(), command).setInfo(WorkerInfo.newBuilder().setName(command.getName())));
+        setKey(createWorker(), command)
+            .setInfo(WorkerInfo.newBuilder().setName(command.getName())));
     return Results.APPLIED;
   }
 

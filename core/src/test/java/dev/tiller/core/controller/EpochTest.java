@@ -70,7 +70,8 @@ class EpochTest {
         Command.newBuilder()
             .setRecordIncident(
                 UnknownWorkers.createIncident(fixture.getState(), "b", KEY_HASH, INCARNATION, 0)));
-    assertThat(UnknownWorkers.createIncident(fixture.getState(), "b", KEY_HASH, INCARNATION, 0)).isNull();
+    assertThat(UnknownWorkers.createIncident(fixture.getState(), "b", KEY_HASH, INCARNATION, 0))
+        .isNull();
     assertThat(releaseHold(fixture).getMessage()).contains("worker=b");
   }
 
@@ -89,7 +90,8 @@ class EpochTest {
   /** N323. */
   @Test
   void holdIsNotReleasedUntilAnUnknownWorkerHasEnrolledAndRenewed() {
-    assertThat(UnknownWorkers.createIncident(fixture.getState(), "b", KEY_HASH, INCARNATION, 0)).isNull();
+    assertThat(UnknownWorkers.createIncident(fixture.getState(), "b", KEY_HASH, INCARNATION, 0))
+        .isNull();
     reportUnknownWorker();
     // An agent enrols again with a new key.
     enrolWorker(ByteString.copyFromUtf8("next"));
@@ -150,7 +152,8 @@ class EpochTest {
     recordHistory(fixture, 1);
     if (renewsBeforeReport) {
       fixture.registerWorker("b", 1000, 1);
-      assertThat(UnknownWorkers.createIncident(fixture.getState(), "b", KEY_HASH, INCARNATION, 0)).isNotNull();
+      assertThat(UnknownWorkers.createIncident(fixture.getState(), "b", KEY_HASH, INCARNATION, 0))
+          .isNotNull();
     }
     reportUnknownWorker();
     fixture.registerWorker("b", 1000, 1);

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyPair;
+import java.security.PublicKey;
 import java.time.Duration;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -85,7 +86,9 @@ public final class WorkerCredentials implements AutoCloseable {
         credentials = retryUntilAnswered(() -> client.enrolWorker(workerName, keys, token));
         credentials.writeTo(directory);
       } catch (CertificateRefusedException _) {
-        credentials = retryUntilAnswered(() -> enrolNewKeys(directory, workerName, client, token));
+        credentials =
+            retryUntilAnswered(
+                () -> enrolNewKeys(directory, workerName, client, token, keys.getPublic()));
       }
     }
     var opened =
@@ -129,16 +132,21 @@ public final class WorkerCredentials implements AutoCloseable {
       return client.renewCertificate(credentials);
     } catch (CertificateRefusedException e) {
       // The key may have been revoked because someone else has it.
-      return enrolNewKeys(directory, workerName, client, joinToken);
+      return enrolNewKeys(
+          directory, workerName, client, joinToken, getKeys(credentials).getPublic());
     }
   }
 
   private static Credentials enrolNewKeys(
-      Path directory, String workerName, CertificateClient client, JoinToken joinToken)
+      Path directory,
+      String workerName,
+      CertificateClient client,
+      JoinToken joinToken,
+      PublicKey previousKey)
       throws IOException, InterruptedException {
     Path nextDirectory = directory.resolve("next");
     KeyPair keys = loadOrCreateKeys(nextDirectory);
-    Credentials enrolled = client.enrolWorker(workerName, keys, joinToken);
+    Credentials enrolled = client.enrolWorker(workerName, keys, joinToken, previousKey);
     Pem.writePublicKey(directory.resolve(PUBLIC_KEY_FILE), keys.getPublic());
     enrolled.writeTo(directory);
     Files.delete(nextDirectory.resolve(PUBLIC_KEY_FILE));
