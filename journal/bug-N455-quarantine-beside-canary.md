@@ -6,8 +6,13 @@
 
 **Cause.** Until the promotion, an extra or empty slot starts the stable version, whose search evaluated that regexp.
 
-**Fix.** If a submission ends a quarantine and changes the placement, no task of the earlier version starts before the promotion.
+**Fix, in part.** If a submission ends a quarantine and removes a regexp of the stable version, no task of that version starts before the promotion.
 
-**Test.** The case with a canary and an extra slot of `CostlyInputTest.submissionWithoutTheCostlyRegexpEndsTheQuarantine` failed without the fix. The tester's script passes on real processes.
+**Open.** With `canary` and `max_surge`, the extra slot then stays empty, so the canary needs an empty slot. Otherwise the rollout fails at its deadline, and its
+revert restores the regexp. `job status` says to set `canary` or `max_surge` to 0. The first fix replaced a task without an extra one, which broke the promise
+of `max_surge` ([N562](bug-N562-canary-without-extra-task.md)). An extra task of the new version beside its canary would exceed `canary`.
 
-**Cost.** In that one rollout, a canary has no extra slot, and a slot whose old task ends stays empty until the promotion.
+**Test.** `CostlyInputTest.canaryAfterAQuarantineStopsNoTaskBeforeAnExtraOneIsHealthy` checks that the submission ends the quarantine.
+`canaryWithAnExtraSlotReplacesTheVersionWithTheCostlyRegexp` is expected to fail.
+
+**Cost.** In that one rollout, a slot whose old task ends stays empty until the promotion, unless it becomes a canary.

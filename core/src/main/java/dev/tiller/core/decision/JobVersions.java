@@ -5,6 +5,7 @@ import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
+import dev.tiller.core.model.Constraint;
 import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
@@ -125,8 +126,8 @@ public final class JobVersions {
         }
         if (!rollout.getPromoted()
             && !old.job().getQuarantineReason().isEmpty()
-            && !previous.getSpec().getPlacement().equals(spec.getPlacement())) {
-          // A search with the earlier placement may be what quarantined the job.
+            && removesRegexp(old, rollout.getFallbackRevision(), spec)) {
+          // A search with that regexp may be what quarantined the job.
           rollout.setFallbackDisabled(true);
         }
       }
@@ -138,6 +139,19 @@ public final class JobVersions {
       job.clearUnpromotedRevisions().addAllUnpromotedRevisions(listUnpromotedRevisions(old));
     }
     return appendVersion(tip, old, write.setJob(job), spec, revision);
+  }
+
+  /** Returns whether {@code spec} lacks a regexp of the stable version, or else the fallback's. */
+  private static boolean removesRegexp(JobState job, long fallbackRevision, JobSpec spec) {
+    JobVersion fallback =
+        fallbackRevision == 0
+            ? job.findVersion(job.job().getStableVersion())
+            : job.findRevision(fallbackRevision);
+    return fallback != null
+        && fallback.getSpec().getPlacement().getConstraintsList().stream()
+            .anyMatch(constraint ->
+                constraint.getOperator() == Constraint.Operator.REGEXP
+                    && !spec.getPlacement().getConstraintsList().contains(constraint));
   }
 
   /** See {@code Rollout.stable_blocked}. {@code revision} is that of the new rollout. */

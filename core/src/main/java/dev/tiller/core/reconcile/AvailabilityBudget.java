@@ -151,7 +151,9 @@ final class AvailabilityBudget {
     if (allowsStop(limit)) {
       return null;
     }
-    if (spareCount < surgeCount) {
+    if (spareCount < surgeCount && goal.isFallbackDisabled()) {
+      return "the previous version cannot start in an extra slot; set canary or max_surge to 0";
+    } else if (spareCount < surgeCount) {
       return "%d of %d extra slots are healthy, and max_surge is %d"
           .formatted(spareCount, surgeCount, spec.getUpdate().getMaxSurge());
     }
@@ -178,9 +180,7 @@ final class AvailabilityBudget {
 
   private int countSurgeSlots() {
     int maxSurge = Math.min(spec.getUpdate().getMaxSurge(), spec.getCount());
-    // Otherwise a stable version that cannot start would never be replaced.
-    boolean replacesInPlace = goal.isFallbackDisabled() && goal.job().job().getStableVersion() != 0;
-    if (maxSurge == 0 || !goal.active() || replacesInPlace) {
+    if (maxSurge == 0 || !goal.active()) {
       return 0;
     }
     int waitingCount =

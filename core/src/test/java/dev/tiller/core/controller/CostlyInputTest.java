@@ -16,10 +16,12 @@ import dev.tiller.core.model.Task;
 import dev.tiller.core.model.Variable;
 import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.model.WorkerInfo;
+import dev.tiller.core.reconcile.WaitReasons;
 import java.lang.management.ManagementFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Allocated bytes stand for a step's cost, because they do not depend on the machine's load. */
 class CostlyInputTest {
@@ -127,7 +129,7 @@ class CostlyInputTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"SERVICE,0,0", "SERVICE,1,0", "SERVICE,1,1", "SYSTEM,0,0", "SYSTEM,1,0"})
+  @CsvSource({"SERVICE,0,0", "SERVICE,1,0", "SYSTEM,0,0", "SYSTEM,1,0"})
   void submissionWithoutTheCostlyRegexpEndsTheQuarantine(
       JobType type, int canaryCount, int maxSurge) {
     JobSpec.Builder spec = createSpec("job", type == JobType.SYSTEM ? 0 : 1, 100).setType(type);
@@ -142,6 +144,55 @@ class CostlyInputTest {
     assertThat(fixture.getTasks("job"))
         .singleElement()
         .matches(task -> task.getHealthy() && task.getRevision() != oldTask.getRevision());
+  }
+
+  /** Removes the costly regexp of a service with a canary and an extra slot. */
+  private Task correctQuarantinedJobWithSurge() {
+    JobSpec.Builder spec = createSpec("job", 1, 100);
+    spec.getUpdateBuilder().setCanary(1).setMaxSurge(1);
+    Task oldTask = quarantineRunningJob(spec);
+    fixture.putJob(spec);
+    return oldTask;
+  }
+
+  @Test
+  void canaryAfterAQuarantineStopsNoTaskBeforeAnExtraOneIsHealthy() {
+    Task oldTask = correctQuarantinedJobWithSurge();
+
+    assertThat(fixture.getJob("job").job().getQuarantineReason()).isEmpty();
+    assertThat(fixture.getTasks("job")).contains(oldTask);
+    assertThat(WaitReasons.explainRollout(fixture.getState(), fixture.getJob("job")))
+        .contains("set canary or max_surge to 0");
+  }
+
+  @Test
+  @ExpectedToFail("N455: the extra slot would have to run the version with the costly regexp")
+  void canaryWithAnExtraSlotReplacesTheVersionWithTheCostlyRegexp() {
+    Task oldTask = correctQuarantinedJobWithSurge();
+    fixture.reportAssignedChanges();
+    fixture.reportAssignedChanges();
+
+    assertThat(fixture.getJob("job").job().getQuarantineReason()).isEmpty();
+    assertThat(fixture.getTasks("job"))
+        .singleElement()
+        .matches(task -> task.getHealthy() && task.getRevision() != oldTask.getRevision());
+  }
+
+  @Test
+  void stableVersionStartsAfterAQuarantineForAnotherVersionsRegexp() {
+    registerWorker(0, "short");
+    JobSpec.Builder spec = createSpec("job", 2, 100);
+    spec.getUpdateBuilder().setCanary(1);
+    fixture.putJob(spec);
+    fixture.reportAssignedChanges();
+    fixture.putJob(addRegexp(spec.clone(), "(.?){120}$"));
+    registerWorkerWithLongAttribute(0);
+    assertThat(fixture.getJob("job").job().getQuarantineReason()).contains("regexp");
+
+    spec.getTaskBuilder().setCommand(0, "corrected");
+    fixture.putJob(spec.setCount(4));
+
+    assertThat(fixture.getTasks("job")).hasSize(4);
   }
 
   @Test
