@@ -10,6 +10,8 @@ import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Rollout.Status;
 import dev.tiller.core.model.Slot;
+import dev.tiller.core.model.Slots;
+import dev.tiller.core.model.Task;
 import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.model.UpdatePolicy;
 import dev.tiller.core.placement.FaultyWorkers;
@@ -325,14 +327,13 @@ final class Rollouts {
       tracked.progressCount = updatedCount;
       tracked.progressTaskId = taskId;
     }
-    if (tracked.table.getCount(SlotFlag.UPDATE_DELAYED) > 0
+    if (awaitsShutdownDelay(tracked.table)
         || mayExtraTaskHoldCapacity(job, tracked.table)) {
       // The new task cannot start yet. The end of the delay or extra task causes another pass.
       tracked.progress.reset();
       return false;
     }
-    long remainingMillis =
-        tracked.progress.getRemainingMillis(tip.getNowNanos(), policy.getProgressDeadlineMs());
+    long remainingMillis = getRemainingMillis(job, tracked, policy);
     if (remainingMillis > 0) {
       queue.markDirtyAfter(job.name(), remainingMillis);
       return false;
@@ -358,6 +359,54 @@ final class Rollouts {
             .setDetail(
                 "no task became healthy within progress_deadline=%dms; %s"
                     .formatted(policy.getProgressDeadlineMs(), progress)));
+  }
+
+  /** A task that the rollout did not stop counts only while such tasks alone use up the budget. */
+  private static boolean awaitsShutdownDelay(SlotTable table) {
+    return table.getCount(SlotFlag.UPDATE_DELAYED) > 0
+        || (table.getCount(SlotFlag.UNAVAILABLE) > 0
+            && table
+                .streamIndexes(SlotFlag.UNAVAILABLE)
+                .allMatch(index -> table.hasFlag(index, SlotFlag.STOP_DELAYED)));
+  }
+
+  /** Returns the time until the rollout fails for lack of progress. */
+  private long getRemainingMillis(JobState job, TrackedJob tracked, UpdatePolicy policy) {
+    long nowNanos = tip.getNowNanos();
+    long deadlineMillis = policy.getProgressDeadlineMs();
+    boolean isOverdue = tracked.progress.getRemainingMillis(nowNanos, deadlineMillis) <= 0;
+    long launchDeadlineMillis = isOverdue ? findLaunchDeadlineMillis(job, policy) : 0;
+    if (tracked.isProgressExtended && isOverdue && launchDeadlineMillis == 0) {
+      // The task has ended, and its successor needs the current min_healthy.
+      tracked.progress.reset();
+    }
+    tracked.isProgressExtended = launchDeadlineMillis > 0;
+    return tracked.progress.getRemainingMillis(
+        nowNanos, Math.max(deadlineMillis, launchDeadlineMillis));
+  }
+
+  /**
+   * A task keeps the {@code min_healthy} of its launch. Returns the longest deadline of a version
+   * with a longer one than {@code policy} has, if a starting task may have that, or else 0.
+   */
+  private long findLaunchDeadlineMillis(JobState job, UpdatePolicy policy) {
+    long revision = job.getCurrentVersion().getRevision();
+    tip.addWork(job.slots().size() / 4);
+    long firstVersion =
+        job.slots().toList().stream()
+            .map(Slot::getTask)
+            .filter(task ->
+                task.getRevision() == revision && !task.getHealthy() && !Slots.isStopping(task))
+            .mapToLong(Task::getJobVersion)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    return job.versions().stream()
+        .filter(version -> version.getVersion() >= firstVersion && version.getRevision() == revision)
+        .map(version -> version.getSpec().getUpdate())
+        .filter(launchPolicy -> launchPolicy.getMinHealthyMs() > policy.getMinHealthyMs())
+        .mapToLong(UpdatePolicy::getProgressDeadlineMs)
+        .max()
+        .orElse(0);
   }
 
   /** Such a task shows that the version works, and is stopped after a deadline of its own. */

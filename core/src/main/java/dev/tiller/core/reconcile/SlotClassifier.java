@@ -304,6 +304,7 @@ final class SlotClassifier {
       Task task = index == 0 ? slot.getTask() : slot.getPredecessors(index - 1);
       if (task.getShutdownDelayMs() > 0) {
         flags |= SIGNAL_DUE.maskIf(isOver(TaskEnds.getRemainingDelayMillis(task, wallMillis)));
+        flags |= SlotFlag.STOP_DELAYED.mask;
         flags |= SlotFlag.UPDATE_DELAYED.maskIf(task.getStopReason() == StopReason.UPDATED);
       }
     }

@@ -10,7 +10,9 @@ enum SlotFlag {
   LIVE,
   /** The {@code shutdown_delay} of one of its tasks has ended, or its stop is to be expedited. */
   SIGNAL_DUE,
-  /** A task that the rollout replaces is in its {@code shutdown_delay}. */
+  /** One of its tasks is in its {@code shutdown_delay}. */
+  STOP_DELAYED,
+  /** The same, for a task that the rollout replaces. */
   UPDATE_DELAYED,
 
   // Regular slots.

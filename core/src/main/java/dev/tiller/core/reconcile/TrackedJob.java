@@ -39,6 +39,9 @@ final class TrackedJob {
   int progressCount;
   long progressTaskId;
 
+  /** Whether {@link #progress} has passed the job's deadline, but not that of a starting task. */
+  boolean isProgressExtended;
+
   /** Since a scale-down has kept available tasks. */
   final Deadline scaleDown = new Deadline();
 
