@@ -18,3 +18,7 @@ service version that restarts in its own slot before the promotion, and `Progres
 
 **Cost.** A change to a system job with canaries needs quota for the service's slots and for every worker. A stable version with a volume
 still starts only on the worker whose id is the slot's index; the type can change only after all its volumes were deleted.
+
+**Open.** `CanaryTest.formerServiceWithAVolumeRestartsASlotWhoseIndexIsNoWorkersId` shows that rest, and is expected to fail. A restart on another worker would create a
+volume in a slot whose index is not that worker's id. A system job identifies each volume by that id, so the slot's data could pass to another worker's task ([D2](bug-D2-type-change-volumes.md)).
+The slot stays empty until the promotion or a revert. No change was tried.

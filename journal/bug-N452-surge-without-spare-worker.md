@@ -7,8 +7,12 @@ workers, and one crashed during a rollout. The job ended with a failed revert, a
 
 **Why no fix was made.** Every further replacement, for the rollout or its revert, must stop a healthy task first. That leaves two healthy
 tasks, and `max_surge` promises `count`. Freeing the extra slot earlier changes nothing, because the empty slot then takes its worker.
-The job needs another worker, or `max_surge: 0`.
+A failed rollout replaces no more tasks, so the job must be submitted again, with another worker or `max_surge: 0`.
 
-**Test.** `LostWorkerSurgeTest.rolloutEndsWithOneVersionAfterTheSpareWorkerIsLost` is expected to fail.
+**Attempt.** A blocked automatic revert was allowed to stop one healthy task beyond the budget, while no task was starting. In the controller's fixture the job then
+ended on the stable version. The simulator's check of the availability budget failed in 13 of 400 seeds, which all pass without that change, so it was discarded.
+
+**Test.** `LostWorkerSurgeTest.rolloutEndsWithOneVersionAfterTheSpareWorkerIsLost` is expected to fail, and
+`submissionAfterAWorkerIsAddedEndsTheFailedRevert` shows the way around.
 
 **Cost.** None, because nothing was fixed.

@@ -16,4 +16,7 @@ fix.
 is `FAILED`. A job's summary does not say which version crash-loops, so a fix must add that to the summary and to this test's input, or
 change docs/cli.md and the row of `phaseFollowsStatusAndGoal` that requires the failure.
 
+No fix keeps the released interface. The manual of 0.2.0 says that a crash-looping job counts as a failure, and that a job is `crash_looping` while any
+slot keeps failing. A script may rely on that exit status, so it stays.
+
 **Cost.** That of N450.

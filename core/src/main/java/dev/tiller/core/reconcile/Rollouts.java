@@ -327,8 +327,7 @@ final class Rollouts {
       tracked.progressCount = updatedCount;
       tracked.progressTaskId = taskId;
     }
-    if (awaitsShutdownDelay(tracked.table)
-        || mayExtraTaskHoldCapacity(job, tracked.table)) {
+    if (awaitsShutdownDelay(tracked.table) || mayExtraTaskHoldCapacity(job, tracked.table)) {
       // The new task cannot start yet. The end of the delay or extra task causes another pass.
       tracked.progress.reset();
       return false;
@@ -401,7 +400,8 @@ final class Rollouts {
             .min()
             .orElse(Long.MAX_VALUE);
     return job.versions().stream()
-        .filter(version -> version.getVersion() >= firstVersion && version.getRevision() == revision)
+        .filter(
+            version -> version.getVersion() >= firstVersion && version.getRevision() == revision)
         .map(version -> version.getSpec().getUpdate())
         .filter(launchPolicy -> launchPolicy.getMinHealthyMs() > policy.getMinHealthyMs())
         .mapToLong(UpdatePolicy::getProgressDeadlineMs)

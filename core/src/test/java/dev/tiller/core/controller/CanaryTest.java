@@ -8,7 +8,9 @@ import static dev.tiller.core.model.Rollout.Status.SUCCEEDED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.core.model.Capabilities;
+import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult.Code;
+import dev.tiller.core.model.DeleteVolume;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Slots;
@@ -24,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only a promotion lets a version go beyond its canaries. */
 class CanaryTest {
@@ -472,6 +475,25 @@ class CanaryTest {
     job.runRelease("v2");
     fleet.reportEnds(List.of(job.getTask(3)), StopReason.FAILED);
     job.runSeconds(10);
+
+    assertThat(job.listCommands()).hasSize(4);
+  }
+
+  @Test
+  @ExpectedToFail("N254: a stable version with a volume starts only on its slot's own worker")
+  void formerServiceWithAVolumeRestartsASlotWhoseIndexIsNoWorkersId() {
+    spec.setCount(4).getRestartBuilder().setDelayMs(5_000).setMaxDelayMs(5_000);
+    job.addVolume();
+    job.runRelease("v1");
+    fleet.reportEnds(fixture.getTasks(NAME), StopReason.FAILED);
+    for (int index = 0; index < 4; index++) {
+      job.runCommand(
+          Command.newBuilder()
+              .setDeleteVolume(DeleteVolume.newBuilder().setJobName(NAME).setSlotIndex(index)));
+    }
+    job.makeSystemJob();
+    job.runRelease("v2");
+    job.runSeconds(20);
 
     assertThat(job.listCommands()).hasSize(4);
   }

@@ -36,6 +36,16 @@ class LostWorkerSurgeTest {
   }
 
   @Test
+  void submissionAfterAWorkerIsAddedEndsTheFailedRevert() {
+    loseWorkerDuringRollout(3);
+    fleet.addWorkers(1, 1000, "dc1");
+    job.submitRelease("v2");
+    job.runSeconds(20);
+
+    assertThat(job.listCommands()).containsExactly("v2", "v2", "v2");
+  }
+
+  @Test
   @ExpectedToFail("N452: without a spare worker, max_surge lets no further task stop")
   void rolloutEndsWithOneVersionAfterTheSpareWorkerIsLost() {
     loseWorkerDuringRollout(3);
