@@ -28,6 +28,7 @@ final class HealthMonitor {
   private @Nullable Timer minHealthyTimer;
   private boolean passing;
   private boolean passedOnce;
+  private boolean hasBeenHealthy;
   private boolean closed;
   private int failureCount;
   private long lastCountedFailureNanos;
@@ -88,9 +89,14 @@ final class HealthMonitor {
       passing = true;
       minHealthyTimer =
           loop.scheduleAction(
-              MILLISECONDS.toNanos(launch.getMinHealthyMs()),
-              () -> listener.onHealthChanged(true, ""));
+              hasBeenHealthy ? 0 : MILLISECONDS.toNanos(launch.getMinHealthyMs()),
+              this::reportHealthy);
     }
+  }
+
+  private void reportHealthy() {
+    hasBeenHealthy = true;
+    listener.onHealthChanged(true, "");
   }
 
   private void recordFailure(String detail) {
