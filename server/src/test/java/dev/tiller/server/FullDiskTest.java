@@ -8,6 +8,7 @@ import dev.tiller.client.Api;
 import dev.tiller.client.model.NamespaceDefinition;
 import dev.tiller.client.model.TokenRole;
 import dev.tiller.core.model.Token;
+import dev.tiller.core.model.UnrevokedTokens;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.server.consensus.ReplicatedLog;
 import dev.tiller.server.consensus.storage.DiskHook.Target;
@@ -45,6 +46,27 @@ class FullDiskTest {
       restartWithoutQuorum(script);
       assertThat(isRefused(script, revokedHash)).isTrue();
       assertThat(isRefused(script, keptHash)).isFalse();
+    }
+  }
+
+  /** N543. */
+  @Test
+  void damagedListOfTokensHidesNoLaterRevocation() throws Exception {
+    try (var script = ClusterScript.start(directory, 2)) {
+      Path file = script.getConfig(1).dataDirectory().resolve("unrevoked-tokens");
+      String revokedHash = findHash(script, "initial-join");
+      waitUntil("the first write", () -> Files.exists(file));
+      script.killServers(1);
+      UnrevokedTokens.Builder tokens =
+          UnrevokedTokens.parseFrom(Files.readAllBytes(file)).toBuilder();
+      Files.write(file, tokens.setSequence(tokens.getSequence() | 1L << 40).build().toByteArray());
+      script.startServers(1);
+      script.submitJob(1, "after");
+
+      script.execute(1, Api.revokeToken("initial-join"));
+      restartWithoutQuorum(script);
+
+      assertThat(isRefused(script, revokedHash)).isTrue();
     }
   }
 

@@ -3,6 +3,7 @@ package dev.tiller.server.apply;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
+import com.google.common.hash.Hashing;
 import dev.tiller.core.model.Token;
 import dev.tiller.core.model.UnrevokedTokens;
 import dev.tiller.core.state.ClusterState;
@@ -54,11 +55,22 @@ public final class RevocationGuard {
   private static Stored readStored(ServerEnvironment environment) {
     try {
       UnrevokedTokens tokens = UnrevokedTokens.parseFrom(environment.readUnrevokedTokens());
+      if ((tokens.hasChecksum() || tokens.getTokensCount() > 0)
+          && !tokens.equals(withChecksum(tokens))) {
+        throw new IOException("the list of unrevoked tokens fails its checksum");
+      }
       return new Stored(tokens);
     } catch (IOException exception) {
       LOG.warn("accepting no token until this server has caught up: {}", exception.toString());
       return UNREADABLE;
     }
+  }
+
+  private static UnrevokedTokens withChecksum(UnrevokedTokens tokens) {
+    UnrevokedTokens.Builder builder = tokens.toBuilder().clearChecksum();
+    return builder
+        .setChecksum(Hashing.crc32c().hashBytes(builder.build().toByteArray()).asInt())
+        .build();
   }
 
   /** Returns whether this server has seen a later state than {@code state} without the token. */
@@ -113,7 +125,7 @@ public final class RevocationGuard {
             .build();
     stored = new Stored(tokens);
     try {
-      environment.writeUnrevokedTokens(tokens.toByteArray());
+      environment.writeUnrevokedTokens(withChecksum(tokens).toByteArray());
       needsWrite = false;
       isFailing = false;
     } catch (IOException exception) {
