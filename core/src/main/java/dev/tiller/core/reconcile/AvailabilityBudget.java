@@ -180,7 +180,7 @@ final class AvailabilityBudget {
 
   private int countSurgeSlots() {
     int maxSurge = Math.min(spec.getUpdate().getMaxSurge(), spec.getCount());
-    if (maxSurge == 0 || !goal.active()) {
+    if (maxSurge == 0 || !goal.allowsExtraSlots() || !goal.active()) {
       return 0;
     }
     int waitingCount =

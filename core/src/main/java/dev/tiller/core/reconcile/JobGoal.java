@@ -186,6 +186,11 @@ public record JobGoal(
     return strategy.movesTasks() && index >= getSpec().getCount();
   }
 
+  /** An extra slot runs {@link #fallback}, and would serve from a new, empty volume. */
+  boolean allowsExtraSlots() {
+    return !Volumes.hasSlotVolume(fallback.getSpec());
+  }
+
   /** Returns whether a version that an empty slot may get has a volume. */
   boolean usesVolumes() {
     return Volumes.hasSlotVolume(getSpec()) || Volumes.hasSlotVolume(stable.getSpec());

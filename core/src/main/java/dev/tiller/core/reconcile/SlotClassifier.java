@@ -157,7 +157,7 @@ final class SlotClassifier {
                 && !spec.getUpdate().getAutoPromote(),
             job.job().getRollout().getVersion(),
             spec.getRestart(),
-            spec.getSurgeAfterMs() > 0,
+            spec.getSurgeAfterMs() > 0 && goal.allowsExtraSlots(),
             moves == null ? 0 : job.job().getRebalanceSequence());
   }
 

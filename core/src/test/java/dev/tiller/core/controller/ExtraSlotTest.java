@@ -4,13 +4,16 @@ import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.core.model.Attestation;
+import dev.tiller.core.model.Command;
 import dev.tiller.core.model.Constraint;
 import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.PromoteJob;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
+import dev.tiller.core.model.VolumeMount;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.model.WorkerSession;
@@ -286,6 +289,48 @@ class ExtraSlotTest {
     fixture.advanceBy(2_000);
 
     assertThat(getSlotIndexes()).containsExactly(0, 1);
+  }
+
+  private void runVersionWithVolume() {
+    spec.setCount(2).getUpdateBuilder().setMaxSurge(0).setCanary(1);
+    spec.getTaskBuilder()
+        .setLeaseMs(HOUR_MILLIS)
+        .addVolumes(VolumeMount.newBuilder().setName("data").setPath("data"));
+    fleet.runJob(spec);
+    spec.getTaskBuilder().clearVolumes();
+  }
+
+  /** N514. */
+  @Test
+  void maxSurgeWaitsForThePromotionIfTheStableVersionHasAVolume() {
+    runVersionWithVolume();
+    spec.getUpdateBuilder().setMaxSurge(1);
+    fleet.runJob(spec);
+
+    assertThat(fixture.getTasks("job"))
+        .extracting(Task::getJobVersion)
+        .containsExactlyInAnyOrder(1L, 2L);
+
+    fixture.decideCommand(
+        Command.newBuilder().setPromoteJob(PromoteJob.newBuilder().setName("job")));
+    assertThat(fleet.getTask("job", 2).getJobVersion()).isEqualTo(2);
+    fleet.reportUntilSettled();
+    assertThat(fixture.getTasks("job")).extracting(Task::getJobVersion).containsExactly(2L, 2L);
+    assertThat(fixture.getJob("job").volumes().size()).isEqualTo(2);
+  }
+
+  /** N514. */
+  @Test
+  void surgeAfterWaitsForThePromotionIfTheStableVersionHasAVolume() {
+    runVersionWithVolume();
+    fleet.runJob(spec.setSurgeAfterMs(20_000));
+
+    attestSilence(List.of(fleet.getTask("job", 1).getWorkerId()), 2, 20_000);
+    assertThat(getSlotIndexes()).containsExactly(0, 1);
+
+    fixture.decideCommand(
+        Command.newBuilder().setPromoteJob(PromoteJob.newBuilder().setName("job")));
+    assertThat(fleet.getTask("job", 2).getJobVersion()).isEqualTo(2);
   }
 
   @Test
