@@ -179,7 +179,7 @@ public final class LeaseMonitor {
     }
     tip.commitTransaction(
         Transaction.newBuilder()
-            .addPutWorkers(worker.worker().toBuilder().setStatus(Worker.Status.DISCONNECTED))
+            .addPutWorkers(WorkerCommands.changeStatus(tip, worker, Worker.Status.DISCONNECTED))
             .build());
     return Objects.requireNonNull(tip.getState().findWorker(worker.id()));
   }
@@ -312,7 +312,7 @@ public final class LeaseMonitor {
     if (transaction.getPutWorkersCount() == 0
         && worker.status() == Worker.Status.READY
         && attestations.isSilent(renewalSequence, Leases.MIN_LEASE_MILLIS)) {
-      transaction.addPutWorkers(worker.worker().toBuilder().setStatus(Worker.Status.DISCONNECTED));
+      transaction.addPutWorkers(WorkerCommands.changeStatus(tip, worker, Worker.Status.DISCONNECTED));
     }
     recordLostTasks(worker, transaction);
     tip.commitTransaction(transaction.addAllAttestations(proof).build());

@@ -13,11 +13,14 @@ import dev.tiller.core.model.RemoveWorker;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.Worker;
+import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.state.Snapshot;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LeaseExpiryTest {
   private static final long EXPIRY_MILLIS = Leases.getExpiryMillis(Leases.DEFAULT_LEASE_MILLIS);
@@ -58,6 +61,32 @@ class LeaseExpiryTest {
     attestElapsedTime(2, sequence, silenceMillis);
     assertThat(fixture.getState().findWorker(0).status()).isEqualTo(Worker.Status.DISCONNECTED);
     assertThat(fixture.findTasks(_ -> true)).containsExactly(task);
+  }
+
+  /** N575. After the lease of 5 s, the end of the task disconnects the worker. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void delayedRenewalDoesNotMarkASilentWorkerReady(boolean losesTask) {
+    if (losesTask) {
+      JobSpec.Builder spec = createSpec("short", 1, 100);
+      spec.getTaskBuilder().setLeaseMs(Leases.MIN_LEASE_MILLIS);
+      fixture.putJob(spec);
+    }
+    long sequence = fixture.getState().getSequence();
+    if (losesTask) {
+      fixture.changeLeader();
+    }
+    attestElapsedTime(2, sequence, Leases.getExpiryMillis(Leases.MIN_LEASE_MILLIS));
+    assertThat(fixture.getState().findWorker(0).status()).isEqualTo(Worker.Status.DISCONNECTED);
+
+    WorkerBatch.Builder batch = WorkerBatch.newBuilder();
+    batch.addRenewalsBuilder().setIncarnation(1).setObservedSequence(sequence);
+    fixture.decideBatch(batch);
+    assertThat(fixture.getState().findWorker(0).status()).isEqualTo(Worker.Status.DISCONNECTED);
+
+    batch.getRenewalsBuilder(0).setObservedSequence(fixture.getState().getSequence());
+    fixture.decideBatch(batch);
+    assertThat(fixture.getState().findWorker(0).status()).isEqualTo(Worker.Status.READY);
   }
 
   @Test
