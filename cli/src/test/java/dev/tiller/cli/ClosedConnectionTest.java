@@ -66,7 +66,9 @@ class ClosedConnectionTest {
         vertx
             .createHttpServer()
             .requestHandler(request -> {
-              if (request.getHeader("Idempotency-Key") == null) {
+              if (request.path().equals("/v1/jobs/1")) {
+                sendRefusal(request, 404, "job 1 does not exist");
+              } else if (request.getHeader("Idempotency-Key") == null) {
                 request.response().end("{}");
               } else {
                 handler.handle(request);

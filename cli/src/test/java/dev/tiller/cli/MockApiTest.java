@@ -342,6 +342,43 @@ class MockApiTest {
     assertThat(result.stdout() + result.stderr()).isEqualTo("x");
   }
 
+  /** N534. The job 17 has task 40. An empty {@code owner} says that task 17 does not exist. */
+  @ParameterizedTest
+  @CsvSource({
+    "17, '', '\"task_id\":40'",
+    "17, default/17, '\"task_id\":17'",
+    "17, default/web, 'ambiguous'",
+    "17, billing/17, 'ambiguous'",
+    "017, default/web, '\"task_id\":17'"
+  })
+  void numericJobNameSelectsNoTaskOfAnotherJob(String argument, String owner, String expectedOutput)
+      throws Exception {
+    String task =
+        """
+        {'id':%d,'namespace':'%s','job':'%s','slot':0,'job_version':1,'healthy':true,'failure_count':0,
+          'state':'running','started_at':'2020-01-01T00:00:00Z'}
+        """;
+    Cli cli =
+        createCli(request -> {
+          if (request.path().endsWith("/logs")) {
+            sendLog(request, 1, 1);
+          } else if (request.path().equals("/v1/jobs/17")) {
+            sendJson(request, formatJob("running", 1, "").replace("'web'", "'17','namespace':'default'"));
+          } else if (request.path().equals("/v1/jobs/17/tasks")) {
+            sendJson(request, "{'total':1,'items':[" + task.formatted(40, "default", "17") + "]}");
+          } else if (request.path().equals("/v1/tasks/17") && !owner.isEmpty()) {
+            String[] names = owner.split("/", -1);
+            sendJson(request, task.formatted(17, names[0], names[1]));
+          } else {
+            sendProblem(request, 404);
+          }
+        });
+
+    Cli.Result result = cli.runCommand("task", "logs", "--json", argument);
+
+    assertThat(result.stdout() + result.stderr()).contains(expectedOutput);
+  }
+
   @Test
   void firstRequestThatTheWorkerFailsIsNotRepeated() throws Exception {
     Cli cli =
@@ -438,6 +475,9 @@ class MockApiTest {
             .requestHandler(request -> {
               if (request.path().equals("/health/ready")) {
                 sendJson(request, "{}");
+              } else if (request.path().equals("/v1/jobs/1")) {
+                // The argument 1 is only a task's id.
+                sendProblem(request, 404);
               } else {
                 handler.handle(request);
               }

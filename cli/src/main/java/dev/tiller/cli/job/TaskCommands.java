@@ -7,14 +7,18 @@ import dev.tiller.cli.support.ListOptions;
 import dev.tiller.cli.support.Output;
 import dev.tiller.cli.support.PollTimer;
 import dev.tiller.client.Api;
+import dev.tiller.client.ApiRequest;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.model.Acknowledgement;
 import dev.tiller.client.model.ChangeOutcome;
+import dev.tiller.client.model.JobDetail;
 import dev.tiller.client.model.LogData;
 import dev.tiller.client.model.TaskInfo;
 import dev.tiller.client.model.TaskState;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -195,7 +199,7 @@ public final class TaskCommands {
 
   private static long resolveTaskId(
       ClientOptions client, String task, String adjective, Predicate<TaskInfo> condition) {
-    if (task.matches("[0-9]{1,18}")) {
+    if (task.matches("[0-9]{1,18}") && isTaskId(client, task)) {
       return Long.parseLong(task);
     }
     return NewestTasks.readUntil(client, task, 1, condition).items().stream()
@@ -203,5 +207,37 @@ public final class TaskCommands {
         .findFirst()
         .orElseThrow(() -> new CommandException("job %s has no %s task".formatted(task, adjective)))
         .id();
+  }
+
+  /** A job's name can consist of digits too. Throws if {@code digits} could select either. */
+  private static boolean isTaskId(ClientOptions client, String digits) {
+    JobDetail job = findResource(client, Api.getJob(digits));
+    if (job == null) {
+      return true;
+    }
+    TaskInfo task = findResource(client, Api.getTask(Long.parseLong(digits)));
+    if (task != null
+        && !(task.job().equals(digits)
+            && Objects.equals(task.namespace(), job.summary().namespace()))) {
+      throw new CommandException(
+          """
+          TASK=%s is ambiguous: it is a job's name, and the id of a task of job=%s in namespace=%s; \
+          use 0%1$s for that task, or an id from `tiller task list --job %1$s`\
+          """
+              .formatted(digits, task.job(), task.namespace()));
+    }
+    return task != null;
+  }
+
+  /** Returns null also if the request selects no single namespace that the token may read. */
+  private static <T> @Nullable T findResource(ClientOptions client, ApiRequest<T> request) {
+    try {
+      return client.execute(request);
+    } catch (TillerException failure) {
+      if (!Set.of(400, 403, 404).contains(failure.getStatus())) {
+        throw failure;
+      }
+      return null;
+    }
   }
 }
