@@ -363,7 +363,9 @@ class MockApiTest {
           if (request.path().endsWith("/logs")) {
             sendLog(request, 1, 1);
           } else if (request.path().equals("/v1/jobs/17")) {
-            sendJson(request, formatJob("running", 1, "").replace("'web'", "'17','namespace':'default'"));
+            sendJson(
+                request,
+                formatJob("running", 1, "").replace("'web'", "'17','namespace':'default'"));
           } else if (request.path().equals("/v1/jobs/17/tasks")) {
             sendJson(request, "{'total':1,'items':[" + task.formatted(40, "default", "17") + "]}");
           } else if (request.path().equals("/v1/tasks/17") && !owner.isEmpty()) {

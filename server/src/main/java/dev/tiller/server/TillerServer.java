@@ -229,8 +229,11 @@ public final class TillerServer implements AutoCloseable {
     termination.complete(null);
   }
 
-  /** The log starts first: it loads the state while the rest starts. */
-  private void startParts() throws IOException {
+  /**
+   * The log starts first: it loads the state while the rest starts. If it terminates the server
+   * meanwhile, {@link #close} waits for this method, so that it stops every part.
+   */
+  private synchronized void startParts() throws IOException {
     InetAddress bindAddress = InetAddress.getAllByName(config.bindAddress())[0];
     threads.values().forEach(ComponentThread::start);
     node.start(log);

@@ -312,7 +312,8 @@ public final class LeaseMonitor {
     if (transaction.getPutWorkersCount() == 0
         && worker.status() == Worker.Status.READY
         && attestations.isSilent(renewalSequence, Leases.MIN_LEASE_MILLIS)) {
-      transaction.addPutWorkers(WorkerCommands.changeStatus(tip, worker, Worker.Status.DISCONNECTED));
+      transaction.addPutWorkers(
+          WorkerCommands.changeStatus(tip, worker, Worker.Status.DISCONNECTED));
     }
     recordLostTasks(worker, transaction);
     tip.commitTransaction(transaction.addAllAttestations(proof).build());
