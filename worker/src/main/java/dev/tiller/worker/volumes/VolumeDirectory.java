@@ -81,8 +81,7 @@ record VolumeDirectory(Path path, String jobName, long id) {
           ? null
           : HeldVolume.newBuilder().setManifest(createManifest()).build();
     }
-    SortedSet<String> names = new TreeSet<>(file.getNamesList());
-    names.addAll(presentNames);
+    SortedSet<String> names = mergeNames(file, presentNames);
     tryUpdateFile(file, file.getManifest(), names);
     return HeldVolume.newBuilder()
         .setManifest(file.getManifest())
@@ -121,8 +120,18 @@ record VolumeDirectory(Path path, String jobName, long id) {
         return path.resolve(mount.getName());
       }
     }
-    tryUpdateFile(file, manifest, presentNames);
+    tryUpdateFile(file, manifest, mergeNames(file, presentNames));
     return null;
+  }
+
+  /** A name stays recorded while it is missing, since a later version may mount it again. */
+  private static SortedSet<String> mergeNames(
+      @Nullable VolumeFile file, Collection<String> presentNames) {
+    SortedSet<String> names = new TreeSet<>(presentNames);
+    if (file != null) {
+      names.addAll(file.getNamesList());
+    }
+    return names;
   }
 
   void replaceManifest(VolumeManifest manifest) throws IOException {

@@ -82,6 +82,19 @@ class DiskVolumeStoreTest {
   }
 
   @Test
+  void launchThatDoesNotMountAMissingVolumeLeavesItMissing() throws IOException {
+    prepareVolume(false);
+    Files.createDirectory(volume.resolve("archive"));
+    readInventory();
+    Files.delete(volume.resolve("archive"));
+    assertThat(prepareVolume(true).getVolumeMissing()).isFalse();
+
+    launch.getTemplateBuilder().addVolumes(VolumeMount.newBuilder().setName("archive"));
+
+    assertThat(prepareVolume(true).getVolumeMissing()).isTrue();
+  }
+
+  @Test
   void temporaryCopyThatIsRenamedCompletesTheVolume() throws IOException {
     prepareVolume(false);
     Files.createDirectory(volume.resolve("data"));
