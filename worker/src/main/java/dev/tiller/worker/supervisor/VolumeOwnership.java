@@ -2,10 +2,13 @@ package dev.tiller.worker.supervisor;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.tiller.protocol.tls.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,6 +19,11 @@ import org.slf4j.LoggerFactory;
  */
 final class VolumeOwnership {
   private static final Logger logger = LoggerFactory.getLogger(VolumeOwnership.class);
+  private static final String CONTAINER_ROOT_SUFFIX = " container-root";
+
+  /** The record during a change: the old and the new owner, each as user id and group id. */
+  private static final Pattern PENDING_CHANGE =
+      Pattern.compile("(\\d{1,10}):(\\d{1,10}) (\\d{1,10}):(\\d{1,10})");
 
   private VolumeOwnership() {}
 
@@ -25,25 +33,72 @@ final class VolumeOwnership {
     // A container's root has the task user's id, but leaves the volume to the previous owner.
     boolean isContainerRoot =
         main instanceof ContainerSandbox container && container.canOverrideOwner(user);
-    String userText = user.userId() + (isContainerRoot ? " container-root" : "");
+    String userText = user.userId() + (isContainerRoot ? CONTAINER_ROOT_SUFFIX : "");
     boolean hasRecord = Files.exists(record);
-    if (task.settings().getRootless()
-        || (hasRecord && Files.readString(record, ISO_8859_1).equals(userText))) {
+    String recordText = hasRecord ? Files.readString(record, ISO_8859_1) : "";
+    if (task.settings().getRootless() || recordText.equals(userText)) {
       return;
     }
+    Matcher pending = PENDING_CHANGE.matcher(recordText);
+    if (pending.matches()) {
+      tryChangeOwners(volume, parseIds(pending, 1), parseIds(pending, 3));
+    }
     var owner = new UserIds(readId(volume, "unix:uid"), readId(volume, "unix:gid"));
+    var containerRoot = new UserIds(task.settings().getUserId(), task.settings().getGroupId());
+    if (recordText.endsWith(CONTAINER_ROOT_SUFFIX) && owner.userId() != containerRoot.userId()) {
+      tryChangeOwners(volume, containerRoot, owner);
+    }
     if (owner.userId() != user.userId()
         && !(main instanceof ContainerSandbox container && container.canOverrideOwner(owner))
         && (hasRecord || !mayHaveIntendedOwner(task, volume, owner))) {
-      // chown changes the volume's own directory last, so an interrupted run is repeated.
-      changeOwners(volume, ":" + owner.groupId(), ":" + user.groupId());
-      changeOwners(volume, "" + owner.userId(), "" + user.userId());
+      recordPendingChange(record, owner, user);
+      changeOwners(volume, owner, user);
     }
     try {
       Files.writeString(record, userText);
     } catch (IOException e) {
       logger.warn("cannot write {}: {}", record, e.toString());
     }
+  }
+
+  /** The next task completes an interrupted change first, since it may have any user. */
+  private static void recordPendingChange(Path record, UserIds oldOwner, UserIds newOwner) {
+    try {
+      PrivateFiles.writeString(
+          record,
+          "%s:%s %s:%s"
+              .formatted(
+                  oldOwner.userId(), oldOwner.groupId(), newOwner.userId(), newOwner.groupId()));
+    } catch (IOException e) {
+      logger.warn("cannot write {}: {}", record, e.toString());
+    }
+  }
+
+  private static UserIds parseIds(Matcher matcher, int firstGroup) {
+    return new UserIds(
+        Long.parseLong(matcher.group(firstGroup)), Long.parseLong(matcher.group(firstGroup + 1)));
+  }
+
+  /** A file whose owner cannot be changed must not fail every later start. */
+  private static void tryChangeOwners(Path volume, UserIds oldOwner, UserIds newOwner) {
+    try {
+      changeOwners(volume, oldOwner, newOwner);
+    } catch (IOException e) {
+      logger.warn("cannot change the owner of all files in {}: {}", volume, e.toString());
+    }
+  }
+
+  private static void changeOwners(Path volume, UserIds oldOwner, UserIds newOwner)
+      throws IOException {
+    changeOwners(volume, ":" + oldOwner.groupId(), ":" + newOwner.groupId());
+    changeOwners(volume, "" + oldOwner.userId(), "" + newOwner.userId());
+  }
+
+  /** Follows no link inside the volume. */
+  private static void changeOwners(Path volume, String oldOwner, String newOwner)
+      throws IOException {
+    Programs.runProgram(
+        List.of("chown", "-RPh", "--from=" + oldOwner, newOwner, "" + volume.toRealPath()));
   }
 
   /** Release 0.2.0 kept no record of the user. */
@@ -59,13 +114,6 @@ final class VolumeOwnership {
     return isWritableByOthers
         || TaskCommand.listCommands(task.getTemplate()).stream()
             .anyMatch(command -> !command.image().equals(task.getTemplate().getImage()));
-  }
-
-  /** Follows no link inside the volume. */
-  private static void changeOwners(Path volume, String oldOwner, String newOwner)
-      throws IOException {
-    Programs.runProgram(
-        List.of("chown", "-RPh", "--from=" + oldOwner, newOwner, "" + volume.toRealPath()));
   }
 
   private static long readId(Path path, String attribute) throws IOException {
