@@ -86,6 +86,10 @@ END
   chmod -R go+rX "$root"
   umoci new --image "layers:$image"
   umoci --log=error insert --rootless --image "layers:$image" "$root" /
+  if [[ $image == implicit-directory ]]; then
+    tar --create --file layer.tar --owner=0 --group=0 --directory "$root" --transform s/etc/implicit/ etc/image
+    umoci raw add-layer --image "layers:$image" layer.tar
+  fi
   umoci config --image "layers:$image" "${options[@]}"
   skopeo copy --quiet "${copy_options[@]}" --dest-tls-verify=false --digestfile "$image.digest" \
     "oci:layers:$image" "docker://$registry/test/$image:latest"

@@ -29,7 +29,7 @@ final class ContainerVolumeTest {
   @BeforeAll
   static void startWorker(@TempDir Path registryDirectory, @TempDir Path directory)
       throws Exception {
-    registry = new TestRegistry(registryDirectory, "tools", "app");
+    registry = new TestRegistry(registryDirectory, "tools", "app", "implicit-directory");
     worker = registry.startWorker(TestWorker.User.ROOT, directory);
     server = new ArtifactServer();
   }
@@ -93,6 +93,22 @@ final class ContainerVolumeTest {
     runSuccessfully(createTask(12, "tools", script));
 
     assertThat(runSuccessfully(createTask(12, "", script))).isEqualTo("3\n");
+  }
+
+  @Test
+  void filesOfAContainersRootPassToTheUserThatStillOwnsTheVolume() throws Exception {
+    runSuccessfully(createTask(13, "app", "true"));
+    runSuccessfully(createTask(13, "tools", "umask 077; echo row >data/rows"));
+
+    assertThat(runSuccessfully(createTask(13, "app", "cat data/rows"))).isEqualTo("row\n");
+  }
+
+  @Test
+  void directoryWithoutAnEntryInAnyLayerBelongsToTheContainersRoot() throws Exception {
+    String script = "touch /implicit/new; stat -c '%u:%g %a' /implicit";
+
+    assertThat(runSuccessfully(createTask(14, "implicit-directory", script)))
+        .isEqualTo("0:0 755\n");
   }
 
   /** Returns an archive of one file with mode 4777, which the unpacking must reduce. */

@@ -1,5 +1,7 @@
 package dev.tiller.worker.supervisor;
 
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -8,9 +10,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -60,19 +60,20 @@ final class DownloadCache {
   private final String ownPrefix = TEMPORARY_PREFIX + UUID.randomUUID() + "-";
 
   // Guarded by this.
-  private final Map<String, Entry> entriesByKey = new HashMap<>();
+  private final Table<String, String, Entry> entriesByKeyAndSource = HashBasedTable.create();
 
   DownloadCache(Path directory, Executor executor) {
     this.directory = directory;
     this.executor = executor;
   }
 
-  synchronized Use openEntry(String key, Download download) {
-    Entry known = entriesByKey.get(key);
+  /** Each {@code source} has its own download, and the first that succeeds serves all. */
+  synchronized Use openEntry(String key, String source, Download download) {
+    Entry known = entriesByKeyAndSource.get(key, source);
     Entry entry = known == null || known.content.isCompletedExceptionally() ? new Entry() : known;
     if (entry != known) {
-      entriesByKey.put(key, entry);
-      executor.execute(() -> fillEntry(directory.resolve(key), entry, download));
+      entriesByKeyAndSource.put(key, source, entry);
+      executor.execute(() -> fillEntry(key, entry, download));
     }
     entry.useCount++;
     return new Use() {
@@ -83,7 +84,7 @@ final class DownloadCache {
 
       @Override
       public void close() {
-        closeEntry(key, entry);
+        closeEntry(key, source, entry);
       }
     };
   }
@@ -122,7 +123,7 @@ final class DownloadCache {
   }
 
   private synchronized boolean isUsed(String key) {
-    return entriesByKey.containsKey(key);
+    return entriesByKeyAndSource.containsRow(key);
   }
 
   private synchronized void renameIfUnused(Path source, Path target) throws IOException {
@@ -131,10 +132,10 @@ final class DownloadCache {
     }
   }
 
-  private synchronized void closeEntry(String key, Entry entry) {
+  private synchronized void closeEntry(String key, String source, Entry entry) {
     if (--entry.useCount == 0) {
       entry.unused.complete(true);
-      entriesByKey.remove(key, entry);
+      entriesByKeyAndSource.row(key).remove(source, entry);
       recordUse(key);
     }
   }
@@ -143,7 +144,8 @@ final class DownloadCache {
     var _ = directory.resolve(key).toFile().setLastModified(System.currentTimeMillis());
   }
 
-  private void fillEntry(Path target, Entry entry, Download download) {
+  private void fillEntry(String key, Entry entry, Download download) {
+    Path target = directory.resolve(key);
     Path partial = createTemporaryPath();
     try {
       if (!Files.exists(target)) {
@@ -153,6 +155,7 @@ final class DownloadCache {
         publishEntry(partial, target);
       }
       entry.content.complete(target);
+      completeEntries(key, target);
     } catch (IOException | RuntimeException e) {
       entry.content.completeExceptionally(e);
     }
@@ -163,7 +166,18 @@ final class DownloadCache {
     }
   }
 
-  /** A download that was abandoned at its very end may have published the same content. */
+  /** Also cancels the downloads from other sources. */
+  private synchronized void completeEntries(String key, Path target) {
+    // The download of an entry without uses does not protect target from deletion.
+    if (Files.exists(target)) {
+      for (Entry entry : List.copyOf(entriesByKeyAndSource.row(key).values())) {
+        entry.content.complete(target);
+        entry.unused.complete(true);
+      }
+    }
+  }
+
+  /** Another download may have published the same content. */
   private synchronized void publishEntry(Path partial, Path target) throws IOException {
     if (!Files.exists(target)) {
       Files.setLastModifiedTime(Files.move(partial, target), FileTime.from(Instant.now()));

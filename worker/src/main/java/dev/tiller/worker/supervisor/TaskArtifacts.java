@@ -73,11 +73,19 @@ final class TaskArtifacts {
     List<Volume> volumes = listVolumes(task);
     // The script locks the volumes in this order, which is the same for each version and worker.
     volumes.sort(Comparator.comparing(volume -> getHostVolumeName(task, volume)));
+    Set<Path> targetSources = new HashSet<>();
+    for (Volume volume : volumes) {
+      if (targetMountPoints.contains(Path.of(".").resolve(volume.path()))) {
+        targetSources.add(volume.source());
+      }
+    }
     Set<Path> mountPoints = new LinkedHashSet<>();
     boolean changesHostVolume = false;
     for (Volume volume : volumes) {
       Path mountPoint = Path.of(".").resolve(volume.path());
-      if (targetMountPoints.contains(mountPoint) || hasRecords(task, volume)) {
+      // At a further mount point, the records of the current artifacts would count as obsolete.
+      if (targetMountPoints.contains(mountPoint)
+          || (!targetSources.contains(volume.source()) && hasRecords(task, volume))) {
         mountPoints.add(mountPoint);
         changesHostVolume |= !getHostVolumeName(task, volume).isEmpty();
       }
@@ -98,7 +106,7 @@ final class TaskArtifacts {
     for (int index = 0; index < artifacts.size(); index++) {
       Artifact artifact = artifacts.get(index);
       String fileName = TaskDownloads.getFileName(artifact);
-      String kind = getKind(fileName.toLowerCase(Locale.ROOT));
+      String kind = getKind(artifact);
       String target = "./" + artifact.getPath();
       if (kind.equals("file") && target.endsWith("/")) {
         target += fileName;
@@ -185,7 +193,8 @@ final class TaskArtifacts {
             .anyMatch(target -> target.startsWith(mountPoint) || mountPoint.startsWith(target));
   }
 
-  private static String getKind(String lowerCaseName) {
+  static String getKind(Artifact artifact) {
+    String lowerCaseName = TaskDownloads.getFileName(artifact).toLowerCase(Locale.ROOT);
     if (TAR_NAME.matcher(lowerCaseName).matches()) {
       return "tar";
     }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -28,6 +30,7 @@ final class TaskDownloads implements AutoCloseable {
   private record Item(String activity, DownloadCache.Use use) {}
 
   static final String ARTIFACT_FILE = "file";
+  private static final String ZIP_COPY_FILE = "utf8-zip";
   private static final long MAX_ARTIFACT_BYTES = 16L << 30;
 
   /** Every report is a write to the cluster's log, so none is sent for a cached item. */
@@ -51,6 +54,7 @@ final class TaskDownloads implements AutoCloseable {
         ImageReference image = ImageReference.parse(command.image());
         addItem(
             getImageKey(command.image()),
+            command.image(),
             "pulling image " + image.withSha256(""),
             (directory, unused) -> pullImage(image, directory, unused));
       }
@@ -58,6 +62,7 @@ final class TaskDownloads implements AutoCloseable {
     for (Artifact artifact : task.getTemplate().getArtifactsList()) {
       addItem(
           getArtifactKey(artifact),
+          artifact.getUrl(),
           "downloading artifact " + getFileName(artifact),
           (directory, unused) -> downloadArtifact(artifact, directory, unused));
     }
@@ -84,7 +89,11 @@ final class TaskDownloads implements AutoCloseable {
   }
 
   Path getArtifactFile(Artifact artifact) {
-    return getContent(getArtifactKey(artifact)).resolve(ARTIFACT_FILE);
+    Path content = getContent(getArtifactKey(artifact));
+    Path zipCopy = content.resolve(ZIP_COPY_FILE);
+    return TaskArtifacts.getKind(artifact).equals("zip") && Files.exists(zipCopy)
+        ? zipCopy
+        : content.resolve(ARTIFACT_FILE);
   }
 
   /** Returns the last segment of the URL's path. The rest of a URL may hold credentials. */
@@ -98,8 +107,8 @@ final class TaskDownloads implements AutoCloseable {
     itemsByKey.values().forEach(item -> item.use().close());
   }
 
-  private void addItem(String key, String activity, DownloadCache.Download download) {
-    itemsByKey.computeIfAbsent(key, _ -> new Item(activity, cache.openEntry(key, download)));
+  private void addItem(String key, String source, String activity, DownloadCache.Download download) {
+    itemsByKey.computeIfAbsent(key, _ -> new Item(activity, cache.openEntry(key, source, download)));
   }
 
   private Path getContent(String key) {
@@ -151,6 +160,14 @@ final class TaskDownloads implements AutoCloseable {
     }
     Collections.addAll(unpack, "--image=layers:image", "rootfs");
     runProgram(unpack, directory, cancellation);
+    if (!task.settings().getRootless() && task.settings().getUserId() != 0) {
+      // umoci creates a directory that no layer lists as the machine's root, who is not mapped.
+      String owner = task.settings().getUserId() + ":" + task.settings().getGroupId();
+      List<String> find = new ArrayList<>(List.of("find", "rootfs", "-type", "d", "-uid", "0"));
+      Collections.addAll(find, "-exec", "chmod", "755", "{}", "+");
+      Collections.addAll(find, "-exec", "chown", owner, "{}", "+");
+      runProgram(find, directory, cancellation);
+    }
     runProgram(
         List.of(
             "umoci",
@@ -185,7 +202,13 @@ final class TaskDownloads implements AutoCloseable {
       throw new IOException(
           "its sha256 is %s, expected %s".formatted(sha256, artifact.getSha256()));
     }
-    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("r--r--r--"));
+    Set<PosixFilePermission> permissions = PosixFilePermissions.fromString("r--r--r--");
+    // Another job may name the same content as a zip archive.
+    Path zipCopy = directory.resolve(ZIP_COPY_FILE);
+    if (ZipNames.writeCopyIfNeeded(file, zipCopy)) {
+      Files.setPosixFilePermissions(zipCopy, permissions);
+    }
+    Files.setPosixFilePermissions(file, permissions);
   }
 
   private void runProgram(List<String> command, Path directory, CompletableFuture<?> cancellation)
