@@ -44,6 +44,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Init commands, sidecars, artifacts, volumes, users and disk limits, without containers. */
 @ParameterizedClass
@@ -173,6 +174,154 @@ record TaskFeaturesTest(User user) {
     Files.createDirectories(worker.dataDirectory.resolve("volumes/job.1991/d"));
 
     assertThat(runWithVolume(1991, "touch data/new; ls data")).isEqualTo("new\n");
+  }
+
+  @Test
+  void revertAfterAnIncompleteChangeOfTheOwnerGetsAllFilesBack() throws Exception {
+    assumeTrue(user == User.ROOT);
+    String script = "touch data/rows; stat -c %u:%g data/rows";
+    String owner = runWithVolume(1947, script);
+    TaskLaunch.Builder launch = createTask("true").setVolumeId(1947).setSlotIndex(1947);
+    launch
+        .getTemplateBuilder()
+        .setUser("daemon")
+        .addVolumes(VolumeMount.newBuilder().setName("d").setPath("data"));
+    // chown then fails at its last step, as if it had been killed there.
+    String volume = worker.dataDirectory.resolve("volumes/job.1947/d").toString();
+    assumeTrue(TestWorker.runCommand(List.of("env", "chattr", "+i", volume)) == 0);
+    try {
+      assertThat(gateway.runTask(launch).getStopReason()).isEqualTo(StopReason.START_FAILED);
+    } finally {
+      Programs.runProgram(List.of("chattr", "-i", volume));
+    }
+
+    assertThat(runWithVolume(1947, script)).isEqualTo(owner);
+  }
+
+  @Test
+  void downloadFromAnotherUrlDoesNotWaitForASlowOne() throws Exception {
+    byte[] content = "mirrored".getBytes(UTF_8);
+    var response = new CompletableFuture<byte[]>();
+    TaskLaunch.Builder slow = createTask("cat slow-mirror");
+    slow.getTemplateBuilder()
+        .addArtifacts(server.serveArtifact("slow-mirror", content, response, new AtomicInteger()));
+    gateway.launchTask(slow);
+    gateway.waitForReport(slow.getTaskId(), TaskReport::getPreparing);
+    try {
+      assertThat(runWithVolume(1946, "cat mirror", server.serveArtifact("mirror", content)))
+          .isEqualTo("mirrored");
+
+      assertThat(gateway.waitForEnd(slow.getTaskId()).getStopReason())
+          .isEqualTo(StopReason.COMPLETED);
+    } finally {
+      response.complete(content);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1944, data, .", "1943, '', data"})
+  void artifactIsUpdatedInAVolumeWithTwoMountPoints(
+      int volumeId, String target, String archiveDirectory, @TempDir Path directory)
+      throws Exception {
+    for (String release : List.of("1", "2", "3")) {
+      String script = "mkdir -p %1$s; echo %2$s | tee %1$s/app >%1$s/lib-%2$s";
+      Artifact.Builder artifact =
+          serveArchive(directory, script.formatted(archiveDirectory, release)).setPath(target);
+
+      assertThat(runWithMounts(volumeId, List.of("data", "other"), "cat data/*", artifact))
+          .isEqualTo((release + "\n").repeat(2));
+    }
+  }
+
+  @Test
+  @ExpectedToFail("N518: an unchanged artifact keeps the record of its former mount point")
+  void artifactIsUpdatedAfterAMoveOfTheMountPoint(@TempDir Path directory) throws Exception {
+    Artifact.Builder first = serveArchive(directory, "mkdir bin; echo 1 >bin/run");
+    runWithVolume(1942, "true", first);
+    runWithMounts(1942, List.of("data/bin"), "true", first);
+    Artifact.Builder second = serveArchive(directory, "mkdir bin; echo 2 >bin/run");
+
+    assertThat(runWithMounts(1942, List.of("data/bin"), "cat data/bin/run", second))
+        .isEqualTo("2\n");
+  }
+
+  @Test
+  void updateKeepsTheTasksFileInADirectoryThatItHasRenamed(@TempDir Path directory)
+      throws Exception {
+    runWithVolume(1941, "mkdir data/own; echo mine >data/own/rows");
+    runWithVolume(
+        1941,
+        "rm -r data/conf; mv data/own data/conf",
+        serveArchive(directory, "mkdir conf; touch conf/rows"));
+
+    assertThat(
+            runWithVolume(
+                1941,
+                "cat data/.tiller-artifacts/replaced/conf/rows",
+                serveArchive(directory, "touch app")))
+        .isEqualTo("mine\n");
+  }
+
+  @Test
+  void updateChangesNoFileOfAnotherVolumeThroughALink(@TempDir Path directory) throws Exception {
+    for (String release : List.of("0", "1", "2")) {
+      TaskLaunch.Builder launch =
+          createTask(
+                  release.equals("0")
+                      ? "echo mine >other/rows"
+                      : "rm -r data/conf; ln -s ../other data/conf; cat data/app other/rows")
+              .setVolumeId(1940)
+              .setSlotIndex(1940);
+      launch
+          .getTemplateBuilder()
+          .addVolumes(VolumeMount.newBuilder().setName("d").setPath("data"))
+          .addVolumes(VolumeMount.newBuilder().setName("o").setPath("other"))
+          .addArtifacts(
+              serveArchive(
+                  directory,
+                  release.equals("0")
+                      ? "touch app"
+                      : "mkdir conf; echo %s | tee app >conf/rows".formatted(release)));
+      gateway.runTask(launch);
+    }
+
+    assertThat(gateway.readStdout(lastTaskId)).isEqualTo("2\nmine\n");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1939, tar", "1938, zip"})
+  void danglingLinkInPlaceOfAnArtifactsDirectoryFailsNoStart(
+      int volumeId, String kind, @TempDir Path directory) throws Exception {
+    var archive = new ByteArrayOutputStream();
+    try (var zip = new ZipOutputStream(archive)) {
+      for (String name : List.of("up [1]/", "up [1]/keep", "app")) {
+        zip.putNextEntry(new ZipEntry(name));
+      }
+    }
+    Artifact.Builder artifact =
+        kind.equals("zip")
+            ? server.serveArtifact("dangling.zip", archive.toByteArray()).setPath("data")
+            : serveArchive(directory, "mkdir 'up [1]'; touch 'up [1]/keep' app");
+    runWithVolume(volumeId, "rm -r data/*; ln -s /absent 'data/up [1]'", artifact);
+
+    assertThat(runWithVolume(volumeId, "ls data; readlink data/up*", artifact))
+        .isEqualTo("app\nup [1]\n/absent\n");
+  }
+
+  @Test
+  void zipOfTheJdkKeepsNamesThatAreNotAscii() throws Exception {
+    for (String version : List.of("1", "2")) {
+      var archive = new ByteArrayOutputStream();
+      try (var zip = new ZipOutputStream(archive)) {
+        zip.putNextEntry(new ZipEntry("東京/Zürich"));
+        zip.write(version.getBytes(UTF_8));
+      }
+      Artifact.Builder artifact =
+          server.serveArtifact("names-" + version + ".zip", archive.toByteArray());
+
+      assertThat(runWithVolume(1945, "cat data/東京/Zürich", artifact.setPath("data")))
+          .isEqualTo(version);
+    }
   }
 
   @Test
@@ -837,8 +986,17 @@ record TaskFeaturesTest(User user) {
   /** Returns the task's stdout, followed by its report and stderr unless it has completed. */
   private String runWithVolume(int volumeId, String script, Artifact.Builder... artifacts)
       throws Exception {
+    return runWithMounts(volumeId, List.of("data"), script, artifacts);
+  }
+
+  /** Mounts one volume at each of {@code paths}. */
+  private String runWithMounts(
+      int volumeId, List<String> paths, String script, Artifact.Builder... artifacts)
+      throws Exception {
     TaskLaunch.Builder launch = createTask(script).setVolumeId(volumeId).setSlotIndex(volumeId);
-    launch.getTemplateBuilder().addVolumes(VolumeMount.newBuilder().setName("d").setPath("data"));
+    for (String path : paths) {
+      launch.getTemplateBuilder().addVolumes(VolumeMount.newBuilder().setName("d").setPath(path));
+    }
     List.of(artifacts).forEach(launch.getTemplateBuilder()::addArtifacts);
     TaskReport report = gateway.runTask(launch);
     String stdout = gateway.readStdout(launch.getTaskId());

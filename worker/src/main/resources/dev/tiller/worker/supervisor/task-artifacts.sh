@@ -93,9 +93,26 @@ make_parents_writable() {
     (cd "$1" && xargs -0r sh -c 'find "$@" -maxdepth 0 -type d ! -perm -u+w -print -exec chmod u+w {} + 2>/dev/null; :' find)
 }
 
+# Prints the ancestors that pass the test of find in $2, of the files on standard input, which are relative to $1.
+filter_ancestors() {
+  list_ancestors | tr '\n' '\0' |
+    (cd "$1" && xargs -0r sh -c 'find "$@" -maxdepth 0 '"$2"' 2>/dev/null; :' find) | cut -b3-
+}
+
+# Prints those of $names to which no link leads out of the volume.
+exclude_external_files() {
+  links=$(printf '%s\n' "$names" | filter_ancestors "$volume" '-type l' | while IFS= read -r link; do
+    case $(realpath -m -- "$volume/$link")/ in "$(realpath -- "$volume")"/*) ;; *) printf '%s/\n' "$link" ;; esac
+  done)
+  printf '%s\n' "$names" | LINKS=$links awk '
+    BEGIN { count = split(ENVIRON["LINKS"], links, "\n") }
+    { for (i = 1; i <= count; i++) if (index($0, links[i]) == 1) next; print }'
+}
+
 # Deletes the files, but keeps the latest of each name, because it may hold a task's data.
 move_files_to_backup() {
   names=$(cat)
+  [ -z "$names" ] || names=$(exclude_external_files)
   [ -n "$names" ] || return 0
   # The second attempt succeeds where an earlier backup has a file in place of a directory.
   link_backups 2>/dev/null || { delete_conflicting_backups && link_backups; }
@@ -274,7 +291,7 @@ has_original_ctimes() {
 
 filter_unchanged_files() {
   old_record=.tiller-artifacts/$job_key/$obsolete_id
-  touch -- "$volume/$old_record.changed"
+  [ -f "$volume/$old_record.changed" ] || touch -- "$volume/$old_record.changed"
   candidates=$(match_lines "$volume/$old_record.changed" -v)
   if has_original_ctimes; then
     printf '%s\n' "$candidates" | filter_files ! -cnewer "$old_record"
@@ -284,9 +301,14 @@ filter_unchanged_files() {
   fi
 }
 
-# The mtime misses a rename, hence the backup.
+# The mtime misses a rename, hence the backup. So does a ctime from before the unpacking, which
+# ID.changed precedes: the task may have renamed or linked a directory with its own files.
 remove_unchanged_files() {
-  filter_unchanged_files | sort -u | if has_original_ctimes; then delete_files; else move_files_to_backup; fi
+  unchanged_files=$(filter_unchanged_files | sort -u)
+  if has_original_ctimes; then
+    printf '%s\n' "$unchanged_files" | filter_files -cnewer ".tiller-artifacts/$job_key/$obsolete_id.changed" | delete_files
+  fi
+  printf '%s\n' "$unchanged_files" | filter_files | move_files_to_backup
 }
 
 # The version to which a failure reverts lacks the artifact, and so could not restore deleted files.
@@ -322,20 +344,32 @@ create_shared_records() {
   [ -z "$(list_members | convert_member_names)" ] || mkdir -p -- "$records"
 }
 
-prepare_volume() {
-  visit_artifacts create_shared_records "$@"
-  lock_records
+# At the volume's second mount point, the lists are those of this run.
+undo_unfinished_run() {
+  inode=$(stat -Lc %d:%i -- "$volume")
+  case $prepared_inodes in *" $inode "*) return 0 ;; esac
+  prepared_inodes="$prepared_inodes $inode "
   delete_incomplete_files
   [ ! -d "$records" ] || rm -f -- "$records"/*.pending "$records"/*.files
   return_displaced_files
   record_returned_files
+}
+
+prepare_volume() {
+  visit_artifacts create_shared_records "$@"
+  lock_records
+  undo_unfinished_run
   obsolete_ids=$(list_obsolete_records)
   checks_unrecorded_files=false
   if may_have_unrecorded_files; then checks_unrecorded_files=true; fi
   visit_artifacts delete_outdated_files "$@"
   visit_artifacts write_pending_record "$@"
   set -- "$records"/*.pending
-  [ ! -f "$1" ] || sync -- "$@" "$records"
+  [ -f "$1" ] || return 0
+  sync -- "$@" "$records"
+  # The unpacked files need a later time than ID.changed, on a clock with ticks of up to 10 ms.
+  sleep 0.01
+  [ -z "$(cat -- "$@" | filter_ancestors "$volume" '-xtype l')" ] || has_dangling_links=true
 }
 
 # Prints the names of the members that occur more than once, and whose file does not exist.
@@ -348,11 +382,27 @@ list_repeated_members() {
     done
 }
 
+# A task may have replaced a directory with a link to a path that only its own sandbox has.
+list_dangling_links() {
+  if $has_dangling_links; then list_members | filter_ancestors "$target" '-xtype l'; fi
+}
+
+unpack_zip() {
+  links=$(list_dangling_links)
+  set -- unzip -q -n "$file" -d "$target"
+  if [ -z "$links" ]; then
+    "$@"
+  else
+    printf '%s\n' "$links" | sed 's/[][*?\\]/\\&/g; s,$,/*,' | tr '\n' '\0' | xargs -0 "$@" -x
+  fi
+}
+
 # --skip-old-files also skips a member that supersedes an earlier one.
 unpack_tar() {
   repeated_names=$(list_repeated_members)
   set -- --extract --no-same-owner --no-same-permissions --file "$file" --directory "$target"
-  tar "$@" --skip-old-files || return
+  links=$(list_dangling_links)
+  printf '%s' "$links" | tar "$@" --skip-old-files --anchored --no-wildcards --exclude-from - || return
   [ -n "$repeated_names" ] || return 0
   read_only_names=$(printf '%s\n' "$repeated_names" | make_parents_writable "$target")
   printf '%s\n' "$repeated_names" | tr '\n' '\0' | tar "$@" --no-recursion --null --files-from - || return
@@ -362,7 +412,7 @@ unpack_tar() {
 unpack_artifact() {
   case $kind in
     tar) mkdir -p -- "$target" && unpack_tar ;;
-    zip) mkdir -p -- "$target" && unzip -q -n "$file" -d "$target" ;;
+    zip) mkdir -p -- "$target" && unpack_zip ;;
     file) { [ -e "$target" ] && [ ! -d "$target" ]; } || install -D -T -m 755 "$file" "$target" ;;
   esac || {
     status=$?
@@ -434,7 +484,7 @@ if [ -n "$lock_file" ]; then
   exec 9<"$lock_file"
   flock 9
 fi
-current_ids= locked_inodes=
+current_ids= locked_inodes= prepared_inodes= has_dangling_links=false
 visit_artifacts add_current_id "$@"
 visit_volumes prepare_volume "$@"
 visit_artifacts unpack_artifact "$@"
