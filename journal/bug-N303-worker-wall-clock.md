@@ -15,4 +15,4 @@ Ignoring the expiry altogether would trust a leaked server key for ever. Giving 
 
 **Second fix.** By reading, a worker whose clock stayed behind by more than half a year renewed too late, and was refused once its own certificate had expired. It now also renews while its clock
 shows more than an hour before the certificate's issue. Counting its uptime instead would start again with each restart.
-`WorkerSecurityTest.workerWhoseClockIsBehindTheIssueOfItsCertificateRenewsIt` failed without this fix. It costs one renewal an hour for such a worker.
+`WorkerSecurityTest.workerWhoseClockIsBehindTheIssueOfItsCertificateRenewsIt` failed without this fix, and a real worker that was 200 days behind renewed only with it. It costs one renewal an hour for such a worker.

@@ -4,7 +4,9 @@
 
 **Cause.** Each worker locked the volumes in the order of its own paths to them.
 
-**Fix.** Workers lock them in the order of their names. Workers that give the same two directories names in opposite orders can still deadlock, by reading.
+**Fix.** Workers lock them in the order of their names. Workers that give the same two directories names in opposite orders can still deadlock, by reading:
+`TaskArtifactsTest.workersWithOppositeNamesLockSharedVolumesInTheSameOrder` is expected to fail. An order by inode number was considered and not tried, because
+clients of some network file systems make up their own numbers, which would break the order for workers that agree on the names.
 
 **Test.** `TaskArtifactsTest.workersLockSharedVolumesInTheSameOrder` failed without the fix.
 

@@ -8,5 +8,6 @@
 An agent that cannot list `volumes/` from its start has no previous listing, and still reports no volumes.
 
 **Test.** `DiskVolumeStoreTest.unreadableDirectoryIsNotAbsentFromTheInventory` and `failedListingOfTheVolumesRemovesNoneFromTheInventory` failed without the fix.
+On real processes, a deleted volume on an unreadable mount returned as `unclaimed` before the fix, and is deleted after it.
 
 **Cost.** One more `stat` for each volume in each scan. A deletion stays pending while a mount point fails, and the worker logs that error in each scan.

@@ -107,8 +107,10 @@ final class TaskDownloads implements AutoCloseable {
     itemsByKey.values().forEach(item -> item.use().close());
   }
 
-  private void addItem(String key, String source, String activity, DownloadCache.Download download) {
-    itemsByKey.computeIfAbsent(key, _ -> new Item(activity, cache.openEntry(key, source, download)));
+  private void addItem(
+      String key, String source, String activity, DownloadCache.Download download) {
+    itemsByKey.computeIfAbsent(
+        key, _ -> new Item(activity, cache.openEntry(key, source, download)));
   }
 
   private Path getContent(String key) {

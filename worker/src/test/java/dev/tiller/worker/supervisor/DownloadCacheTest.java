@@ -68,7 +68,8 @@ final class DownloadCacheTest {
 
     DownloadCache.Use failed =
         cache.openEntry(
-            "key", "source",
+            "key",
+            "source",
             (partial, _) -> {
               Files.createFile(partial.resolve("half"));
               throw new IOException("connection reset");

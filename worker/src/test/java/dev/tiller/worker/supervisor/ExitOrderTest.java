@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExitOrderTest {
   private final ExitOrder<String> order = new ExitOrder<>();
@@ -23,6 +24,29 @@ class ExitOrderTest {
 
   @Test
   void execByASecondThreadIsNoExit() throws Exception {
+    Process survivor = exitAfterAnExecByASecondThread();
+
+    waitUntil("the removal of the event", () -> order.hasExitedBefore("exiting", "survivor"));
+    survivor.destroyForcibly().waitFor();
+    assertThat(order.hasExitedBefore("survivor", "exiting")).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("N429: an exec counts as an exit until the next poll of its event")
+  void execByASecondThreadIsNoExitBeforeTheNextPoll() throws Exception {
+    try (ExitEvent event = ExitEvent.openEvent(startProcess("cat").pid())) {
+      assumeTrue(event != null, "the kernel refuses performance events");
+    }
+    // The polls need this monitor.
+    synchronized (order) {
+      exitAfterAnExecByASecondThread();
+
+      assertThat(order.hasExitedBefore("exiting", "survivor")).isTrue();
+    }
+  }
+
+  /** Returns the process "survivor", after whose exec the process "exiting" has exited. */
+  private Process exitAfterAnExecByASecondThread() throws Exception {
     assumeTrue(startProcess("perl", "-Mthreads", "-e1").waitFor() == 0);
     String script = "<STDIN>; threads->create(sub { exec 'echo started; exec cat' })->join";
     Process survivor = startProcess("perl", "-Mthreads", "-e", script);
@@ -34,10 +58,7 @@ class ExitOrderTest {
     assertThat(survivor.inputReader(UTF_8).readLine()).isEqualTo("started");
 
     exiting.destroyForcibly().waitFor();
-
-    waitUntil("the removal of the event", () -> order.hasExitedBefore("exiting", "survivor"));
-    survivor.destroyForcibly().waitFor();
-    assertThat(order.hasExitedBefore("survivor", "exiting")).isFalse();
+    return survivor;
   }
 
   @Test

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Unpacking on several workers that share host volumes. */
 final class TaskArtifactsTest {
@@ -28,6 +29,29 @@ final class TaskArtifactsTest {
         .containsSubsequence("./a", "./b", "--");
     assertThat(createArguments(root, "2", Map.of("a", "y", "b", "x")))
         .containsSubsequence("./a", "./b", "--");
+  }
+
+  @Test
+  @ExpectedToFail("N387: only their names order the locks of host volumes")
+  void workersWithOppositeNamesLockSharedVolumesInTheSameOrder(@TempDir Path root)
+      throws IOException {
+    assertThat(listLockedInodes(root, "1", Map.of("a", "x", "b", "y")))
+        .isEqualTo(listLockedInodes(root, "2", Map.of("a", "y", "b", "x")));
+  }
+
+  /** Returns the inodes of the records that a new worker locks, in that order. */
+  private static String listLockedInodes(
+      Path root, String version, Map<String, String> pathsByVolume) throws IOException {
+    List<String> arguments = new ArrayList<>(createArguments(root, version, pathsByVolume));
+    String hook = "sleep() { :; }; flock() { [ $1 != 8 ] || stat -Lc %i /dev/fd/8; }\n";
+    arguments.set(2, hook + arguments.get(2));
+    Path workDirectory = Files.createDirectory(root.resolve("work-" + version));
+    for (Map.Entry<String, String> volume : pathsByVolume.entrySet()) {
+      Files.createSymbolicLink(
+          workDirectory.resolve(volume.getKey()), root.resolve(volume.getValue()));
+    }
+    return Programs.runProgram(
+        new ProcessBuilder(arguments).directory(workDirectory.toFile()), new CompletableFuture<>());
   }
 
   @Test
