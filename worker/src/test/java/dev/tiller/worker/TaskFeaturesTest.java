@@ -224,9 +224,10 @@ record TaskFeaturesTest(User user) {
       int volumeId, String target, String archiveDirectory, @TempDir Path directory)
       throws Exception {
     for (String release : List.of("1", "2", "3")) {
-      String script = "mkdir -p %1$s; echo %2$s | tee %1$s/app >%1$s/lib-%2$s";
-      Artifact.Builder artifact =
-          serveArchive(directory, script.formatted(archiveDirectory, release)).setPath(target);
+      String script =
+          "mkdir -p %1$s; echo %2$s | tee %1$s/app >%1$s/lib-%2$s"
+              .formatted(archiveDirectory, release);
+      Artifact.Builder artifact = serveArchive(directory, script).setPath(target);
 
       assertThat(runWithMounts(volumeId, List.of("data", "other"), "cat data/*", artifact))
           .isEqualTo((release + "\n").repeat(2));
