@@ -14,6 +14,7 @@ import dev.tiller.core.planner.Ranks;
 import dev.tiller.core.planner.ReservationSearch;
 import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.WorkerState;
+import dev.tiller.core.state.WorkerUsage;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -272,7 +273,7 @@ final class Holds {
     boolean hasExitingTask = false;
     for (AssignedSlot assigned : worker.slots()) {
       if (assigned.slot().getTask().getId() <= hold.getLastTaskId()) {
-        hasExitingTask |= LongStops.endsSoon(tip.getState(), assigned, Ranks.getPriority(job.rank));
+        hasExitingTask |= !LongStops.getLastingUsage(tip.getState(), worker, assigned, Ranks.getPriority(job.rank)).equals(WorkerUsage.ofSlot(assigned.slot()));
       }
     }
     // Without the hold, only a job in the index of blocked jobs gets the capacity in its turn.

@@ -66,9 +66,7 @@ final class Preemptions {
       this.capacity = capacity;
       free = capacity;
       for (AssignedSlot assigned : worker.slots()) {
-        if (!LongStops.endsSoon(state, assigned, Ranks.getPriority(job.rank))) {
-          free = free.minus(WorkerUsage.ofSlot(assigned.slot()));
-        }
+        free = free.minus(LongStops.getLastingUsage(state, worker, assigned, Ranks.getPriority(job.rank)));
       }
     }
   }
@@ -155,6 +153,7 @@ final class Preemptions {
     AssignedSlot victim = worker.findSlotOfTask(taskId);
     return victim != null
             && !Slots.isStopping(victim.slot().getTask())
+            && !LongStops.awaitsLongLease(worker, victim.slot())
             && PreemptibleCapacities.getVictimPriority(tip.getState(), victim.jobName())
                 < Ranks.getPriority(job.rank)
         ? victim
@@ -242,7 +241,7 @@ final class Preemptions {
       AssignedSlot victim = findVictim(job, target.worker, taskId);
       if (!Fit.coversDemand(free, job.demand) && victim != null) {
         neededIds.add(taskId);
-        free = free.plus(WorkerUsage.ofSlot(victim.slot()));
+        free = free.plus(LongStops.getLastingUsage(tip.getState(), target.worker, victim, Ranks.getPriority(job.rank)));
       }
     }
     if (!Fit.coversDemand(free, job.demand)) {
@@ -265,14 +264,10 @@ final class Preemptions {
     List<AssignedSlot> longStops = new ArrayList<>();
     tip.addWork(worker.getSlotCount());
     for (AssignedSlot assigned : worker.slots()) {
-      JobState owner = state.findJob(assigned.jobName());
-      boolean stopping = Slots.isStopping(assigned.slot().getTask());
-      boolean longStop =
-          stopping && owner != null && LongStops.hasLongStop(state, owner, assigned.slot());
-      if (longStop || !stopping) {
-        free = free.minus(WorkerUsage.ofSlot(assigned.slot()));
-      }
-      if (longStop && LongStops.getPriority(state, assigned) < Ranks.getPriority(job.rank)) {
+      // No stop can be expedited for the lowest priority.
+      free = free.minus(LongStops.getLastingUsage(state, worker, assigned, Integer.MIN_VALUE));
+      if (LongStops.endsSoon(state, worker, assigned, Ranks.getPriority(job.rank))
+          && !LongStops.endsSoon(state, worker, assigned, Integer.MIN_VALUE)) {
         longStops.add(assigned);
       }
     }

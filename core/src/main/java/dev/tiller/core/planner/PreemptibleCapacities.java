@@ -127,7 +127,7 @@ public final class PreemptibleCapacities {
     WorkerUsage free = worker.capacity();
     for (AssignedSlot assigned : worker.slots()) {
       if (!Slots.isStopping(assigned.slot().getTask())) {
-        WorkerUsage usage = WorkerUsage.ofSlot(assigned.slot());
+        WorkerUsage usage = WorkerUsage.ofTask(assigned.slot().getTask());
         free = free.minus(usage);
         int priority =
             prioritiesByJobName.computeIfAbsent(

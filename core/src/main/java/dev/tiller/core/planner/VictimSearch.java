@@ -259,14 +259,14 @@ final class VictimSearch {
     WorkerUsage free = worker.capacity().minus(host.promised());
     List<Candidate> victims = new ArrayList<>();
     for (AssignedSlot slot : worker.slots()) {
-      if (LongStops.endsSoon(candidates.state, slot, priority)) {
+      if (LongStops.endsSoon(candidates.state, worker, slot, priority)) {
         continue;
       }
-      WorkerUsage usage = WorkerUsage.ofSlot(slot.slot());
+      WorkerUsage usage = LongStops.getLastingUsage(candidates.state, worker, slot, priority);
       free = free.minus(usage);
       int victimPriority =
           PreemptibleCapacities.getVictimPriority(candidates.state, slot.jobName());
-      if (victimPriority < priority && !slot.jobName().equals(candidates.evaluation.getJobName())) {
+      if (victimPriority < priority && !LongStops.awaitsLongLease(worker, slot.slot()) && !slot.jobName().equals(candidates.evaluation.getJobName())) {
         victims.add(new Candidate(slot, victimPriority, usage));
       }
     }

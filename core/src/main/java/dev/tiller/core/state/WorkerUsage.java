@@ -25,6 +25,10 @@ public record WorkerUsage(int cpuMillis, int memoryMib, int portCount) {
     return new WorkerUsage(cpuMillis, memoryMib, portCount);
   }
 
+  public static WorkerUsage ofTask(Task task) {
+    return new WorkerUsage(task.getCpuMillis(), task.getMemoryMib(), task.getPortsCount());
+  }
+
   public WorkerUsage plus(WorkerUsage other) {
     return new WorkerUsage(
         cpuMillis + other.cpuMillis, memoryMib + other.memoryMib, portCount + other.portCount);

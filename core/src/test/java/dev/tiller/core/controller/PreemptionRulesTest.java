@@ -39,6 +39,51 @@ class PreemptionRulesTest {
     assertThat(fixture.getTasks("batch")).hasSize(1);
   }
 
+  /** N529. Only the end of its lease frees the capacity of a task that died with its worker. */
+  @ParameterizedTest
+  @CsvSource({"120000, false, 1", "120000, true, 1", "20000, false, 0"})
+  void taskOfACrashedWorkerIsAwaitedOnlyIfItsLeaseIsShort(
+      int leaseMillis, boolean crashesAfterPreemption, int expectedVictimCount) {
+    fixture.registerWorker("a", 100, 1);
+    JobSpec.Builder spec = createSpec("lowest", 1, 100).setPriority(10);
+    spec.getTaskBuilder().setLeaseMs(leaseMillis);
+    fixture.putJob(spec);
+    fixture.registerWorker("b", 100, 2);
+    fixture.putJob(createSpec("low", 1, 100).setPriority(20));
+    fixture.reportAssignedChanges();
+
+    if (crashesAfterPreemption) {
+      fixture.putJob(createSpec("urgent", 1, 100));
+    }
+    fixture.registerWorker("a", 100, 3);
+    fixture.putJob(createSpec("urgent", 1, 100));
+
+    assertThat(fixture.getTasks("low")).filteredOn(Slots::isStopping).hasSize(expectedVictimCount);
+  }
+
+  /** N530. */
+  @ParameterizedTest
+  @CsvSource({"0, 700, 0", "0, 701, 1", "60000, 700, 1"})
+  void jobWaitsForAPredecessorThatIsLargerThanItsSuccessor(
+      int shutdownDelayMillis, int cpuMillis, int expectedVictimCount) {
+    fixture.registerWorker("a", 800, 1);
+    JobSpec.Builder spec = createSpec("web", 1, 800).setShutdownDelayMs(shutdownDelayMillis);
+    fixture.putJob(spec);
+    fixture.registerWorker("b", 800, 2);
+    fixture.putJob(createSpec("low", 1, 800).setPriority(10));
+    fixture.reportAssignedChanges();
+    spec.getTaskBuilder().getResourcesBuilder().setCpuMillis(100);
+    fixture.putJob(spec);
+    assertThat(fixture.getJob("web").slots().get(0).getPredecessorsCount()).isOne();
+
+    fixture.putJob(createSpec("other", 1, cpuMillis));
+    fixture.advanceBy(1_000);
+
+    assertThat(fixture.getTasks("low")).filteredOn(Slots::isStopping).hasSize(expectedVictimCount);
+    fixture.reportAssignedChanges();
+    assertThat(fixture.getTasks("other")).hasSize(1);
+  }
+
   @Test
   void lastAttemptKeepsNoOtherSlotOffItsWorker() {
     fixture.registerWorker("a", 100, 1);
