@@ -16,6 +16,7 @@ import dev.tiller.core.model.EndedTask;
 import dev.tiller.core.model.Evaluation;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
+import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.PutJob;
 import dev.tiller.core.model.Slot;
@@ -69,6 +70,23 @@ public record JobPreview(
   /** Calls {@code checkCancellation} between bounded steps. An exception of it ends the preview. */
   public static JobPreview previewJob(
       ClusterState state, JobSpec spec, long wallMillis, Runnable checkCancellation) {
+    JobPreview preview = simulateRollout(state, spec, 0, wallMillis, checkCancellation);
+    int maxParallel = spec.getUpdate().getMaxParallel();
+    if (spec.getType() != JobType.SERVICE
+        || maxParallel == 0
+        || spec.getUpdate().getMaxSurge() > 0
+        || preview.replacedCount() == 0
+        || preview.createdCount() + preview.blockedCount() < maxParallel) {
+      return preview;
+    }
+    // Empty slots that fit only after a replacement can use up maxParallel, which forbids it.
+    JobPreview limited = simulateRollout(state, spec, maxParallel, wallMillis, checkCancellation);
+    return limited.replacedCount() == 0 && limited.stoppedCount() == 0 && limited.blockedCount() >= maxParallel ? limited : preview;
+  }
+
+  /** With a {@code maxParallel} above 0, it simulates only the rollout's first step. */
+  private static JobPreview simulateRollout(
+      ClusterState state, JobSpec spec, int maxParallel, long wallMillis, Runnable checkCancellation) {
     Tip tip = new Tip(state, 0, 0);
     tip.setTime(0, wallMillis);
     var counters = new ControllerCounters(_ -> {});
@@ -97,8 +115,8 @@ public record JobPreview(
             put -> new JobCommands(tip, queue).putJob(put.getPutJob()));
     int preemptedCount = 0;
     if (result.getCode() == CommandResult.Code.APPLIED) {
-      JobSpec.Builder allAtOnce = command.getSpecBuilder();
-      allAtOnce.getUpdateBuilder().setMaxParallel(0).setCanary(0);
+      JobSpec.Builder simulatedSpec = command.getSpecBuilder();
+      simulatedSpec.getUpdateBuilder().setMaxParallel(maxParallel).setCanary(0);
       tip.restartAt(state);
       new JobCommands(tip, queue).putJob(command.build());
       preemptedCount = runScheduler(tip, scheduler, spec.getName(), checkCancellation);
@@ -106,7 +124,7 @@ public record JobPreview(
       if (extraCount > 0) {
         // With fewer extra slots than max_surge, the rollout would take many rounds to the same
         // end.
-        allAtOnce.getUpdateBuilder().setMaxSurge(extraCount);
+        simulatedSpec.getUpdateBuilder().setMaxSurge(extraCount);
         new JobCommands(tip, queue).putJob(command.build());
         queue.markDirty(spec.getName());
         preemptedCount += runScheduler(tip, scheduler, spec.getName(), checkCancellation);

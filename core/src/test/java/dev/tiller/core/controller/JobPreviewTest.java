@@ -137,6 +137,25 @@ class JobPreviewTest {
     assertThat(fixture.getTasks("other")).hasSize(1);
   }
 
+  /** N526. On full workers, two tasks become four of half the size. */
+  @ParameterizedTest
+  @CsvSource({"1, 0, 2", "2, 0, 2", "3, 2, 0", "0, 2, 0"})
+  void newSlotsThatUseUpMaxParallelStayBlocked(
+      int maxParallel, int expectedReplacedCount, int expectedBlockedCount) {
+    fleet.addWorkers(2, 800, "dc1");
+    JobSpec.Builder spec = createSpec("web", 2, 800);
+    spec.getUpdateBuilder().setMaxParallel(maxParallel);
+    fleet.runJob(spec);
+    spec.setCount(4).getTaskBuilder().getResourcesBuilder().setCpuMillis(400);
+
+    JobPreview preview = JobPreview.previewJob(fixture.getState(), spec.build(), 1);
+
+    assertThat(preview.replacedCount()).isEqualTo(expectedReplacedCount);
+    assertThat(preview.blockedCount()).isEqualTo(expectedBlockedCount);
+    fleet.runJob(spec);
+    assertThat(fixture.getTasks("web")).hasSize(4 - expectedBlockedCount);
+  }
+
   /** N139. */
   @Test
   void completedSlotsAreNotBlocked() {
