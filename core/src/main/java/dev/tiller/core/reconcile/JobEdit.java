@@ -225,7 +225,7 @@ final class JobEdit {
             .setLeaseMs(spec.getTask().getLeaseMs())
             .setExtra(goal.isExtra(slot.getIndex()))
             .setRequestedAtMs(getRequestTimeMillis(slot, version));
-    if (!Ports.assignPorts(task, worker, replaced, resources)) {
+    if (!Ports.assignPorts(task, job, worker, replaced, resources)) {
       return false;
     }
     if (competes) {

@@ -8,6 +8,7 @@ import com.google.common.base.Splitter;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.Resources;
 import dev.tiller.core.model.Task;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +56,24 @@ class PortUpdateTest {
             job.getTask(0).getPortsList().stream()
                 .map(port -> port >= 20_000 ? "0" : port.toString()))
         .containsExactlyElementsOf(Splitter.on(' ').split(newPorts));
+  }
+
+  /** N533. */
+  @ParameterizedTest
+  @CsvSource({"http, admin http", "admin http, http", "http zone, admin http"})
+  void successorKeepsThePortOfEachName(String oldNames, String newNames) {
+    int oldPort = runWithPortNames(oldNames);
+
+    assertThat(runWithPortNames(newNames)).isEqualTo(oldPort);
+    assertThat(job.getTask(0).getPortsList()).doesNotHaveDuplicates();
+  }
+
+  /** Returns the task's port with the name "http". */
+  private int runWithPortNames(String names) {
+    List<String> portNames = Splitter.on(' ').splitToList(names);
+    spec.getTaskBuilder().getResourcesBuilder().clearPortNames().addAllPortNames(portNames);
+    job.runRelease(names);
+    return job.getTask(0).getPorts(portNames.indexOf("http"));
   }
 
   @Test
