@@ -65,9 +65,12 @@ public final class JobViews {
     } else if (CrashLoops.isCrashLooping(job)) {
       return JobStatus.CRASH_LOOPING;
     }
-    int startedCount =
-        counts.runningCount()
-            + (spec.getType() == JobType.BATCH ? BatchRuns.countEnds(job).completedCount() : 0);
+    int startedCount = counts.runningCount();
+    if (spec.getType() == JobType.BATCH) {
+      BatchRuns.EndCounts ends = BatchRuns.countEnds(job);
+      // Without a running task, a job with an abandoned slot is about to fail.
+      startedCount += ends.completedCount() + (startedCount > 0 ? ends.abandonedCount() : 0);
+    }
     return startedCount < getSlotCount(job) ? JobStatus.PENDING : JobStatus.RUNNING;
   }
 
