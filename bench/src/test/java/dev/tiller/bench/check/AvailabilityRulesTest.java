@@ -246,6 +246,22 @@ class AvailabilityRulesTest {
     assertViolations(NEEDLESS_EXTRA_SLOT, violationCount);
   }
 
+  /** The servers restart at 121 s, and serve from 140 s. */
+  @ParameterizedTest
+  @CsvSource({"135000, 141000, 0", "135000, 137999, 1", "144000, 145000, 0", "144001, 145000, 1"})
+  void silenceCountsFromAnOutageAfterWhichTheWorkerCouldNotRenew(
+      long faultStartMs, long startMs, int violationCount) {
+    builder.submitJob(0, "j", LONG_LEASE);
+    builder.startTask(5, "j", 0, 1, 0);
+    for (int serverId = 1; serverId <= 5; serverId++) {
+      builder.addFault(FaultKind.KILL, "server:" + serverId, 1_000, 121_000).recoveredUs = 140_000_000;
+    }
+    builder.addFault(FaultKind.ISOLATE, "workers:a", faultStartMs, 180_000);
+    stopTask(builder.startTask(startMs, "j", 1, 1, 1), 181_000);
+
+    assertViolations(NEEDLESS_EXTRA_SLOT, violationCount);
+  }
+
   @ParameterizedTest
   @CsvSource({"20000, 0", "3600000, 1"})
   void outageExplainsAStopOnlyIfItOutlastsTheLease(int leaseMs, int violationCount) {
