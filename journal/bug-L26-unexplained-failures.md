@@ -10,7 +10,7 @@ and has an extra slot beside it. The replayer waits for both to end, and then lo
 At `--scale 0.1` the killed rack had 794 tasks, and the warning counted 1,588 slots. So the earlier run's rack presumably had 1,178; its records were not kept.
 
 That run at 0.1 also reported `needless_extra_slot` 181 times. On its busy cores the servers took 27 s to return, so the racks were lost before any worker had renewed. Their silence counted from the
-servers' start, whereas the checker assumes a renewal within 3 s of the fault. 181 extra tasks started before second 162, the earliest that it allows. The checker is unchanged.
+servers' start, whereas the checker assumes a renewal within 3 s of the fault. 181 extra tasks started before second 162, the earliest that it allows. That is [N571](bug-N571-false-needless-extra-slot.md).
 
 ## A cold start without a leader
 

@@ -41,7 +41,9 @@ final class ExtraSlotCheck {
       long endUs = outage.upperEndpoint();
       Range<Long> enclosing = possibleOutages.rangeContaining(outage.lowerEndpoint());
       for (FaultRecord fault : history.faults) {
-        if (enclosing != null && fault.startUs > endUs && fault.startUs - RECONNECTION_US <= enclosing.upperEndpoint()) {
+        if (enclosing != null
+            && fault.startUs > endUs
+            && fault.startUs - RECONNECTION_US <= enclosing.upperEndpoint()) {
           silenceStartsUs.put(fault, endUs);
         }
       }
@@ -104,7 +106,8 @@ final class ExtraSlotCheck {
                   : 0);
       if (current.surgeAfterMs() > 0
           && fault.event.kind().disablesNode()
-          && timeUs - silenceStartsUs.getOrDefault(fault, fault.startUs) >= current.surgeAfterMs() * 1_000L - RENEWAL_MARGIN_US
+          && timeUs - silenceStartsUs.getOrDefault(fault, fault.startUs)
+              >= current.surgeAfterMs() * 1_000L - RENEWAL_MARGIN_US
           && fault.coversTime(timeUs, aftermathUs)) {
         job.job().tasks.stream()
             .filter(task ->

@@ -254,7 +254,8 @@ class AvailabilityRulesTest {
     builder.submitJob(0, "j", LONG_LEASE);
     builder.startTask(5, "j", 0, 1, 0);
     for (int serverId = 1; serverId <= 5; serverId++) {
-      builder.addFault(FaultKind.KILL, "server:" + serverId, 1_000, 121_000).recoveredUs = 140_000_000;
+      builder.addFault(FaultKind.KILL, "server:" + serverId, 1_000, 121_000).recoveredUs =
+          140_000_000;
     }
     builder.addFault(FaultKind.ISOLATE, "workers:a", faultStartMs, 180_000);
     stopTask(builder.startTask(startMs, "j", 1, 1, 1), 181_000);

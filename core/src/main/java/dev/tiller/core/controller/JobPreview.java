@@ -81,12 +81,20 @@ public record JobPreview(
     }
     // Empty slots that fit only after a replacement can use up maxParallel, which forbids it.
     JobPreview limited = simulateRollout(state, spec, maxParallel, wallMillis, checkCancellation);
-    return limited.replacedCount() == 0 && limited.stoppedCount() == 0 && limited.blockedCount() >= maxParallel ? limited : preview;
+    return limited.replacedCount() == 0
+            && limited.stoppedCount() == 0
+            && limited.blockedCount() >= maxParallel
+        ? limited
+        : preview;
   }
 
   /** With a {@code maxParallel} above 0, it simulates only the rollout's first step. */
   private static JobPreview simulateRollout(
-      ClusterState state, JobSpec spec, int maxParallel, long wallMillis, Runnable checkCancellation) {
+      ClusterState state,
+      JobSpec spec,
+      int maxParallel,
+      long wallMillis,
+      Runnable checkCancellation) {
     Tip tip = new Tip(state, 0, 0);
     tip.setTime(0, wallMillis);
     var counters = new ControllerCounters(_ -> {});

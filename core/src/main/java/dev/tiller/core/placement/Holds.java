@@ -273,7 +273,10 @@ final class Holds {
     boolean hasExitingTask = false;
     for (AssignedSlot assigned : worker.slots()) {
       if (assigned.slot().getTask().getId() <= hold.getLastTaskId()) {
-        hasExitingTask |= !LongStops.getLastingUsage(tip.getState(), worker, assigned, Ranks.getPriority(job.rank)).equals(WorkerUsage.ofSlot(assigned.slot()));
+        hasExitingTask |=
+            !LongStops.getLastingUsage(
+                    tip.getState(), worker, assigned, Ranks.getPriority(job.rank))
+                .equals(WorkerUsage.ofSlot(assigned.slot()));
       }
     }
     // Without the hold, only a job in the index of blocked jobs gets the capacity in its turn.

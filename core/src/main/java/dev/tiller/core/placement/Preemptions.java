@@ -66,7 +66,9 @@ final class Preemptions {
       this.capacity = capacity;
       free = capacity;
       for (AssignedSlot assigned : worker.slots()) {
-        free = free.minus(LongStops.getLastingUsage(state, worker, assigned, Ranks.getPriority(job.rank)));
+        free =
+            free.minus(
+                LongStops.getLastingUsage(state, worker, assigned, Ranks.getPriority(job.rank)));
       }
     }
   }
@@ -241,7 +243,10 @@ final class Preemptions {
       AssignedSlot victim = findVictim(job, target.worker, taskId);
       if (!Fit.coversDemand(free, job.demand) && victim != null) {
         neededIds.add(taskId);
-        free = free.plus(LongStops.getLastingUsage(tip.getState(), target.worker, victim, Ranks.getPriority(job.rank)));
+        free =
+            free.plus(
+                LongStops.getLastingUsage(
+                    tip.getState(), target.worker, victim, Ranks.getPriority(job.rank)));
       }
     }
     if (!Fit.coversDemand(free, job.demand)) {

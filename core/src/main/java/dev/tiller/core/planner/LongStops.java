@@ -15,12 +15,17 @@ import dev.tiller.core.state.WorkerUsage;
 public final class LongStops {
   public static final int MAX_SHUTDOWN_DELAY_MILLIS = 10_000;
 
-  private static final int MAX_SHORT_STOP_MILLIS = MAX_SHUTDOWN_DELAY_MILLIS + Slots.EXPEDITED_STOP_TIMEOUT_MILLIS;
+  private static final int MAX_SHORT_STOP_MILLIS =
+      MAX_SHUTDOWN_DELAY_MILLIS + Slots.EXPEDITED_STOP_TIMEOUT_MILLIS;
 
   private LongStops() {}
 
-  /** Returns what the slot still holds once the stops for which a job of {@code priority} waits have ended. */
-  public static WorkerUsage getLastingUsage(ClusterState state, WorkerState worker, AssignedSlot assigned, int priority) {
+  /**
+   * Returns what the slot still holds once the stops for which a job of {@code priority} waits have
+   * ended.
+   */
+  public static WorkerUsage getLastingUsage(
+      ClusterState state, WorkerState worker, AssignedSlot assigned, int priority) {
     Slot slot = assigned.slot();
     if (endsSoon(state, worker, assigned, priority)) {
       return WorkerUsage.NONE;
@@ -37,11 +42,13 @@ public final class LongStops {
    */
   public static boolean awaitsLongLease(WorkerState worker, Slot slot) {
     Task task = slot.getTask();
-    return task.getIncarnation() != worker.incarnation() && task.getLeaseMs() > MAX_SHORT_STOP_MILLIS;
+    return task.getIncarnation() != worker.incarnation()
+        && task.getLeaseMs() > MAX_SHORT_STOP_MILLIS;
   }
 
   /** Returns whether the slot's stop is short, or a job of {@code priority} may expedite it. */
-  public static boolean endsSoon(ClusterState state, WorkerState worker, AssignedSlot assigned, int priority) {
+  public static boolean endsSoon(
+      ClusterState state, WorkerState worker, AssignedSlot assigned, int priority) {
     if (!Slots.isStopping(assigned.slot().getTask()) || awaitsLongLease(worker, assigned.slot())) {
       return false;
     }

@@ -266,7 +266,9 @@ final class VictimSearch {
       free = free.minus(usage);
       int victimPriority =
           PreemptibleCapacities.getVictimPriority(candidates.state, slot.jobName());
-      if (victimPriority < priority && !LongStops.awaitsLongLease(worker, slot.slot()) && !slot.jobName().equals(candidates.evaluation.getJobName())) {
+      if (victimPriority < priority
+          && !LongStops.awaitsLongLease(worker, slot.slot())
+          && !slot.jobName().equals(candidates.evaluation.getJobName())) {
         victims.add(new Candidate(slot, victimPriority, usage));
       }
     }

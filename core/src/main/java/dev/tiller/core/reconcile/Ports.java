@@ -19,11 +19,15 @@ final class Ports {
 
   /**
    * Returns false if a static port is in use, or the worker has too few others. A successor takes
-   * the ports of {@code replaced} where it may, first by their names, so that a slot holds as few as possible. Other
-   * ports vary, so that a port is reused late.
+   * the ports of {@code replaced} where it may, first by their names, so that a slot holds as few
+   * as possible. Other ports vary, so that a port is reused late.
    */
   static boolean assignPorts(
-      Task.Builder task, JobState job, WorkerState worker, @Nullable Slot replaced, Resources resources) {
+      Task.Builder task,
+      JobState job,
+      WorkerState worker,
+      @Nullable Slot replaced,
+      Resources resources) {
     int portCount = resources.getPortNamesCount();
     if (portCount == 0) {
       return true;
@@ -37,7 +41,8 @@ final class Ports {
       }
     }
     WorkerInfo info = worker.info();
-    heldPorts.removeIf(port -> port < info.getFirstPort() || port >= info.getFirstPort() + info.getPortCount());
+    heldPorts.removeIf(
+        port -> port < info.getFirstPort() || port >= info.getFirstPort() + info.getPortCount());
     int[] keptPorts = new int[portCount];
     for (int index = 0; index < portCount; index++) {
       keptPorts[index] = resources.getStaticPortsCount() == 0 ? 0 : resources.getStaticPorts(index);
@@ -65,7 +70,10 @@ final class Ports {
   private static int findNamedPort(JobState job, @Nullable Slot slot, String name) {
     for (Task task : Slots.getLiveTasks(slot).reversed()) {
       JobVersion version = job.findRevision(task.getRevision());
-      int index = version == null ? -1 : version.getSpec().getTask().getResources().getPortNamesList().indexOf(name);
+      int index =
+          version == null
+              ? -1
+              : version.getSpec().getTask().getResources().getPortNamesList().indexOf(name);
       if (index >= 0 && index < task.getPortsCount()) {
         return task.getPorts(index);
       }

@@ -63,7 +63,8 @@ class JobViewsTest {
   @CsvSource({"1, 2, RUNNING", "2, 2, PENDING", "1, 3, PENDING", "1, 1, PENDING"})
   void runningBatchJobAwaitsNoStartOfAnAbandonedSlot(int maxAttempts, int count, JobStatus status) {
     TaskEnd end = TaskEnd.newBuilder().setRevision(1).setReason(StopReason.FAILED).build();
-    IntTrie<Slot> slots = IntTrie.<Slot>empty().with(0, Slot.newBuilder().setLastEnd(end).setFailureCount(1).build());
+    IntTrie<Slot> slots =
+        IntTrie.<Slot>empty().with(0, Slot.newBuilder().setLastEnd(end).setFailureCount(1).build());
     if (count > 1) {
       Task task = Task.newBuilder().setId(2).setRevision(1).setStartedAtMs(1).build();
       slots = slots.with(1, Slot.newBuilder().setIndex(1).setTask(task).build());
@@ -71,7 +72,8 @@ class JobViewsTest {
     JobSpec.Builder spec = JobSpec.newBuilder().setType(JobType.BATCH).setCount(count);
     spec.getRestartBuilder().setMaxAttempts(maxAttempts);
     JobVersion version = JobVersion.newBuilder().setVersion(1).setRevision(1).setSpec(spec).build();
-    var job = new JobState("job", Job.newBuilder().setVersion(1).build(), List.of(version), slots, null);
+    var job =
+        new JobState("job", Job.newBuilder().setVersion(1).build(), List.of(version), slots, null);
 
     assertThat(JobViews.getStatus(job)).isEqualTo(status);
   }
