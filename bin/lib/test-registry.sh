@@ -48,6 +48,11 @@ for image; do
     app) options+=(--config.user=app --config.workingdir=/srv) ;;
     no-shell) rm "$root/bin/sh" ;;
     root-directory) options+=(--config.user=app --config.workingdir=/ --config.env=HOME=/tmp) ;;
+    unusual)
+      mv "$root/etc/passwd" "$root/etc/image-users"
+      ln -s /etc/image-users "$root/etc/passwd"
+      options+=(--config.entrypoint= --config.cmd=pwd --config.workingdir=srv)
+      ;;
     large-id) options+=(--config.user=1000650000:70000) ;;
     other-architecture) options+=(--architecture=mips) ;;
     stop-signal)

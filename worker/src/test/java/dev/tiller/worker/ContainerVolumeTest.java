@@ -12,14 +12,16 @@ import dev.tiller.protocol.wire.TaskLaunch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The owners of volumes and their parents, on a worker that runs as root. */
+/** The owners of volumes and their parents, on a worker that runs as root with umask 027. */
 final class ContainerVolumeTest {
   private static TestRegistry registry;
   private static TestWorker worker;
@@ -29,8 +31,13 @@ final class ContainerVolumeTest {
   @BeforeAll
   static void startWorker(@TempDir Path registryDirectory, @TempDir Path directory)
       throws Exception {
-    registry = new TestRegistry(registryDirectory, "tools", "app", "implicit-directory");
+    registry = new TestRegistry(registryDirectory, "tools", "app", "implicit-directory", "unusual");
     worker = registry.startWorker(TestWorker.User.ROOT, directory);
+    worker.getAgent().destroyForcibly().waitFor();
+    worker.killSupervisor();
+    worker.agentWrapper.addAll(List.of("sh", "-c", "umask 027; exec \"$@\"", "sh"));
+    worker.startAgent(true);
+    worker.recordSupervisor();
     server = new ArtifactServer();
   }
 
@@ -109,6 +116,31 @@ final class ContainerVolumeTest {
 
     assertThat(runSuccessfully(createTask(14, "implicit-directory", script)))
         .isEqualTo("0:0 755\n");
+  }
+
+  @Test
+  void userReachesAVolumeWhoseParentIsNotInTheImage() throws Exception {
+    TaskLaunch.Builder launch = createTask(15, "app", "touch /new/data/rows; ls /new/data");
+    launch.getTemplateBuilder().getVolumesBuilder(0).setPath("/new/data");
+
+    assertThat(runSuccessfully(launch)).isEqualTo("rows\n");
+  }
+
+  @Test
+  void imageWithAnEmptyEntrypointAndARelativeWorkingDirectoryStarts() throws Exception {
+    TaskLaunch.Builder launch = createTask(16, "unusual", "");
+    launch.getTemplateBuilder().clearCommand();
+
+    assertThat(runSuccessfully(launch)).isEqualTo("/srv\n");
+  }
+
+  @Test
+  @ExpectedToFail("N517: an absolute link at /etc/passwd is resolved on the machine")
+  void userIsFoundThroughAnAbsoluteLinkInTheImage() throws Exception {
+    TaskLaunch.Builder launch = createTask(17, "unusual", "id -u");
+    launch.getTemplateBuilder().setUser("app");
+
+    assertThat(runSuccessfully(launch)).isEqualTo("101\n");
   }
 
   /** Returns an archive of one file with mode 4777, which the unpacking must reduce. */

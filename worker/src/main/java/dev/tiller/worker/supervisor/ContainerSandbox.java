@@ -125,7 +125,10 @@ final class ContainerSandbox implements Sandbox {
     Files.createFile(directory.resolve("input"));
     Files.createFile(directory.resolve("check"));
 
-    List<String> run = new ArrayList<>(List.of("env", "--default-signal"));
+    // runc creates the missing parents of mount points with its own umask.
+    List<String> run =
+        new ArrayList<>(List.of("/bin/sh", "-c", "umask 022; exec \"$@\"", "tiller-runc"));
+    Collections.addAll(run, "env", "--default-signal");
     Collections.addAll(run, runtime, "--rootless=true", STATE_OPTION, "run", "--no-new-keyring");
     Collections.addAll(run, "--pid-file=" + BUNDLE + "/pid", "--bundle=" + BUNDLE, CONTAINER_ID);
     return new Launch(directory, run, bundle.resolve("pid"));
@@ -195,15 +198,20 @@ final class ContainerSandbox implements Sandbox {
 
   private void describeProcess(ObjectNode process) {
     if (command.arguments().isEmpty()) {
-      process.set("args", imageProcess.path("args"));
+      // An entrypoint of one empty string stands for none.
+      imageProcess
+          .path("args")
+          .valueStream()
+          .dropWhile(argument -> argument.asString().isEmpty())
+          .forEach(process.putArray("args")::add);
     } else {
       environment.expandCommand(command.arguments()).forEach(process.putArray("args")::add);
     }
     ArrayNode env = process.putArray("env");
     environment.getVariables().forEach((name, value) -> env.add(name + "=" + value));
-    process.put(
-        "cwd",
-        image.hasWorkingDirectory() ? imageProcess.path("cwd").asString("/") : "" + TASK_DIRECTORY);
+    String cwd =
+        image.hasWorkingDirectory() ? imageProcess.path("cwd").asString("/") : "" + TASK_DIRECTORY;
+    process.put("cwd", cwd.startsWith("/") ? cwd : "/" + cwd);
     ObjectNode user = process.putObject("user");
     user.put("uid", containerIds.userId()).put("gid", containerIds.groupId()).put("umask", 0022);
     if (!task.settings().getRootless() && command.user().isEmpty()) {
