@@ -173,6 +173,8 @@ final class Admission {
     if (floor != null) {
       return answer
           .setLastPosition(Positions.selectNewer(lastPosition, floor))
+          // The sender of a probe may rely on this log, which has not reached that position.
+          .setIsDamaged(EpochProbe.isProbe(message))
           .addAllMemberships(recovery.listMemberships());
     }
     if (recovery.getDiskStatus() == DiskStatus.FOUNDING && !isSameEpoch) {

@@ -33,7 +33,7 @@ final class UnreadableFileRecovery {
   /** The senders of messages since the last failure, and the servers that their answers name. */
   private final Set<Peer> discoveredPeers = new LinkedHashSet<>();
 
-  /** The answers since the last failure. A damaged or founding server reports no membership. */
+  /** The answers since the last failure, except those of damaged or founding servers. */
   private final Map<Integer, List<Membership>> membershipsBySenderId = new HashMap<>();
 
   private @Nullable String fileName;
@@ -78,7 +78,9 @@ final class UnreadableFileRecovery {
     }
     addPeer(sender);
     List<Membership> memberships = message.getRecoveryAnswer().getMembershipsList();
-    if (!memberships.isEmpty() && (ownEpoch == null || ownEpoch.equals(message.getEpoch()))) {
+    if (!memberships.isEmpty()
+        && !message.getRecoveryAnswer().getIsDamaged()
+        && (ownEpoch == null || ownEpoch.equals(message.getEpoch()))) {
       peersHaveLeader |= message.getRecoveryAnswer().getHasLeader();
       membershipsBySenderId.put(sender.getId(), memberships);
       memberships.forEach(membership -> Peers.listPeers(membership).forEach(this::addPeer));

@@ -72,6 +72,28 @@ class UnreadableFileTest {
     }
   }
 
+  @Test
+  void wipedServerThatAwaitsTheLogIsNoReasonToDiscardASegment() throws IOException {
+    try (var cluster = new VirtualTimeCluster(directory, 2)) {
+      long value = cluster.commitValue();
+      cluster.stopServers();
+      Server faulty = cluster.getServer(1);
+      Server wiped = cluster.getServer(2);
+      wiped.deleteFiles("");
+      startServers(cluster);
+      cluster.runUntil("a floor", () -> wiped.getRecoveryDetail().contains("waits for a leader"));
+      faulty.stop();
+      faulty.unreadableFile = faulty.listFiles(".log").getFirst();
+      faulty.start();
+
+      cluster.runFor(Duration.ofSeconds(30));
+      assertThat(wiped.listener.containsValue(value)).isFalse();
+      assertThat(faulty.dataDirectory.resolve("discarded")).doesNotExist();
+      faulty.unreadableFile = null;
+      awaitValue(cluster, value);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {".log", "metadata"})
   void removedServersAreNoReasonToDiscardAFile(String suffix) throws IOException {
