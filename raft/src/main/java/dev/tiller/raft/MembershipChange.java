@@ -62,6 +62,17 @@ sealed interface MembershipChange {
     }
   }
 
+  /** Refuses {@code change} with {@code detail}, unless it changes nothing. */
+  record Confirm(MembershipChange change, String detail) implements MembershipChange {
+    @Override
+    public Membership applyTo(Membership current) throws RefusedChangeException {
+      if (!change.applyTo(current).equals(current)) {
+        throw new RefusedChangeException(detail);
+      }
+      return current;
+    }
+  }
+
   private static Membership mapServers(Membership current, UnaryOperator<Stream<Peer>> mapper) {
     return current.toBuilder()
         .clearVoters()

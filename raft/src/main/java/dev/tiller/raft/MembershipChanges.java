@@ -52,14 +52,14 @@ final class MembershipChanges {
       switch (request.change()) {
         case MembershipChange.Add(Peer peer, boolean isVoter) when isVoter -> peers.add(peer);
         case MembershipChange.Replace(_, Peer peer) -> peers.add(peer);
-        case MembershipChange.Add _, MembershipChange.Remove _ -> {}
+        case MembershipChange.Add _, MembershipChange.Remove _, MembershipChange.Confirm _ -> {}
       }
     }
     return peers;
   }
 
   void addServer(Operation.AddServer add, Completion completion) {
-    Peer peer = Peer.newBuilder().setId(add.serverId()).setAddress(add.address()).build();
+    Peer peer = toPeer(add);
     boolean isMember =
         Memberships.listServers(node.getMembership()).stream()
             .anyMatch(member -> member.getId() == add.serverId());
@@ -78,6 +78,22 @@ final class MembershipChanges {
       }
     }
     enqueueChange(new MembershipChange.Remove(serverId), completion);
+  }
+
+  void confirmChange(Operation.ConfirmChange confirmation, Completion completion) {
+    MembershipChange change =
+        switch (confirmation.change()) {
+          case Operation.AddServer add -> new MembershipChange.Add(toPeer(add), add.isVoter());
+          case Operation.RemoveServer(int serverId) -> new MembershipChange.Remove(serverId);
+          case Operation.ConfirmChange _, Operation.TransferLeadership _ ->
+              throw new IllegalArgumentException(
+                  "change=%s is neither an addition nor a removal".formatted(confirmation.change()));
+        };
+    enqueueChange(new MembershipChange.Confirm(change, confirmation.detail()), completion);
+  }
+
+  private static Peer toPeer(Operation.AddServer add) {
+    return Peer.newBuilder().setId(add.serverId()).setAddress(add.address()).build();
   }
 
   /** Handles the news that {@code sender} runs where the leader expected another incarnation. */

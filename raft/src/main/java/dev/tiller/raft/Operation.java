@@ -17,6 +17,12 @@ public sealed interface Operation {
   /** Removes a server. A leader that removes itself then transfers leadership. */
   record RemoveServer(int serverId) implements Operation {}
 
+  /**
+   * Changes nothing. Once all earlier changes are complete, it is UNCHANGED if the membership
+   * satisfies the addition or removal {@code change}, and otherwise REFUSED with {@code detail}.
+   */
+  record ConfirmChange(Operation change, String detail) implements Operation {}
+
   /** Transfers leadership to {@code serverId}, or to the most up-to-date voter if it is 0. */
   record TransferLeadership(int serverId) implements Operation {}
 

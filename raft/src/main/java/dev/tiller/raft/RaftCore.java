@@ -189,6 +189,8 @@ public final class RaftCore {
       case Operation.AddServer add -> leader.getChanges().addServer(add, completion);
       case Operation.RemoveServer(int serverId) ->
           leader.getChanges().removeServer(serverId, completion);
+      case Operation.ConfirmChange confirmation ->
+          leader.getChanges().confirmChange(confirmation, completion);
       case Operation.TransferLeadership(int serverId) -> leader.startTransfer(serverId, completion);
     }
   }

@@ -100,7 +100,7 @@ public final class MembershipChanges {
         var _ =
             context
                 .getLog()
-                .submitOperation(term, toOperation(command))
+                .submitOperation(term, selectOperation(command))
                 .thenAccept(finished -> context.runOnReplica(() -> handleOutcome(finished)));
       }
     }
@@ -153,7 +153,7 @@ public final class MembershipChanges {
         PeerMessage.newBuilder().setDecisions(Decisions.newBuilder().addDecisions(decision)));
   }
 
-  /** Returns null if the log decides. It knows which servers answer, but not which serve. */
+  /** Returns null if the log decides. */
   private @Nullable CommandResult checkCommand(ForwardedCommand message) {
     if (LatenessCheck.isAbandoned(message, context.readNanos())) {
       return Results.LATE;
@@ -169,12 +169,9 @@ public final class MembershipChanges {
           ? null
           : Results.createError(Code.CONFLICT, "no healthy voter matches serverId=%d", targetId);
     }
-    List<Member> members = new ArrayList<>(peers.getMembers());
-    if (command.hasRemoveServer()) {
-      members.removeIf(member -> member.getId() == command.getRemoveServer().getServerId());
-    } else if (!peers.isMember(command.getAddServer().getMember().getId())) {
+    if (isAdditionOfNewMember(command)) {
       Member added = command.getAddServer().getMember();
-      for (Member member : members) {
+      for (Member member : peers.getMembers()) {
         if (member.getHost().equals(added.getHost())
             && !Collections.disjoint(listPorts(member), listPorts(added))) {
           return Results.createError(
@@ -184,12 +181,34 @@ public final class MembershipChanges {
               member.getId());
         }
       }
-      members.add(added);
+    }
+    return null;
+  }
+
+  private boolean isAdditionOfNewMember(Command command) {
+    return command.hasAddServer() && !peers.isMember(command.getAddServer().getMember().getId());
+  }
+
+  /**
+   * The log knows which servers answer, but not which serve. A refusal passes through it all the
+   * same, because an earlier leader may have made or begun the change.
+   */
+  private Operation selectOperation(Command command) {
+    Operation operation = toOperation(command);
+    if (command.hasTransferLeader()) {
+      return operation;
+    }
+    List<Member> members = new ArrayList<>(peers.getMembers());
+    if (command.hasRemoveServer()) {
+      members.removeIf(member -> member.getId() == command.getRemoveServer().getServerId());
+    } else if (isAdditionOfNewMember(command)) {
+      members.add(command.getAddServer().getMember());
     }
     // A new server counts as healthy: the log makes it a voter only once it has caught up.
     return Members.isVoterMajority(members, id -> peers.isHealthy(id, context.readNanos()))
-        ? null
-        : Results.createError(Code.CONFLICT, "the new set of voters would have no healthy quorum");
+        ? operation
+        : new Operation.ConfirmChange(
+            operation, "the new set of voters would have no healthy quorum");
   }
 
   private static List<Integer> listPorts(Member member) {
