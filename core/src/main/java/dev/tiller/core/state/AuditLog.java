@@ -96,8 +96,11 @@ public record AuditLog(
 
   /** Computes {@link #getDigest} from the records. */
   long computeDigest() {
-    return chunks.stream().mapToLong(AuditLog::hashRecord).sum()
-        + openRecords.stream().mapToLong(AuditLog::hashRecord).sum();
+    return chunks.stream().mapToLong(AuditLog::hashRecord).sum() + computeOpenDigest();
+  }
+
+  long computeOpenDigest() {
+    return openRecords.stream().mapToLong(AuditLog::hashRecord).sum();
   }
 
   AuditLog applyWrite(AuditWrite write) {

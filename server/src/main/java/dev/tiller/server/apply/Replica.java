@@ -5,7 +5,6 @@ import dev.tiller.client.TokenBucket;
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.ChainHead;
 import dev.tiller.core.model.Command;
-import dev.tiller.core.model.Entry;
 import dev.tiller.core.model.Incident;
 import dev.tiller.core.model.RepairJob;
 import dev.tiller.core.state.ClusterState;
@@ -13,6 +12,7 @@ import dev.tiller.core.state.EntryApplier;
 import dev.tiller.core.state.EntryInputs;
 import dev.tiller.core.state.EntrySummary;
 import dev.tiller.core.state.FeatureLevels;
+import dev.tiller.core.state.RecordHashes;
 import dev.tiller.core.state.Scrubber;
 import dev.tiller.core.state.Snapshot;
 import dev.tiller.protocol.wire.PeerMessage;
@@ -64,6 +64,8 @@ public final class Replica {
   // Entries of earlier terms were not predicted from the state that this process holds.
   private long firstLedTerm = Long.MAX_VALUE;
   private @Nullable Leadership leadership;
+  // Of applied. Only a sole voter has them, from its first predicted entry on.
+  private @Nullable RecordHashes recordHashes;
   private int leaderId;
 
   public Replica(
@@ -151,6 +153,7 @@ public final class Replica {
   }
 
   public void endLeadership() {
+    recordHashes = null;
     if (leadership != null) {
       leadership.endTerm();
       leadership = null;
@@ -174,7 +177,7 @@ public final class Replica {
     EntryApplier.Outcome outcome;
     EntrySummary summary = null;
     if (predicted != null) {
-      verifyInputsIfAlone(predicted.outcome().entry());
+      verifyInputsIfAlone(predicted.outcome());
       outcome = predicted.outcome();
       summary = predicted.summary();
     } else if (decoded != null) {
@@ -187,6 +190,7 @@ public final class Replica {
     appliedIndex = index;
     divergence.recordState(index, applied);
     if (predicted == null && leadership != null) {
+      recordHashes = null;
       leadership.handleUnpredictedOutcome(outcome);
     }
     Hop.APPLIED.recordNumbers(applied.getSequence(), index);
@@ -207,9 +211,18 @@ public final class Replica {
    * log would, and would skip all later entries. The exception ends this thread before it publishes
    * any.
    */
-  private void verifyInputsIfAlone(Entry entry) {
-    if (peers.isVoterMajority(id -> id == context.serverId())
-        && !EntryInputs.areIntact(applied, entry)
+  private void verifyInputsIfAlone(EntryApplier.Applied outcome) {
+    if (!peers.isVoterMajority(id -> id == context.serverId())) {
+      recordHashes = null;
+      return;
+    }
+    if (recordHashes == null) {
+      recordHashes = new RecordHashes(applied);
+    }
+    boolean areIntact =
+        recordHashes.verifyEntry(outcome.entry(), outcome.state())
+            && EntryInputs.areIntact(applied, outcome.entry());
+    if (!areIntact
         // Otherwise only a checksum is damaged.
         && new Scrubber().scrubState(applied, /* fullPass= */ true).digestMismatch()) {
       context.environment().failServer(DIGEST_MISMATCH + RESTART_ADVICE);

@@ -191,7 +191,6 @@ class DamagedRecordApiTest {
   }
 
   @Test
-  @ExpectedToFail("N392: a namespace's record has no checksum")
   void soleServerEndsBeforeItAppliesAWriteOfADamagedNamespace() throws Exception {
     api.sendRequest("PUT", "/v1/namespaces/team", "{\"weight\": 2}");
     Namespace namespace = node.getLocalState().getNamespaces().findNamespace("team");
