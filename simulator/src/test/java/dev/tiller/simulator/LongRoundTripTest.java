@@ -12,7 +12,6 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Large commands on links with a high latency and no limit of bandwidth. */
 class LongRoundTripTest {
@@ -51,7 +50,6 @@ class LongRoundTripTest {
   }
 
   @Test
-  @ExpectedToFail("N485: jobs of 200 KiB commit at a low rate with a round trip of 140 ms")
   void veryLargeJobsCommitOnLinksWithALongRoundTrip() {
     requireVeryLargeJobsApplied(140);
   }

@@ -333,7 +333,9 @@ public final class CommandForwarder {
   private void completeCommand(Pending pending, CommandResult result, long sequence) {
     pendingById.remove(pending.message.getRequestId());
     if (pending.windowBytes > 0) {
-      window.release(pending.windowBytes, context.readNanos() - pending.windowNanos);
+      // The commit takes round trips also on idle links, and the leader limits its bytes itself.
+      long endNanos = pending.decisions == null ? context.readNanos() : pending.decidedNanos;
+      window.release(pending.windowBytes, endNanos - pending.windowNanos);
       pending.windowBytes = 0;
       flushTask.scheduleRun();
     }

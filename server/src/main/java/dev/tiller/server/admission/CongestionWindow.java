@@ -3,7 +3,7 @@ package dev.tiller.server.admission;
 import dev.tiller.server.config.Timeouts;
 
 /**
- * Limits the bytes of large commands in flight to what the cluster commits quickly. Heartbeats and
+ * Limits the bytes of large commands in flight to what the leader decides quickly. Heartbeats and
  * renewals wait behind those bytes, on the link to the leader and on the leader's own.
  */
 final class CongestionWindow {
@@ -22,10 +22,15 @@ final class CongestionWindow {
     return true;
   }
 
-  void release(int byteCount, long latencyNanos) {
+  /**
+   * After a quick decision the limit grows, up to twice the bytes in flight, because a smaller load
+   * proves nothing about the link. After a slow one it admits no further command.
+   */
+  void release(int byteCount, long decisionNanos) {
+    long grownBytes = Math.max(limitBytes, Math.min(limitBytes + byteCount, 2 * inFlightBytes));
     inFlightBytes -= byteCount;
     long adjustedBytes =
-        latencyNanos < Timeouts.RESEND_NANOS ? limitBytes + byteCount : limitBytes / 2;
+        decisionNanos < Timeouts.RESEND_NANOS ? grownBytes : Math.min(limitBytes, inFlightBytes);
     limitBytes = Math.clamp(adjustedBytes, MIN_LIMIT_BYTES, MAX_LIMIT_BYTES);
   }
 }

@@ -44,6 +44,9 @@ final class CommandRounds {
    */
   private static final int MAX_LARGE_BYTES_IN_FLIGHT = 256 << 10;
 
+  /** With a higher latency, MAX_LARGE_BYTES_IN_FLIGHT grows in proportion to it. */
+  private static final long BASE_LATENCY_NANOS = 32_000_000;
+
   /** Renewals and heartbeats wait behind the large commands in flight. */
   private static final long TARGET_TRANSFER_NANOS = Timeouts.RESEND_NANOS;
 
@@ -120,7 +123,7 @@ final class CommandRounds {
       }
       // On slow links, one large command of each flow would outlast the leases.
       return !largeWriteFlows.contains(flow)
-          && (largeByteLimit == MAX_LARGE_BYTES_IN_FLIGHT || !isNextCommandLarge());
+          && (largeByteLimit >= MAX_LARGE_BYTES_IN_FLIGHT || !isNextCommandLarge());
     }
 
     private boolean isNextCommandLarge() {
@@ -235,13 +238,15 @@ final class CommandRounds {
    * twice.
    */
   private void releaseLargeWrites(long oldestSequence, LongPredicate isAppliedByFollowers) {
+    for (LargeWrite write : largeWrites) {
+      if (write.sequence < oldestSequence && write.commitNanos < 0) {
+        write.commitNanos = tip.getNowNanos() - write.proposedNanos;
+        write.lastSequence = tip.getSequence() - 1;
+      }
+    }
     while (!largeWrites.isEmpty() && largeWrites.element().sequence < oldestSequence) {
       LargeWrite write = largeWrites.element();
       long elapsedNanos = tip.getNowNanos() - write.proposedNanos;
-      if (write.commitNanos < 0) {
-        write.commitNanos = elapsedNanos;
-        write.lastSequence = tip.getSequence() - 1;
-      }
       if (write.commitNanos - latency.getLatencyNanos() >= SLOW_TRANSFER_NANOS
           && elapsedNanos < 3 * write.commitNanos
           && !isAppliedByFollowers.test(write.lastSequence)) {
@@ -250,13 +255,29 @@ final class CommandRounds {
       largeWrites.remove();
       largeWriteFlows.remove(write.flow);
       largeByteCount -= write.byteCount;
-      long transferNanos = Math.max(1, elapsedNanos - latency.getLatencyNanos());
-      long targetByteCount = write.inFlightByteCount * TARGET_TRANSFER_NANOS / transferNanos;
-      largeByteLimit = Math.min(MAX_LARGE_BYTES_IN_FLIGHT, targetByteCount - write.byteCount);
+      largeByteLimit = computeByteLimit(write, elapsedNanos);
       // After a faster commit the limit grows whatever the latency is.
       isLatencyProbeDue |=
           elapsedNanos >= TARGET_TRANSFER_NANOS / 2 && latency.isStale(tip.getNowNanos());
     }
+  }
+
+  /**
+   * Beyond MAX_LARGE_BYTES_IN_FLIGHT, the rate is that of the whole commit, so that an overestimate
+   * of the latency cannot raise it above what the links have delivered.
+   */
+  private long computeByteLimit(LargeWrite write, long elapsedNanos) {
+    long latencyNanos = latency.getLatencyNanos();
+    long targetByteCount =
+        write.inFlightByteCount * TARGET_TRANSFER_NANOS / Math.max(1, elapsedNanos - latencyNanos);
+    long deliverableByteCount =
+        write.inFlightByteCount * (latencyNanos + TARGET_TRANSFER_NANOS) / Math.max(1, elapsedNanos);
+    long longLinkByteLimit =
+        Math.min(
+            MAX_LARGE_BYTES_IN_FLIGHT * latencyNanos / BASE_LATENCY_NANOS,
+            deliverableByteCount - write.byteCount);
+    return Math.min(
+        Math.max(MAX_LARGE_BYTES_IN_FLIGHT, longLinkByteLimit), targetByteCount - write.byteCount);
   }
 
   /**

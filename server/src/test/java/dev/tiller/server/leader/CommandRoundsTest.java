@@ -300,6 +300,22 @@ class CommandRoundsTest {
   }
 
   @Test
+  void largeCommandsThatCommitTogetherWaitForTheFollowersOnce() {
+    awaitCode(submitCommand(createLargeSecret("heavy", 100)), 0);
+    runRound(0);
+    uncommittedSequence = 0;
+    List<Long> heavyIds = submitLargeSecrets();
+    countRoundsUntil(0, () -> countCodes(heavyIds, Code.APPLIED) == 5);
+    uncommittedSequence = Long.MAX_VALUE;
+    haveFollowersApplied = false;
+
+    runRound(200);
+    runRound(400);
+
+    assertThat(countCodes(heavyIds, Code.APPLIED)).isGreaterThan(5);
+  }
+
+  @Test
   void largeCommandsWaitForALatencyProbeAndSmallOnesDoNot() {
     List<Long> heavyIds = submitLargeSecrets();
     runRound(0);
