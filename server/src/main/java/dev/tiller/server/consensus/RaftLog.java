@@ -19,7 +19,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -325,15 +324,25 @@ public final class RaftLog implements ReplicatedLog {
                 .formatted(self.getId(), stored.getAddress(), self.getAddress()));
       }
     }
+    long storedIncarnation = opened.getStoredIncarnation();
+    if (storedIncarnation != 0
+        && storedIncarnation != self.getIncarnation()
+        && !hasLegacyIncarnation(self)) {
+      opened.close();
+      throw new IncompatibleDataException(
+          RecoveryText.describeForeignData(storedIncarnation, self.getIncarnation()));
+    }
+    opened.setIncarnation(self.getIncarnation());
     return opened;
+  }
+
+  private static boolean hasLegacyIncarnation(Peer peer) {
+    return peer.getIncarnation() == LegacyFormat.deriveIncarnation(peer.getAddress());
   }
 
   /** The log can also name an earlier or later server with this id, at another address. */
   private static boolean isSameDirectory(Peer stored, Peer self) {
-    boolean areBothLegacy =
-        Stream.of(stored, self)
-            .allMatch(
-                peer -> peer.getIncarnation() == LegacyFormat.deriveIncarnation(peer.getAddress()));
+    boolean areBothLegacy = hasLegacyIncarnation(stored) && hasLegacyIncarnation(self);
     return stored.getId() == self.getId()
         && (stored.getIncarnation() == self.getIncarnation() || areBothLegacy);
   }

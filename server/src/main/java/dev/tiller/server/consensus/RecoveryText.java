@@ -65,6 +65,15 @@ final class RecoveryText {
         .formatted(witnessId);
   }
 
+  static String describeForeignData(long storedIncarnation, long incarnation) {
+    return ("the data directory belongs to incarnation %016x, but this server's TLS directory has"
+            + " %016x, so the data is from before a `tiller cluster restore` or `init-server`;"
+            + " move it aside, and start this server again to copy the data from its peers. Only"
+            + " if it is the last copy of this cluster's data, run `tiller cluster recover"
+            + " --survivors` instead")
+        .formatted(storedIncarnation, incarnation);
+  }
+
   static String describeFork(String reason) {
     return reason + "; move its data directory aside, and start it again to rejoin the cluster";
   }

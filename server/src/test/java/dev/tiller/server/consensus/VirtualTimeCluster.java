@@ -46,6 +46,7 @@ final class VirtualTimeCluster implements AutoCloseable {
     final Member member;
     final Path dataDirectory;
     final Path markDirectory;
+    long incarnation;
     DiskHook diskHook = DiskHook.NONE;
     long inboundBitsPerSecond = Long.MAX_VALUE;
 
@@ -62,6 +63,7 @@ final class VirtualTimeCluster implements AutoCloseable {
 
     private Server(Path directory, int id) throws IOException {
       member = Member.newBuilder().setId(id).setHost("s" + id).setVoter(true).build();
+      incarnation = id;
       dataDirectory = Files.createDirectories(directory.resolve("data"));
       markDirectory = directory.resolve("volatile");
     }
@@ -114,7 +116,7 @@ final class VirtualTimeCluster implements AutoCloseable {
 
     DataDirectory.Options getStorageOptions() throws IOException {
       return new DataDirectory.Options(
-          new LocalDisk(dataDirectory, markDirectory, member.getId()), member.getId());
+          new LocalDisk(dataDirectory, markDirectory, incarnation), member.getId());
     }
 
     void forceMembers(Server... survivors) throws IOException {
@@ -200,7 +202,7 @@ final class VirtualTimeCluster implements AutoCloseable {
     }
 
     Peer getPeer() {
-      return Peers.toPeer(member, member.getId());
+      return Peers.toPeer(member, incarnation);
     }
   }
 

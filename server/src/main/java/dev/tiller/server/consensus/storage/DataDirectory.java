@@ -170,6 +170,16 @@ public final class DataDirectory implements Closeable {
     return metadata.get().getIsUnverifiedSoleVoter();
   }
 
+  /** Returns the incarnation of the server that has run with these files, or 0 if unknown. */
+  public long getStoredIncarnation() {
+    return metadata.get().getIncarnation();
+  }
+
+  /** The next write of the metadata stores {@code incarnation}. */
+  public void setIncarnation(long incarnation) {
+    metadata.setIncarnation(incarnation);
+  }
+
   public void recordFork(String reason) throws IOException {
     metadata.updateMetadata(builder -> builder.setFork(reason));
   }
@@ -239,7 +249,7 @@ public final class DataDirectory implements Closeable {
     mark.delete();
     deleteToken();
     metadata.updateMetadata(builder ->
-        builder.clearDamage().clearFork().clearLegacyIsMembershipForced().setHardState(forced));
+        builder.clearDamage().clearFork().clearIncarnation().clearLegacyIsMembershipForced().setHardState(forced));
   }
 
   @Override

@@ -16,6 +16,7 @@ final class MetadataFile {
   private final EpochFile epochFile;
   private final int serverId;
   private volatile Metadata metadata = Metadata.getDefaultInstance();
+  private volatile long incarnation;
 
   MetadataFile(DurableFiles directory, HighWaterMark mark, int serverId) {
     this.directory = directory;
@@ -29,8 +30,16 @@ final class MetadataFile {
     return metadata;
   }
 
+  /** Each later update records {@code newIncarnation}. */
+  void setIncarnation(long newIncarnation) {
+    incarnation = newIncarnation;
+  }
+
   void updateMetadata(Consumer<Metadata.Builder> change) throws IOException {
     Metadata.Builder builder = metadata.toBuilder();
+    if (incarnation != 0) {
+      builder.setIncarnation(incarnation);
+    }
     change.accept(builder);
     long sequence = Math.max(metadata.getSequence(), mark.getMetadataSequence()) + 1;
     Metadata updated = builder.setServerId(serverId).setSequence(sequence).build();
