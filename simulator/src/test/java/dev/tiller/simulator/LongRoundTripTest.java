@@ -12,6 +12,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Large commands on links with a high latency and no limit of bandwidth. */
 class LongRoundTripTest {
@@ -54,6 +55,34 @@ class LongRoundTripTest {
     requireVeryLargeJobsApplied(140);
   }
 
+  @Test
+  void burstOfVeryLargeJobsAtOneServerCommitsOnLinksWithALongRoundTrip() {
+    requireBurstApplied(140, 12);
+  }
+
+  @Test
+  void largeBurstOfVeryLargeJobsCommitsOnLinksWithAShortRoundTrip() {
+    requireBurstApplied(2, 48);
+  }
+
+  @Test
+  @ExpectedToFail("N485: the windows of large commands start at one, and need round trips to open")
+  void largeBurstOfVeryLargeJobsCommitsOnLinksWithALongRoundTrip() {
+    requireBurstApplied(140, 48);
+  }
+
+  private void requireBurstApplied(long roundTripMillis, int burstJobCount) {
+    startCluster();
+    delayPackets(roundTripMillis);
+    cluster.runFor(15 * SECOND);
+    List<Clients.Write> writes = new ArrayList<>();
+    while (writes.size() < burstJobCount) {
+      writes.add(submitJob(VERY_LARGE_JOB_BYTES, cluster.findLeader()));
+    }
+
+    requireApplied(writes);
+  }
+
   private void requireVeryLargeJobsApplied(long roundTripMillis) {
     startCluster();
     delayPackets(roundTripMillis);
@@ -80,16 +109,21 @@ class LongRoundTripTest {
   /** Makes one attempt for each job. */
   private List<Clients.Write> submitJobs(int durationSeconds, int jobBytes) {
     List<Clients.Write> writes = new ArrayList<>();
-    var bytes = new byte[jobBytes / 2];
     while (writes.size() < durationSeconds * JOBS_PER_SECOND) {
-      random.nextBytes(bytes);
-      var spec = Jobs.createService("job-" + jobCount++, 0);
-      spec.getTaskBuilder().addCommand(HexFormat.of().formatHex(bytes));
-      writes.add(cluster.clients.createWrite(Jobs.putJob(spec)));
-      cluster.clients.sendWrite(writes.getLast(), cluster.servers.get(jobCount % 3));
+      writes.add(submitJob(jobBytes, cluster.servers.get((jobCount + 1) % 3)));
       cluster.runFor(SECOND / JOBS_PER_SECOND);
     }
     return writes;
+  }
+
+  private Clients.Write submitJob(int jobBytes, Server origin) {
+    var bytes = new byte[jobBytes / 2];
+    random.nextBytes(bytes);
+    var spec = Jobs.createService("job-" + jobCount++, 0);
+    spec.getTaskBuilder().addCommand(HexFormat.of().formatHex(bytes));
+    Clients.Write write = cluster.clients.createWrite(Jobs.putJob(spec));
+    cluster.clients.sendWrite(write, origin);
+    return write;
   }
 
   private void requireApplied(List<Clients.Write> writes) {
