@@ -13,4 +13,4 @@ failures only if half of the voters have just answered, because those intersect 
 **Tests.** `UnreadableFileTest`. Its first test fails if the answers are not required.
 
 **Cost.** With a permanent error and too few peers, an operator must move the file aside before `--survivors`. Each retry sends one probe to each peer.
-A damaged peer that has a floor, and is still copying the log, answers like an undamaged one.
+A damaged peer that had a floor answered like an undamaged one, which was [N541](bug-N541-wiped-peer-counts-as-undamaged.md).

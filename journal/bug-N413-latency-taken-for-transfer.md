@@ -23,5 +23,5 @@ stopped the task with a lease of 5 s. Without this fix, on the same loaded machi
 **Tests.** Three of the four cases of `LongRoundTripTest` failed before the fix. `CommitLatencyTest` and `CommandRoundsTest.largeCommandsWaitForALatencyProbeAndSmallOnesDoNot` test the new rules. Slow disks were not tested.
 
 **Cost.** While commits take 125 ms or more, large commands pause for about one round trip every 2 s. With jobs of 18 KiB, the only size measured for this fix, the table shows about 10% fewer jobs than before the fix of N271.
-With jobs of 200 KiB, a later tester measured about 90% fewer than with 0.2.0, and most submissions were refused ([N485](bug-N485-large-jobs-on-long-links.md), open). If the latency rises under load, large commands commit singly
+With jobs of 200 KiB, a later tester measured about 90% fewer than with 0.2.0, and most submissions were refused ([N485](bug-N485-large-jobs-on-long-links.md)). If the latency rises under load, large commands commit singly
 for about 4 s. With a latency of 625 ms or more they always do.

@@ -1,6 +1,6 @@
-# N485: on links with a long round trip, jobs of 64 KiB and more commit at a low rate (open)
+# N485: on links with a long round trip, jobs of 64 KiB and more commit at a low rate (partly fixed)
 
-**Found by** an independent tester of the fixes (a model), on real processes of the unreleased 0.3.0. It is a cost of the fix of [N271](bug-N271-short-lease-on-saturated-links.md).
+**Found by** an independent tester of the fixes (a model), on real processes of the unreleased 0.3.0. The fixes of [N23](bug-N23-saturated-links.md) and [N271](bug-N271-short-lease-on-saturated-links.md) caused it.
 The fix of [N413](bug-N413-latency-taken-for-transfer.md) was measured only with jobs of 18 KiB.
 
 **How it showed.** Three servers had no limit of bandwidth, and 32 clients submitted jobs for 20 s. There was no election. The tester's figures:
@@ -17,12 +17,33 @@ The fix of [N413](bug-N413-latency-taken-for-transfer.md) was measured only with
 
 The first two rows and the second run of the third ran at the same time, so the machine's load does not explain their difference.
 
-**Cause.** The tester inferred it, without instrumentation: `CommandRounds` limits the bytes in flight to 256 KiB, which allows about two jobs of 200 KiB for each round trip.
-The measured rate is lower still, about one job for each two round trips.
+**Causes.** A trace of the leader's commits on real processes showed three.
 
-**Fix.** None was attempted.
+1. The forwarding server halved its window whenever a command took 250 ms to complete. Completion needs two round trips, so the window stayed at one job.
+2. The leader allowed 256 KiB in flight whatever the latency, which is two jobs for each round trip.
+3. After one slow commit, the leader timed each later command only once it had released the one before. Each then looked slow too, and waited for two more round trips.
 
-**Test.** `LongRoundTripTest.veryLargeJobsCommitOnLinksWithALongRoundTrip` is expected to fail. It submits 100 jobs of 200 KiB in 5 s with a round trip of 140 ms, and only 67 are applied
-2 s later. `veryLargeJobsCommitOnLinksWithAShortRoundTrip` passes with the same load and a round trip of 2 ms.
+**Fix.**
 
-**Cost.** None, since nothing was fixed.
+1. The window measures the time until the leader's decision. A slow decision closes it to the bytes in flight. It grows only to twice those bytes, so that a light load on a slow link cannot open it for a burst.
+2. Above a latency of 32 ms the leader's limit grows in proportion. The rate of the whole last commit bounds it, so an overestimate of the latency cannot flood a slow link.
+3. The leader times every command at its commit.
+
+| The tester's script, 140 ms; jobs saved (responses 429 or 503) | 200 KiB | 64 KiB | 18 KiB |
+|---|---|---|---|
+| Before, one run | 51 (265) | Not run | Not run |
+| After | 324 (119) and 257 (142) | 751 (0) | 1,235 (0) |
+| 0.2.0, at the same time as the last run | 693 (0) | 1,140 (0) | 1,426 (0) |
+
+The machine's load average was 50 to 135. A first version, without the third rule and with a window that still halved, saved 113 and 192 jobs of 200 KiB.
+
+**N271 did not return.** Its script had no election and no stopped task at 20 and 8 Mbit/s, in one run each. `SaturatedLinkTest` passes unchanged.
+
+**Tests.** These failed without the fix: `LongRoundTripTest.veryLargeJobsCommitOnLinksWithALongRoundTrip` and `burstOfVeryLargeJobsAtOneServerCommitsOnLinksWithALongRoundTrip`,
+`CommandRoundsTest.largeCommandsThatCommitTogetherWaitForTheFollowersOnce`, and `CongestionWindowTest`.
+
+**What stays open.** Both windows start at one command, and close again after a slow commit. A burst therefore needs several round trips, and some of its requests are refused meanwhile.
+`LongRoundTripTest.largeBurstOfVeryLargeJobsCommitsOnLinksWithALongRoundTrip` is expected to fail: 17 of 48 jobs apply within 2 s. Version 0.2.0 had no window, and stopped healthy tasks on slow links.
+That is worse than a refusal, which a client can repeat, so the windows stay.
+
+**Cost.** With a latency of 150 ms, about 1.2 MiB can be in flight instead of 256 KiB. If such a link suddenly becomes slow, renewals wait behind those bytes once. That was not measured, and neither were the benchmarks.

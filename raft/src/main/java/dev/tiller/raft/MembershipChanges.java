@@ -87,7 +87,8 @@ final class MembershipChanges {
           case Operation.RemoveServer(int serverId) -> new MembershipChange.Remove(serverId);
           case Operation.ConfirmChange _, Operation.TransferLeadership _ ->
               throw new IllegalArgumentException(
-                  "change=%s is neither an addition nor a removal".formatted(confirmation.change()));
+                  "change=%s is neither an addition nor a removal"
+                      .formatted(confirmation.change()));
         };
     enqueueChange(new MembershipChange.Confirm(change, confirmation.detail()), completion);
   }

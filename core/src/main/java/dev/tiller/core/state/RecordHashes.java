@@ -77,7 +77,9 @@ public final class RecordHashes {
     }
     if (next.namespaces.records != state.namespaces.records) {
       replaceRecords(
-          Digests.NAMESPACE_SEED, state.namespaces.records.values(), next.namespaces.records.values());
+          Digests.NAMESPACE_SEED,
+          state.namespaces.records.values(),
+          next.namespaces.records.values());
     }
     if (next.secrets != state.secrets) {
       replaceRecords(Digests.SECRET_SEED, state.secrets, next.secrets);
@@ -131,7 +133,9 @@ public final class RecordHashes {
 
   private static LongSet hashGeneration(IdempotencyGeneration generation) {
     LongSet generationHashes = new LongOpenHashSet();
-    generation.records().forEach(record -> generationHashes.add(Digests.hashIdempotencyRecord(record)));
+    generation
+        .records()
+        .forEach(record -> generationHashes.add(Digests.hashIdempotencyRecord(record)));
     return generationHashes;
   }
 }

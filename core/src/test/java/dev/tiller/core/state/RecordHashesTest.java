@@ -106,14 +106,17 @@ class RecordHashesTest {
         () -> AuditChunk.newBuilder().setData(ByteString.copyFromUtf8("a")).build(),
         "data_",
         ByteString.copyFromUtf8("b"),
-        chunk -> List.of(createTransaction().setAudit(AuditWrite.newBuilder().setSealedChunk(chunk))),
+        chunk ->
+            List.of(createTransaction().setAudit(AuditWrite.newBuilder().setSealedChunk(chunk))),
         createTransaction().setAudit(AuditWrite.newBuilder().setDropOldestChunk(true)));
   }
 
   @Test
   void damagedIdempotencyRecordIsDetectedWhenItIsCopied() throws Exception {
     var builder =
-        IdempotencyRecord.newBuilder().setKey(IdempotencyKey.newBuilder().setLow(1)).setKeepUntilMs(2);
+        IdempotencyRecord.newBuilder()
+            .setKey(IdempotencyKey.newBuilder().setLow(1))
+            .setKeepUntilMs(2);
     verifyDetection(
         builder::build,
         "keepUntilMs_",
@@ -136,7 +139,9 @@ class RecordHashesTest {
     assertThat(applyTransaction(createRenewal(3))).isFalse();
   }
 
-  /** Tests an intact and a damaged record, each written before and after the hashes were created. */
+  /**
+   * Tests an intact and a damaged record, each written before and after the hashes were created.
+   */
   private <T extends Message> void verifyDetection(
       Supplier<T> createRecord,
       String fieldName,

@@ -271,7 +271,9 @@ final class CommandRounds {
     long targetByteCount =
         write.inFlightByteCount * TARGET_TRANSFER_NANOS / Math.max(1, elapsedNanos - latencyNanos);
     long deliverableByteCount =
-        write.inFlightByteCount * (latencyNanos + TARGET_TRANSFER_NANOS) / Math.max(1, elapsedNanos);
+        write.inFlightByteCount
+            * (latencyNanos + TARGET_TRANSFER_NANOS)
+            / Math.max(1, elapsedNanos);
     long longLinkByteLimit =
         Math.min(
             MAX_LARGE_BYTES_IN_FLIGHT * latencyNanos / BASE_LATENCY_NANOS,

@@ -249,7 +249,12 @@ public final class DataDirectory implements Closeable {
     mark.delete();
     deleteToken();
     metadata.updateMetadata(builder ->
-        builder.clearDamage().clearFork().clearIncarnation().clearLegacyIsMembershipForced().setHardState(forced));
+        builder
+            .clearDamage()
+            .clearFork()
+            .clearIncarnation()
+            .clearLegacyIsMembershipForced()
+            .setHardState(forced));
   }
 
   @Override
