@@ -75,6 +75,31 @@ class MockApiTest {
     assertThat(result.exitCode()).isEqualTo(expectedExitCode);
   }
 
+  /** N525. The command saves version 2, which continues the rollout of version 1. */
+  @Test
+  void revertOfARolloutThatAnEarlierVersionBeganIsReported() throws Exception {
+    String job =
+        formatJob("running", 3, "")
+            .replace(
+                "'count':1,",
+                "'count':1,'rollout':{'status':'running','version':3,'desired_count':1,"
+                    + "'updated_count':0,'healthy_count':0,'failed_version':1,'detail':'cause'},");
+    Cli cli =
+        createCli(request ->
+            sendJson(
+                request,
+                switch (request.path()) {
+                  case "/v1/jobs/web" -> job;
+                  case "/v1/jobs/web/versions", "/v1/jobs/web/tasks" -> "{'total':0,'items':[]}";
+                  default -> CHANGE;
+                }));
+
+    Cli.Result result = cli.runCommand("job", "revert", "web", 1);
+
+    assertThat(result.stderr()).contains("rollout of version 1 failed and is reverted: cause");
+    assertThat(result.exitCode()).isEqualTo(1);
+  }
+
   /** The command saves version 2. Version 3, if it exists, is a scaling to 0. */
   @ParameterizedTest
   @CsvSource({"3, 0, 1, 1", "3, 0, 3, 0", "2, 0, 1, 0", "2, 1, 1, 1"})

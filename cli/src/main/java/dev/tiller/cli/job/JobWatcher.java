@@ -17,6 +17,7 @@ import dev.tiller.client.model.JobRevision;
 import dev.tiller.client.model.JobStatus;
 import dev.tiller.client.model.JobSummary;
 import dev.tiller.client.model.Page;
+import dev.tiller.client.model.RolloutProgress;
 import dev.tiller.client.model.TaskInfo;
 import dev.tiller.client.model.TaskState;
 import java.time.Duration;
@@ -131,8 +132,13 @@ final class JobWatcher {
       followScalesAndRestarts(watch, job.version());
     }
     Range<Long> versions = Range.closed(watch.change.version(), watch.followedVersion);
-    Long failedVersion = job.rollout() == null ? null : job.rollout().failedVersion();
-    if (failedVersion != null && versions.contains(failedVersion)) {
+    RolloutProgress rollout = job.rollout();
+    // The failed rollout covers each version from its first up to the revert.
+    Long failedVersion =
+        rollout == null || rollout.version() <= watch.change.version()
+            ? null
+            : rollout.failedVersion();
+    if (failedVersion != null && failedVersion <= watch.followedVersion) {
       return JobProgress.evaluateJob(job, failedVersion, goal);
     }
     Long stableVersion = detail.stableVersion();
