@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** N494: several jobs await victims on one worker. */
 class HoldQueueTest {
@@ -115,7 +114,6 @@ class HoldQueueTest {
   }
 
   @Test
-  @ExpectedToFail("N570: the hold ends before the job searches again, so a victim's job restarts")
   void jobThatLosesHeldCapacityToAHigherPriorityKeepsTheRest() {
     fillNewWorker(10);
     fixture.putJob(createSpec("a", 1, 200));
@@ -163,7 +161,7 @@ class HoldQueueTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void randomArrivalsAndExitsPlaceEveryJobAndLeaveNoHold(long seed) {
+  void randomArrivalsAndExitsPlaceEveryJobAndRestartNoVictim(long seed) {
     var random = new Random(seed);
     fillNewWorker(100);
     int demandedUnitCount = 0;
@@ -185,6 +183,7 @@ class HoldQueueTest {
       fixture.advanceBy(1_000);
     } while (fleet.reportChanges());
 
+    assertThat(fixture.getTasks("filler")).allMatch(task -> task.getId() <= 100);
     assertThat(fleet.getWorker(0).usage().cpuMillis()).isEqualTo(10_000);
     assertThat(fixture.getTasks("filler")).hasSize(100 - demandedUnitCount);
     assertThat(listHolderNames()).isEmpty();
