@@ -15,7 +15,7 @@ after each start, and the rollout never ended. A slot now returns once in a roll
 of its work. A repeat would break the promise that it runs once. `BatchTest.onlyAttemptThatFailsOnABrokenWorkerIsRepeated` is expected to fail.
 
 **The part that can be prevented.** Such jobs never succeed elsewhere, so they never marked the worker as faulty, and it kept getting them: 13 of 20 consecutive jobs failed on one of two workers.
-A batch job's only attempt now prefers workers whose latest task has not failed, unless the job has a `spread`. One of the 20 then fails, and none is repeated.
+The only attempt of a batch job with one task now prefers workers whose latest task has not failed. At first larger jobs did too, which was [N585](bug-N585-only-attempts-share-one-worker.md). One of the 20 then fails, and none is repeated.
 `FaultyWorkerTest.onlyAttemptAvoidsAWorkerWhoseLatestTaskFailed` failed without that. The broken worker still gets the tasks that fit nowhere else, and a new leader knows no earlier failure.
 The cost: after a bad job's failure, a healthy worker is the last choice of these jobs until a task succeeds on it.
 

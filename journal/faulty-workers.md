@@ -71,4 +71,4 @@ was never reported as started, and has no init command or sidecar. The worker re
 ## Left open
 
 A job with `attempts: 1` still fails on a broken worker that is not yet marked if its command starts there and then fails, as
-`sh -c missing` does, or if both of its workers are broken. Later such jobs avoid that worker while they fit elsewhere.
+`sh -c missing` does, or if both of its workers are broken. Later such jobs of one task avoid that worker while they fit elsewhere.

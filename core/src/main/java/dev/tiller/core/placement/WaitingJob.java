@@ -232,8 +232,7 @@ final class WaitingJob {
   }
 
   /**
-   * A task that leaves a worker because it failed there also avoids {@code suspectIds}. So does a
-   * batch task's only attempt, unless the job has a spread, which avoiding a worker would override.
+   * A task that leaves a worker because it failed there also avoids {@code suspectIds}. So does the only attempt of a batch job's only task. Several tasks would be concentrated on the other workers.
    */
   Evaluation.Builder createEvaluation(Tip tip, IntSet suspectIds) {
     failedWorkerIds.clear();
@@ -253,7 +252,7 @@ final class WaitingJob {
     if (!request.avoidedWorkerIds().isEmpty()
         || (spec.getType() == JobType.BATCH
             && spec.getRestart().getMaxAttempts() == 1
-            && spec.getPlacement().getSpread().isEmpty())) {
+            && spec.getCount() == 1)) {
       evaluation.addAllAvoidedWorkerIds(suspectIds);
     }
     if (!evaluation.hasOccupancy()) {

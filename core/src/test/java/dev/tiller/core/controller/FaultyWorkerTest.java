@@ -103,18 +103,17 @@ class FaultyWorkerTest {
     assertThat(fixture.getState().getLastTaskId()).isEqualTo(20);
   }
 
+  /** N585 with two workers. */
   @ParameterizedTest
-  @CsvSource({"1000, ''", "2000, meta.rack"})
-  void onlyAttemptUsesASuspectWorkerForItsCapacityOrTheSpread(int cpuMillis, String spread) {
-    fleet.addWorkers(2, cpuMillis, "dc1");
+  @CsvSource({"1, 1000, ''", "2, 1000, ''", "2, 2000, ''", "2, 2000, meta.rack"})
+  void onlyAttemptsUseASuspectWorkerForItsCapacityOrTheirDistribution(int workerCount, int cpuMillis, String spread) {
+    fleet.addWorkers(workerCount, cpuMillis, "dc1");
     submitSingleAttempt("bad", 1, "");
     fleet.reportEnds(fixture.getTasks("bad"), StopReason.FAILED);
 
-    submitSingleAttempt("good", 2, spread);
+    submitSingleAttempt("good", workerCount, spread);
 
-    assertThat(fixture.getTasks("good"))
-        .extracting(Task::getWorkerId)
-        .containsExactlyInAnyOrder(0, 1);
+    assertThat(fixture.getTasks("good")).extracting(Task::getWorkerId).hasSize(workerCount).doesNotHaveDuplicates();
   }
 
   private void submitSingleAttempt(String name, int count, String spread) {
