@@ -282,7 +282,10 @@ final class Holds {
     // Without the hold, only a job in the index of blocked jobs gets the capacity in its turn.
     boolean isSatisfied = placedCount >= Math.max(1, hold.getAwaitedTaskCount());
     boolean hasNoVictimLeft = hold.getAwaitedTaskCount() > 0 && !hasExitingTask && job.isBlocked();
-    if (hasNoVictimLeft && !isSatisfied && job.countFits(worker) == 0 && worker.worker().getQueuedHoldsCount() == 0) {
+    if (hasNoVictimLeft
+        && !isSatisfied
+        && job.countFits(worker) == 0
+        && worker.worker().getQueuedHoldsCount() == 0) {
       // An earlier job took some of the capacity. The rest is kept for the job's next search.
       holdWorker(worker.id(), job, 0);
       job.heldVacatedWorkerIds.add(worker.id());

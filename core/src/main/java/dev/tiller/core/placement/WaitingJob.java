@@ -232,7 +232,9 @@ final class WaitingJob {
   }
 
   /**
-   * A task that leaves a worker because it failed there also avoids {@code suspectIds}. So does the only attempt of a batch job's only task. Several tasks would be concentrated on the other workers.
+   * A task that leaves a worker because it failed there also avoids {@code suspectIds}. So does the
+   * only attempt of a batch job's only task. Several tasks would be concentrated on the other
+   * workers.
    */
   Evaluation.Builder createEvaluation(Tip tip, IntSet suspectIds) {
     failedWorkerIds.clear();

@@ -106,14 +106,18 @@ class FaultyWorkerTest {
   /** N585 with two workers. */
   @ParameterizedTest
   @CsvSource({"1, 1000, ''", "2, 1000, ''", "2, 2000, ''", "2, 2000, meta.rack"})
-  void onlyAttemptsUseASuspectWorkerForItsCapacityOrTheirDistribution(int workerCount, int cpuMillis, String spread) {
+  void onlyAttemptsUseASuspectWorkerForItsCapacityOrTheirDistribution(
+      int workerCount, int cpuMillis, String spread) {
     fleet.addWorkers(workerCount, cpuMillis, "dc1");
     submitSingleAttempt("bad", 1, "");
     fleet.reportEnds(fixture.getTasks("bad"), StopReason.FAILED);
 
     submitSingleAttempt("good", workerCount, spread);
 
-    assertThat(fixture.getTasks("good")).extracting(Task::getWorkerId).hasSize(workerCount).doesNotHaveDuplicates();
+    assertThat(fixture.getTasks("good"))
+        .extracting(Task::getWorkerId)
+        .hasSize(workerCount)
+        .doesNotHaveDuplicates();
   }
 
   private void submitSingleAttempt(String name, int count, String spread) {
