@@ -38,6 +38,7 @@ The first two rows and the second run of the third ran at the same time, so the 
 The machine's load average was 50 to 135. A first version, without the third rule and with a window that still halved, saved 113 and 192 jobs of 200 KiB.
 
 **N271 did not return.** Its script had no election and no stopped task at 20 and 8 Mbit/s, in one run each. `SaturatedLinkTest` passes unchanged.
+With leases of 5 s, 12 simulator seeds had no election or stop at 6, 8, 14 and 30 Mbit/s. At 5 Mbit/s one lost a lease, as before.
 
 **Tests.** These failed without the fix: `LongRoundTripTest.veryLargeJobsCommitOnLinksWithALongRoundTrip` and `burstOfVeryLargeJobsAtOneServerCommitsOnLinksWithALongRoundTrip`,
 `CommandRoundsTest.largeCommandsThatCommitTogetherWaitForTheFollowersOnce`, and `CongestionWindowTest`.

@@ -11,6 +11,8 @@
 
 **Test.** `ForeignDataTest.filesOfAnotherIncarnationAreRefusedAndRemainUsable` failed without the fix. In the tester's script the server now exits with that error; the script's control still rejoins.
 
+The fix broke `OperatorTest.addedServerStartsWithALogThatStillNamesThePreviousOwnerOfItsId`, which copied another server's whole disk to obtain its log. The test now gives the copy the added server's own incarnation.
+
 **Limit.** Files whose metadata only 0.2.0 or 0.1.0 has written name no incarnation, and are not recognized.
 
 **Cost.** One field in the metadata, which needs no write of its own. An operator who keeps `data/` while replacing the rest of a server's directory must now move it aside.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tiller.core.model.Constraint;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.Leases;
+import dev.tiller.server.consensus.storage.DataDirectory;
 import dev.tiller.simulator.TaskChecker.Run;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -141,6 +142,13 @@ class OperatorTest extends DirectedTest {
     cluster.runUntilSettled();
     Server added = cluster.operator.addServer(removed.id, true);
     added.restoreImage(logPrefix, new byte[0]);
+    // A server that has received this log from the leader has written its own metadata.
+    added.runOffline(options -> {
+      try (DataDirectory storage = DataDirectory.open(options)) {
+        storage.setIncarnation(added.peer.getIncarnation());
+        storage.saveHardState(storage.readStoredState().hardState());
+      }
+    });
     added.start();
 
     cluster.runUntil("the added server serves", 10 * SECOND, added::isServing);
