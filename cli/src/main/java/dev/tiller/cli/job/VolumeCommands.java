@@ -8,6 +8,8 @@ import dev.tiller.cli.support.Output;
 import dev.tiller.cli.support.Table;
 import dev.tiller.client.Api;
 import dev.tiller.client.TillerException;
+import dev.tiller.client.model.Acknowledgement;
+import dev.tiller.client.model.ChangeOutcome;
 import dev.tiller.client.model.VolumeInfo;
 import dev.tiller.client.model.VolumeStatus;
 import dev.tiller.client.model.WorkerRemoval;
@@ -93,8 +95,12 @@ public final class VolumeCommands {
           @Nullable String worker,
       @Mixin ClientOptions client,
       @Mixin Output output) {
-    output.printMessage(
-        client.execute(Api.adoptVolume(id, worker, slot)), "volume %d: adopted".formatted(id));
+    Acknowledgement result = client.execute(Api.adoptVolume(id, worker, slot));
+    String outcome =
+        result.outcome() == ChangeOutcome.UNCHANGED
+            ? "unchanged, because its slot already has it; --worker selects another copy"
+            : "adopted";
+    output.printMessage(result, "volume %d: %s".formatted(id, outcome));
   }
 
   /** Returns the lines that follow the removal of a worker, or an empty string. */

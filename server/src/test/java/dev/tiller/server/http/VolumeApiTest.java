@@ -4,11 +4,13 @@ import static dev.tiller.server.http.ApiFixture.parseBody;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.client.Api;
+import dev.tiller.client.model.ChangeOutcome;
 import dev.tiller.client.model.JobStatus;
 import dev.tiller.client.model.JobSummary;
 import dev.tiller.client.model.Page;
 import dev.tiller.client.model.RolloutStatus;
 import dev.tiller.client.model.VolumeInfo;
+import dev.tiller.client.model.VolumeStatus;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.Worker;
 import java.net.http.HttpResponse;
@@ -119,6 +121,32 @@ class VolumeApiTest {
     assertThat(listed).isEqualTo(expected);
     // A server of 0.2.0 reads and writes only such tokens.
     assertThat(pageTokens).contains("999999");
+  }
+
+  /** N581. */
+  @Test
+  void repeatedAdoptionKeepsTheAdoptedCopy() {
+    long volumeId = 2_000_000;
+    Transaction.Builder transaction = Transaction.newBuilder().setRepair(true);
+    for (int workerId : List.of(6, 7)) {
+      Worker.Builder worker =
+          transaction.addPutWorkersBuilder().setId(workerId).setStatus(Worker.Status.DOWN);
+      worker.getInfoBuilder().setName("down-" + workerId);
+      worker.addUnclaimedVolumesBuilder().setId(volumeId).setJobName("moved").setSlotIndex(0);
+    }
+    api.cluster.getServer(1).getNode().commitTransaction(_ -> transaction.build());
+    ApiFixture.awaitValue(() -> listVolumes("moved"), volumes -> volumes.size() == 2);
+
+    for (String worker : List.of("down-6", "down-7")) {
+      assertThat(api.cluster.execute(Api.adoptVolume(volumeId, worker, null)).outcome())
+          .isEqualTo(ChangeOutcome.UPDATED);
+      assertThat(api.cluster.execute(Api.adoptVolume(volumeId, null, null)).outcome())
+          .isEqualTo(ChangeOutcome.UNCHANGED);
+      assertThat(listVolumes("moved"))
+          .filteredOn(volume -> volume.status() != VolumeStatus.UNCLAIMED)
+          .map(VolumeInfo::worker)
+          .containsExactly(worker);
+    }
   }
 
   private static List<VolumeInfo> listVolumes(String job) {

@@ -12,6 +12,7 @@ import dev.tiller.core.model.Command;
 import dev.tiller.core.model.DeleteVolume;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Namespaces;
+import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.VolumeManifest;
 import dev.tiller.core.model.Volumes;
 import dev.tiller.core.state.ClusterState;
@@ -123,10 +124,7 @@ public final class VolumeEndpoints {
         exchange,
         state -> {
           var command = AdoptVolume.newBuilder().setVolumeId(exchange.getPathId());
-          List<VolumeEntry> entries = listEntries(exchange, state);
-          List<VolumeEntry> unclaimed =
-              entries.stream().filter(entry -> entry.slot() == null).toList();
-          VolumeEntry entry = selectEntry(unclaimed.isEmpty() ? entries : unclaimed);
+          VolumeEntry entry = selectEntryToAdopt(listEntries(exchange, state), slotIndex);
           if (entry != null) {
             command
                 .setJobName(entry.manifest().getJobName())
@@ -135,6 +133,23 @@ public final class VolumeEndpoints {
           }
           return Command.newBuilder().setAdoptVolume(command);
         });
+  }
+
+  /** Prefers a copy that is adopted already, so that a repeated request does not undo the first. */
+  private static @Nullable VolumeEntry selectEntryToAdopt(List<VolumeEntry> entries, @Nullable Long slotIndex) {
+    List<VolumeEntry> adopted = entries.stream().filter(entry -> hasAdoptedVolume(entry.slot(), slotIndex)).toList();
+    if (adopted.size() == 1) {
+      return adopted.getFirst();
+    }
+    List<VolumeEntry> unclaimed = entries.stream().filter(entry -> entry.slot() == null).toList();
+    return selectEntry(unclaimed.isEmpty() ? entries : unclaimed);
+  }
+
+  private static boolean hasAdoptedVolume(@Nullable Slot slot, @Nullable Long slotIndex) {
+    return slot != null
+        && (slotIndex == null || slotIndex == slot.getIndex())
+        && slot.getVolume().getAdoptionSequence() != 0
+        && !slot.getVolume().getMissing();
   }
 
   private static int selectSlotIndex(
