@@ -224,6 +224,9 @@ public final class TaskReports {
               .setReportNumber(report.getReportNumber())
               .setStartedAtMs(
                   Slots.isStarted(task) ? task.getStartedAtMs() : Math.max(1, tip.getWallMillis()));
+      if (report.getCompleted() && FeatureLevels.hasLevel3(tip.getState())) {
+        started.setCompleted(true);
+      }
       Slot.Builder updated = slot.toBuilder().setTask(started);
       if (slot.getVolume().getCreationPending() && hasSlotVolume(changes.job, task)) {
         updated.getVolumeBuilder().clearCreationPending();
@@ -259,9 +262,7 @@ public final class TaskReports {
     StopReason reported = report.getStopReason();
     if (Slots.isStopping(task)) {
       boolean completed =
-          reported == StopReason.COMPLETED
-              && task.getStopReason() != StopReason.UPDATED
-              && !(job.isVisible() && TaskEnds.isFailure(reported, job.getSpec().getType()));
+          reported == StopReason.COMPLETED && TaskEnds.acceptsCompletion(job, task);
       return completed ? reported : task.getStopReason();
     } else if (isVolumeMissing(report)) {
       return StopReason.WORKER_INELIGIBLE;

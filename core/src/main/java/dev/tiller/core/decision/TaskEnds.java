@@ -148,7 +148,20 @@ public final class TaskEnds {
 
   /** Adds {@code end} to {@code write}, and returns the slot without that task. */
   public static Slot endTask(JobState job, Slot slot, TaskEnd end, JobWrite.Builder write) {
+    // The write keeps the reason LOST, for which apply verifies the expiry of the lease.
     write.addEndedTasks(EndedTask.newBuilder().setSlotIndex(slot.getIndex()).setEnd(end));
+    Task task = Slots.findTask(slot, end.getTaskId());
+    boolean isCompleted = task != null && task.getCompleted() && acceptsCompletion(job, task);
+    return recordEnd(job, slot, isCompleted ? end.toBuilder().setReason(StopReason.COMPLETED).build() : end);
+  }
+
+  /** Returns whether the exit code 0 of {@code task} takes precedence over its stop or its loss. */
+  public static boolean acceptsCompletion(JobState job, Task task) {
+    return task.getStopReason() != StopReason.UPDATED
+        && !(job.isVisible() && isFailure(StopReason.COMPLETED, job.getSpec().getType()));
+  }
+
+  private static Slot recordEnd(JobState job, Slot slot, TaskEnd end) {
     List<Task> tasks = new ArrayList<>(slot.getPredecessorsCount());
     for (int position = 0; position < Slots.countLiveTasks(slot); position++) {
       Task task = Slots.getLiveTask(slot, position);

@@ -8,12 +8,16 @@ import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.Incident;
 import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Leases;
 import dev.tiller.core.model.RemoveWorker;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
+import dev.tiller.core.model.TaskReport;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.model.WorkerBatch;
+import dev.tiller.core.model.WorkerReports;
+import dev.tiller.core.model.WorkerSession;
 import dev.tiller.core.state.Snapshot;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -21,6 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LeaseExpiryTest {
   private static final long EXPIRY_MILLIS = Leases.getExpiryMillis(Leases.DEFAULT_LEASE_MILLIS);
@@ -111,6 +116,43 @@ class LeaseExpiryTest {
     assertThat(fixture.getJob("job").slots().get(0).getLastEnd().getReason())
         .isEqualTo(StopReason.LOST);
     assertThat(fixture.getState().findWorker("a").status()).isEqualTo(Worker.Status.DOWN);
+  }
+
+  /** N580. */
+  @ParameterizedTest
+  @CsvSource({"3, true, false, 0", "3, false, false, 1", "3, true, true, 1", "2, true, false, 1"})
+  void lostBatchTaskRunsAgainUnlessItsCompletionIsRecorded(
+      int featureLevel, boolean isCompleted, boolean isUpdated, int expectedTaskCount) {
+    fixture = new ControllerFixture(featureLevel);
+    fixture.registerWorker("a", 1000, 1);
+    JobSpec.Builder spec = createSpec("batch", 1, 100).setType(JobType.BATCH);
+    fixture.putJob(spec);
+    fixture.reportAssignedChanges();
+    TaskReport.Builder report =
+        TaskReport.newBuilder()
+            .setTaskId(fixture.getTasks("batch").getFirst().getId())
+            .setReportNumber(2)
+            .setCompleted(isCompleted);
+    fixture.decideBatch(
+        WorkerBatch.newBuilder()
+            .addReports(
+                WorkerReports.newBuilder()
+                    .setSession(WorkerSession.newBuilder().setIncarnation(1))
+                    .addReports(report)));
+    // The task keeps its slot while its sidecars may run.
+    assertThat(fixture.getTasks("batch")).hasSize(1);
+    if (isUpdated) {
+      spec.getTaskBuilder().addCommand("--changed");
+      fixture.putJob(spec);
+    }
+
+    attestElapsedTime(2, fixture.getState().getSequence(), 2 * EXPIRY_MILLIS);
+    fixture.attestations = List.of();
+    fixture.registerWorker("b", 1000, 1);
+
+    assertThat(fixture.getTasks("batch"))
+        .hasSize(expectedTaskCount)
+        .allMatch(successor -> successor.getWorkerId() == 1);
   }
 
   @Test

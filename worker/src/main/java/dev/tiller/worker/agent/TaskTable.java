@@ -85,6 +85,9 @@ final class TaskTable {
     boolean hasUnrecordedReport() {
       if (report == null) {
         return false;
+      } else if (report.getCompleted()) {
+        // No assignment confirms a completion, so it is repeated at each renewal until the exit.
+        return listing != Listing.ABSENT;
       }
       return switch (listing) {
         case LAUNCH -> true;

@@ -359,10 +359,18 @@ public final class TaskSupervisor implements Driver {
           && launch.getJobType() == JobType.BATCH
           && isOwnResult(reason)) {
         storeResult(createResult(reason, exitCode, detail));
+        loop.scheduleAction(ENDING_REPORT_DELAY_NANOS, this::reportCompletion);
       }
       if (stopReason == StopReason.NONE) {
         cancelTimers();
         scheduleEndingReport();
+      }
+    }
+
+    /** Keeps the slot from running again if the worker is lost while the sidecars stop. */
+    private void reportCompletion() {
+      if (process != null) {
+        publishReport(TaskReport.newBuilder().setCompleted(true));
       }
     }
 

@@ -6,12 +6,15 @@ import static dev.tiller.worker.Launches.setLease;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.core.model.HistoryPosition;
+import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.StopReason;
 import dev.tiller.protocol.wire.Assignment;
 import dev.tiller.protocol.wire.GatewayMessage;
 import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.Refusal;
 import dev.tiller.protocol.wire.TaskInputs;
 import dev.tiller.protocol.wire.WorkerMessage;
+import dev.tiller.worker.ListenerRecordingRuntime;
 import dev.tiller.worker.ManualEventLoop;
 import dev.tiller.worker.RecordingObserver;
 import dev.tiller.worker.agent.InMemoryGateways.Session;
@@ -27,8 +30,9 @@ final class AgentTest {
   private final InMemoryGateways gateways = new InMemoryGateways();
   private final ManualEventLoop loop = gateways.loop;
   private final RecordingObserver observer = new RecordingObserver();
-  private final TaskSupervisor driver =
-      new TaskSupervisor(loop, new SimulatedRuntime("w", loop, observer));
+  private final ListenerRecordingRuntime runtime =
+      new ListenerRecordingRuntime(new SimulatedRuntime("w", loop, observer));
+  private final TaskSupervisor driver = new TaskSupervisor(loop, runtime);
   private Agent agent;
 
   /** Leaves the agent with a grant for a renewal that it sent at time 0. */
@@ -249,6 +253,19 @@ final class AgentTest {
     sendAssignment(createAssignment(2).addHealthyTaskIds(1));
     loop.advanceMillis(10_000);
     assertThat(listReports(getPrimary())).hasSize(2);
+  }
+
+  /** N580: the report does not change the task's health. */
+  @Test
+  void completionIsResentWhileTheTaskIsListed() {
+    sendAssignment(createAssignment(1).addLaunches(createLaunch(1).setJobType(JobType.BATCH).setMinHealthyMs(60_000)));
+    sendAssignment(createAssignment(2).addUnhealthyTaskIds(1));
+    getPrimary().received.clear();
+
+    runtime.listeners.getFirst().onResult(StopReason.COMPLETED, 0, "");
+    loop.advanceMillis(2400);
+
+    assertThat(listReports(getPrimary())).containsExactly(List.of("1 NONE"), List.of("1 NONE"));
   }
 
   @Test

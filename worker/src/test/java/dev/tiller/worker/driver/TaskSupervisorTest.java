@@ -6,9 +6,11 @@ import static dev.tiller.worker.Launches.setLease;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.core.model.HealthCheck;
+import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskReport;
 import dev.tiller.protocol.wire.TaskLaunch;
+import dev.tiller.worker.ListenerRecordingRuntime;
 import dev.tiller.worker.ManualEventLoop;
 import dev.tiller.worker.RecordingObserver;
 import dev.tiller.worker.simulated.SimulatedRuntime;
@@ -16,12 +18,15 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class TaskSupervisorTest {
   private final ManualEventLoop loop = new ManualEventLoop();
   private final RecordingObserver observer = new RecordingObserver();
-  private final TaskSupervisor supervisor =
-      new TaskSupervisor(loop, new SimulatedRuntime("w", loop, observer));
+  private final ListenerRecordingRuntime runtime =
+      new ListenerRecordingRuntime(new SimulatedRuntime("w", loop, observer));
+  private final TaskSupervisor supervisor = new TaskSupervisor(loop, runtime);
   private final List<TaskReport> reports = new ArrayList<>();
 
   @BeforeEach
@@ -126,6 +131,39 @@ final class TaskSupervisorTest {
 
     assertThat(reports).map(TaskReport::getStopReason).containsExactly(StopReason.START_FAILED);
     assertThat(reports.getFirst().getDetail()).contains("TILLER_SIMULATED_RUN_MS=soon");
+  }
+
+  /** N580. */
+  @ParameterizedTest
+  @CsvSource({"BATCH, COMPLETED, false, true", "BATCH, COMPLETED, true, false", "BATCH, FAILED, false, false", "SERVICE, COMPLETED, false, false"})
+  void completionOfABatchTaskIsReportedWhileItsSidecarsStop(
+      JobType type, StopReason result, boolean isStoppedFirst, boolean expectedCompleted) {
+    TaskRuntime.ProcessListener process = startTaskWithListener(type);
+    if (isStoppedFirst) {
+      supervisor.stopTask(1, StopReason.JOB_STOPPED);
+    }
+
+    process.onResult(result, 0, "");
+    loop.advanceMillis(200);
+
+    assertThat(reports.getLast().getCompleted()).isEqualTo(expectedCompleted);
+    assertThat(reports).map(TaskReport::getStopReason).containsOnly(StopReason.NONE);
+  }
+
+  @Test
+  void reportOfACompletionDoesNotReplaceThatOfTheExit() {
+    TaskRuntime.ProcessListener process = startTaskWithListener(JobType.BATCH);
+
+    process.onResult(StopReason.COMPLETED, 0, "");
+    process.onExited(StopReason.COMPLETED, 0, "");
+    loop.advanceMillis(200);
+
+    assertThat(reports).map(TaskReport::getStopReason).containsExactly(StopReason.NONE, StopReason.COMPLETED);
+  }
+
+  private TaskRuntime.ProcessListener startTaskWithListener(JobType type) {
+    supervisor.startTask(ignoreStopSignal(createLaunch(1)).setJobType(type).build());
+    return runtime.listeners.getFirst();
   }
 
   private void assertEndsAfter(long millis, StopReason expectedReason) {
