@@ -261,8 +261,7 @@ public final class TaskReports {
   private StopReason getEndReason(JobState job, Task task, TaskReport report) {
     StopReason reported = report.getStopReason();
     if (Slots.isStopping(task)) {
-      boolean completed =
-          reported == StopReason.COMPLETED && TaskEnds.acceptsCompletion(job, task);
+      boolean completed = reported == StopReason.COMPLETED && TaskEnds.acceptsCompletion(job, task);
       return completed ? reported : task.getStopReason();
     } else if (isVolumeMissing(report)) {
       return StopReason.WORKER_INELIGIBLE;

@@ -152,7 +152,8 @@ public final class TaskEnds {
     write.addEndedTasks(EndedTask.newBuilder().setSlotIndex(slot.getIndex()).setEnd(end));
     Task task = Slots.findTask(slot, end.getTaskId());
     boolean isCompleted = task != null && task.getCompleted() && acceptsCompletion(job, task);
-    return recordEnd(job, slot, isCompleted ? end.toBuilder().setReason(StopReason.COMPLETED).build() : end);
+    return recordEnd(
+        job, slot, isCompleted ? end.toBuilder().setReason(StopReason.COMPLETED).build() : end);
   }
 
   /** Returns whether the exit code 0 of {@code task} takes precedence over its stop or its loss. */

@@ -258,7 +258,9 @@ final class AgentTest {
   /** N580: the report does not change the task's health. */
   @Test
   void completionIsResentWhileTheTaskIsListed() {
-    sendAssignment(createAssignment(1).addLaunches(createLaunch(1).setJobType(JobType.BATCH).setMinHealthyMs(60_000)));
+    sendAssignment(
+        createAssignment(1)
+            .addLaunches(createLaunch(1).setJobType(JobType.BATCH).setMinHealthyMs(60_000)));
     sendAssignment(createAssignment(2).addUnhealthyTaskIds(1));
     getPrimary().received.clear();
 

@@ -135,7 +135,12 @@ final class TaskSupervisorTest {
 
   /** N580. */
   @ParameterizedTest
-  @CsvSource({"BATCH, COMPLETED, false, true", "BATCH, COMPLETED, true, false", "BATCH, FAILED, false, false", "SERVICE, COMPLETED, false, false"})
+  @CsvSource({
+    "BATCH, COMPLETED, false, true",
+    "BATCH, COMPLETED, true, false",
+    "BATCH, FAILED, false, false",
+    "SERVICE, COMPLETED, false, false"
+  })
   void completionOfABatchTaskIsReportedWhileItsSidecarsStop(
       JobType type, StopReason result, boolean isStoppedFirst, boolean expectedCompleted) {
     TaskRuntime.ProcessListener process = startTaskWithListener(type);
@@ -158,7 +163,9 @@ final class TaskSupervisorTest {
     process.onExited(StopReason.COMPLETED, 0, "");
     loop.advanceMillis(200);
 
-    assertThat(reports).map(TaskReport::getStopReason).containsExactly(StopReason.NONE, StopReason.COMPLETED);
+    assertThat(reports)
+        .map(TaskReport::getStopReason)
+        .containsExactly(StopReason.NONE, StopReason.COMPLETED);
   }
 
   private TaskRuntime.ProcessListener startTaskWithListener(JobType type) {

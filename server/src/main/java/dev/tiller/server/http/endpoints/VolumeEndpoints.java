@@ -136,8 +136,10 @@ public final class VolumeEndpoints {
   }
 
   /** Prefers a copy that is adopted already, so that a repeated request does not undo the first. */
-  private static @Nullable VolumeEntry selectEntryToAdopt(List<VolumeEntry> entries, @Nullable Long slotIndex) {
-    List<VolumeEntry> adopted = entries.stream().filter(entry -> hasAdoptedVolume(entry.slot(), slotIndex)).toList();
+  private static @Nullable VolumeEntry selectEntryToAdopt(
+      List<VolumeEntry> entries, @Nullable Long slotIndex) {
+    List<VolumeEntry> adopted =
+        entries.stream().filter(entry -> hasAdoptedVolume(entry.slot(), slotIndex)).toList();
     if (adopted.size() == 1) {
       return adopted.getFirst();
     }
