@@ -81,7 +81,7 @@ public final class CanaryHealth {
   /** A worker that is only disconnected, as during its agent's restart, delays no promotion. */
   private static boolean isHealthy(ClusterState state, Task task) {
     WorkerState worker = state.findWorker(task.getWorkerId());
-    return task.getHealthy()
+    return state.isReportedHealthy(task)
         && !Slots.isStopping(task)
         && worker != null
         && worker.status() != Worker.Status.DOWN;

@@ -205,6 +205,15 @@ public final class ClusterState {
     return sequence == null ? 0 : sequence;
   }
 
+  /**
+   * Returns whether {@code task} was last reported healthy, by its worker's current incarnation. A
+   * task of an earlier one stays on record until its lease ends.
+   */
+  public boolean isReportedHealthy(Task task) {
+    WorkerState worker = task.getHealthy() ? findWorker(task.getWorkerId()) : null;
+    return worker != null && worker.incarnation() == task.getIncarnation();
+  }
+
   /** Returns the sequence of the last renewal that extended the lease of {@code task}. */
   public long getRenewalSequence(Task task) {
     WorkerState worker = findWorker(task.getWorkerId());

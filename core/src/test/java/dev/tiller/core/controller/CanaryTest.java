@@ -13,10 +13,12 @@ import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.DeleteVolume;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
+import dev.tiller.core.model.Registration;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.Variable;
+import dev.tiller.core.model.WorkerBatch;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -356,6 +358,23 @@ class CanaryTest {
     assertThat(job.promoteJob()).isEqualTo(Code.CONFLICT);
     assertOneCanaryWaits();
     assertThat(job.promoteJob()).isEqualTo(Code.APPLIED);
+  }
+
+  /** N531. */
+  @ParameterizedTest
+  @CsvSource({"SERVICE, 3", "SYSTEM, 0"})
+  void canaryOfAnEarlierIncarnationOfItsWorkerIsNotPromoted(JobType type, int count) {
+    spec.setType(type).setCount(count);
+    runCanary();
+    Task canary = job.getTask(0);
+    fixture.decideBatch(
+        WorkerBatch.newBuilder()
+            .addRegistrations(
+                Registration.newBuilder()
+                    .setInfo(fleet.getWorker(canary.getWorkerId()).info())
+                    .setIncarnation(2)));
+
+    assertThat(job.promoteJob()).isEqualTo(Code.CONFLICT);
   }
 
   @Test

@@ -89,7 +89,7 @@ public final class JobViews {
         new TaskCounts(
             counts.pendingCount(),
             counts.runningCount(),
-            counts.healthyCount(),
+            countHealthyTasks(state, job),
             counts.stoppingCount(),
             ends.completedCount(),
             ends.failedCount()),
@@ -102,6 +102,16 @@ public final class JobViews {
             ? renderRebalance(state, job)
             : null,
         Namespaces.getNamespace(job.name()));
+  }
+
+  private static int countHealthyTasks(ClusterState state, JobState job) {
+    return job.getSummary().healthyCount() == 0
+        ? 0
+        : (int)
+            job.slots().toList().stream()
+                .map(Slot::getTask)
+                .filter(task -> !Slots.isStopping(task) && state.isReportedHealthy(task))
+                .count();
   }
 
   /** Returns the cost of {@link #renderDetail}, in rendered records. */
@@ -223,7 +233,7 @@ public final class JobViews {
       }
       if (task.getRevision() == revision) {
         updatedCount++;
-        healthyCount += task.getHealthy() ? 1 : 0;
+        healthyCount += state.isReportedHealthy(task) ? 1 : 0;
       } else {
         hasOutdatedTask = true;
       }

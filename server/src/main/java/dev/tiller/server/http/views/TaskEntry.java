@@ -100,7 +100,7 @@ public sealed interface TaskEntry {
           task.getJobVersion(),
           getWorkerName(state, task.getWorkerId(), task.getId()),
           getState(),
-          task.getHealthy(),
+          state.isReportedHealthy(task),
           getPorts(state),
           toInstantOrNull(task.getStartedAtMs()),
           null,

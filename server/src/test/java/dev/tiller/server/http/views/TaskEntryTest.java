@@ -2,7 +2,12 @@ package dev.tiller.server.http.views;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.client.model.JobSummary;
 import dev.tiller.core.decision.Tip;
+import dev.tiller.core.model.Job;
+import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobVersion;
+import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
@@ -11,6 +16,9 @@ import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.IntTrie;
+import dev.tiller.core.state.JobState;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,6 +46,42 @@ class TaskEntryTest {
     assertThat(live.renderTask(ClusterState.EMPTY, Visibility.REDACTED).toString())
         .contains("downloading artifact <redacted>")
         .doesNotContain("KEY");
+  }
+
+  /** N531. The worker's incarnation is 2. */
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, 1"})
+  void taskIsHealthyOnlyOnItsWorkersCurrentIncarnation(long incarnation, int expectedCount) {
+    var tip = new Tip(ClusterState.EMPTY, 1, 1);
+    tip.commitTransaction(
+        Transaction.newBuilder().addPutWorkers(Worker.newBuilder().setIncarnation(2)).build());
+    Task task =
+        Task.newBuilder()
+            .setId(1)
+            .setIncarnation(incarnation)
+            .setStartedAtMs(1)
+            .setHealthy(true)
+            .build();
+    Slot slot = Slot.newBuilder().setTask(task).build();
+    var job =
+        new JobState(
+            "job",
+            Job.newBuilder().setVersion(1).setRollout(Rollout.getDefaultInstance()).build(),
+            List.of(
+                JobVersion.newBuilder()
+                    .setVersion(1)
+                    .setSpec(JobSpec.newBuilder().setCount(1))
+                    .build()),
+            IntTrie.<Slot>empty().with(0, slot),
+            null);
+
+    JobSummary summary = JobViews.renderSummary(tip.getState(), job, Visibility.FULL);
+    var live = new TaskEntry.Live("job", slot, task);
+
+    assertThat(live.renderTask(tip.getState(), Visibility.FULL).healthy())
+        .isEqualTo(expectedCount == 1);
+    assertThat(summary.tasks().healthy()).isEqualTo(expectedCount);
+    assertThat(summary.rollout().healthyCount()).isEqualTo(expectedCount);
   }
 
   @ParameterizedTest
