@@ -4,7 +4,7 @@
 
 **Cause.** The search tested only whether a slot's newest task is stopping, so the predecessor's usage counted as permanent.
 
-**Fix.** `LongStops.getLastingUsage` gives the search, the leader's check and the hold what a slot holds once its short stops have ended. A predecessor with a long stop still counts in full.
+**Fix.** `LongStops.getLastingUsage` gives the search, the leader's check and the hold what a slot holds once its short stops have ended. A predecessor whose long stop the job may not expedite still counts in full.
 
 **Test.** `PreemptionRulesTest.jobWaitsForAPredecessorThatIsLargerThanItsSuccessor` failed without the fix.
 

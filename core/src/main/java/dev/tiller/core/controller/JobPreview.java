@@ -25,7 +25,9 @@ import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.placement.InlinePlanners;
+import dev.tiller.core.planner.HoldQueues;
 import dev.tiller.core.reconcile.JobStrategy;
+import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
@@ -108,7 +110,8 @@ public record JobPreview(
             super.sendEvaluations(
                 serverId,
                 evaluations.stream()
-                    .filter(evaluation -> evaluation.getJobName().equals(spec.getName()))
+                    .map(evaluation -> evaluation.getJobName().equals(spec.getName()) ? evaluation : limitToAwaitedTasks(evaluation))
+                    .filter(evaluation -> evaluation.getJobName().equals(spec.getName()) || evaluation.getTaskCount() > 0)
                     .toList());
           }
         };
@@ -127,7 +130,7 @@ public record JobPreview(
       simulatedSpec.getUpdateBuilder().setMaxParallel(maxParallel).setCanary(0);
       tip.restartAt(state);
       new JobCommands(tip, queue).putJob(command.build());
-      preemptedCount = runScheduler(tip, scheduler, spec.getName(), checkCancellation);
+      preemptedCount = runScheduler(state, tip, scheduler, spec.getName(), checkCancellation);
       int extraCount = reportExtraTasksHealthy(tip, spec.getName());
       if (extraCount > 0) {
         // With fewer extra slots than max_surge, the rollout would take many rounds to the same
@@ -135,10 +138,17 @@ public record JobPreview(
         simulatedSpec.getUpdateBuilder().setMaxSurge(extraCount);
         new JobCommands(tip, queue).putJob(command.build());
         queue.markDirty(spec.getName());
-        preemptedCount += runScheduler(tip, scheduler, spec.getName(), checkCancellation);
+        preemptedCount += runScheduler(state, tip, scheduler, spec.getName(), checkCancellation);
       }
     }
     return compareStates(state, tip.getState(), spec.getName(), result, preemptedCount);
+  }
+
+  /** Another job must be planned for its holds to end, but it must preempt nothing further. */
+  private static Evaluation limitToAwaitedTasks(Evaluation evaluation) {
+    int taskCount =
+        evaluation.getKind() == Evaluation.Kind.TASKS ? Math.min(evaluation.getTaskCount(), evaluation.getAwaitedTaskCount()) : 0;
+    return evaluation.toBuilder().setTaskCount(taskCount).build();
   }
 
   /** Returns how many of the extra slots for the job's rollout have a task. */
@@ -175,9 +185,9 @@ public record JobPreview(
             .count();
   }
 
-  /** Returns the number of preempted tasks. */
+  /** Returns the number of preempted tasks, without those that stop in {@code initialState}. */
   private static int runScheduler(
-      Tip tip, WorkRounds scheduler, String jobName, Runnable checkCancellation) {
+      ClusterState initialState, Tip tip, WorkRounds scheduler, String jobName, Runnable checkCancellation) {
     int preemptedCount = 0;
     for (int round = 0; round < MAX_ROUND_COUNT; round++) {
       // Retaining the writes would make each garbage collection copy them.
@@ -191,13 +201,21 @@ public record JobPreview(
             .forEach(transaction ->
                 transaction.getJobWritesList().forEach(write -> changedNames.add(write.getName())));
       }
+      if (scheduler.getPlacements().isAwaitingVictims(jobName)) {
+        // The job may also wait for tasks that were stopping before the preview.
+        for (WorkerState worker : tip.getState().getWorkers().toList()) {
+          if (HoldQueues.findPreemptionHold(worker, jobName) != null) {
+            worker.slots().forEach(assigned -> changedNames.add(assigned.jobName()));
+          }
+        }
+      }
       int endedCount = 0;
       for (String name : changedNames) {
         JobState job = tip.getState().findJob(name);
         List<TaskEnd> ends = job == null ? List.of() : endStoppingTasks(tip, job);
         endedCount += ends.size();
         for (TaskEnd end : ends) {
-          preemptedCount += end.getReason() == StopReason.PREEMPTED ? 1 : 0;
+          preemptedCount += end.getReason() == StopReason.PREEMPTED && !wasStopping(initialState, end) ? 1 : 0;
         }
       }
       if (endedCount == 0) {
@@ -206,6 +224,13 @@ public record JobPreview(
       scheduler.getPlacements().retryJob(jobName);
     }
     return preemptedCount;
+  }
+
+  private static boolean wasStopping(ClusterState state, TaskEnd end) {
+    WorkerState worker = state.findWorker(end.getWorkerId());
+    AssignedSlot assigned = worker == null ? null : worker.findSlotOfTask(end.getTaskId());
+    Task task = assigned == null ? null : Slots.findTask(assigned.slot(), end.getTaskId());
+    return task != null && Slots.isStopping(task);
   }
 
   private static List<TaskEnd> endStoppingTasks(Tip tip, JobState job) {

@@ -271,8 +271,7 @@ final class Preemptions {
     for (AssignedSlot assigned : worker.slots()) {
       // No stop can be expedited for the lowest priority.
       free = free.minus(LongStops.getLastingUsage(state, worker, assigned, Integer.MIN_VALUE));
-      if (LongStops.endsSoon(state, worker, assigned, Ranks.getPriority(job.rank))
-          && !LongStops.endsSoon(state, worker, assigned, Integer.MIN_VALUE)) {
+      if (!getExpeditableUsage(state, job, worker, assigned).equals(WorkerUsage.NONE)) {
         longStops.add(assigned);
       }
     }
@@ -283,7 +282,7 @@ final class Preemptions {
         break;
       }
       count++;
-      free = free.plus(WorkerUsage.ofSlot(assigned.slot()));
+      free = free.plus(getExpeditableUsage(state, job, worker, assigned));
       JobState owner = Objects.requireNonNull(state.findJob(assigned.jobName()));
       tip.commitTransaction(
           JobWrite.newBuilder()
@@ -293,6 +292,12 @@ final class Preemptions {
       onVictimStopped.accept(owner.name());
     }
     return count;
+  }
+
+  /** Returns the capacity that the slot frees soon only if {@code job} expedites its stops. */
+  private static WorkerUsage getExpeditableUsage(ClusterState state, WaitingJob job, WorkerState worker, AssignedSlot assigned) {
+    return LongStops.getLastingUsage(state, worker, assigned, Integer.MIN_VALUE)
+        .minus(LongStops.getLastingUsage(state, worker, assigned, Ranks.getPriority(job.rank)));
   }
 
   private void stopVictim(AssignedSlot victim) {

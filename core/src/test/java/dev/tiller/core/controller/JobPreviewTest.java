@@ -156,6 +156,23 @@ class JobPreviewTest {
     assertThat(fixture.getTasks("web")).hasSize(4 - expectedBlockedCount);
   }
 
+  /** N588. */
+  @ParameterizedTest
+  @CsvSource({"50, 1", "50, 3", "90, 1"})
+  void previewBesideAHoldCountsOnlyTheAdditionalVictims(int priority, int holderTaskCount) {
+    fleet.addWorkers(1, 800, "dc1");
+    fleet.runJob(createSpec("filler", 8, 100).setPriority(10));
+    fixture.putJob(createSpec("first", holderTaskCount, 200));
+    JobSpec.Builder spec = createSpec("second", 1, 200).setPriority(priority);
+
+    JobPreview preview = JobPreview.previewJob(fixture.getState(), spec.build(), fixture.tip.getWallMillis());
+
+    assertThat(preview.createdCount()).isOne();
+    assertThat(preview.blockedCount()).isZero();
+    // A higher priority takes the holder's capacity, and the holder then preempts for itself.
+    assertThat(preview.preemptedCount()).isEqualTo(priority > 50 ? 0 : 2);
+  }
+
   /** N139. */
   @Test
   void completedSlotsAreNotBlocked() {

@@ -84,6 +84,27 @@ class PreemptionRulesTest {
     assertThat(fixture.getTasks("other")).hasSize(1);
   }
 
+  /** N589. */
+  @Test
+  void longStopOfAPredecessorOfLowerPriorityIsExpedited() {
+    fixture.registerWorker("a", 800, 1);
+    JobSpec.Builder spec = createSpec("web", 1, 800).setPriority(30);
+    spec.getTaskBuilder().setStopTimeoutMs(60_000);
+    fixture.putJob(spec);
+    fixture.registerWorker("b", 800, 2);
+    fixture.putJob(createSpec("low", 1, 800).setPriority(10));
+    fixture.reportAssignedChanges();
+    spec.getTaskBuilder().getResourcesBuilder().setCpuMillis(100);
+    fixture.putJob(spec);
+
+    fixture.putJob(createSpec("other", 1, 400));
+
+    assertThat(fixture.findTasks(Slots::isStopping)).singleElement().matches(Task::getExpedited);
+    assertThat(fixture.findTasks(Task::getExpedited)).hasSize(1);
+    fixture.reportAssignedChanges();
+    assertThat(fixture.getTasks("other")).hasSize(1);
+  }
+
   @Test
   void lastAttemptKeepsNoOtherSlotOffItsWorker() {
     fixture.registerWorker("a", 100, 1);
