@@ -165,6 +165,36 @@ class MockApiTest {
     }
   }
 
+  /** N527. The client does not retry the status 502, which keeps the test short. */
+  @ParameterizedTest
+  @CsvSource({"worker, drain", "task, stop"})
+  void stopOfTasksIsFollowedThroughAnOutage(String group, String action) throws Exception {
+    var isUnavailable = new AtomicBoolean(true);
+    Cli cli =
+        createCli(request -> {
+          if (!request.method().name().equals("GET")) {
+            sendJson(request, "{'outcome':'updated'}");
+          } else if (isUnavailable.get()) {
+            sendProblem(request, 502);
+          } else if (group.equals("task")) {
+            sendProblem(request, 404);
+          } else {
+            sendJson(
+                request,
+                "{'summary':{'name':'7','status':'ready','drain':'drained','faulty':false,'cpu_millis':1,'memory_mib':1,'used_cpu_millis':0,'used_memory_mib':0,'task_count':0}}");
+          }
+        });
+
+    try (var command = cli.startCommand(group, action, 7)) {
+      await()
+          .atMost(Cli.TIMEOUT)
+          .until(() -> Files.readString(command.stderr()).contains("progress cannot be read"));
+      isUnavailable.set(false);
+
+      assertThat(command.waitForResult().exitCode()).isZero();
+    }
+  }
+
   @Test
   void changingReasonDoesNotExtendTheWaitForABlockedJob() throws Exception {
     Cli cli =

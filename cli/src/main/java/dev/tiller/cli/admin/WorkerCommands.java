@@ -10,7 +10,7 @@ import dev.tiller.cli.support.ExitCodes;
 import dev.tiller.cli.support.Formats;
 import dev.tiller.cli.support.ListOptions;
 import dev.tiller.cli.support.Output;
-import dev.tiller.cli.support.PollTimer;
+import dev.tiller.cli.support.ProgressReader;
 import dev.tiller.cli.support.ShutdownHooks;
 import dev.tiller.client.Api;
 import dev.tiller.client.model.Acknowledgement;
@@ -160,12 +160,11 @@ public final class WorkerCommands implements Callable<Integer> {
 
   private static void waitUntilDrained(ClientOptions client, String name)
       throws InterruptedException {
-    var timer = new PollTimer();
     Set<WorkerDetail.BlockingTask> reportedTasks = new HashSet<>();
-    while (true) {
+    ProgressReader.waitUntil(() -> {
       WorkerDetail worker = client.execute(Api.getWorker(name));
       if (worker.summary().drain() == DrainState.DRAINED) {
-        return;
+        return true;
       }
       if (worker.summary().drain() == DrainState.NONE) {
         throw new CommandException("the drain of worker %s was cancelled".formatted(name));
@@ -175,7 +174,7 @@ public final class WorkerCommands implements Callable<Integer> {
           Output.printProgress(WorkerViews.describeBlockingTask(task));
         }
       }
-      timer.sleepUntilNextPoll();
-    }
+      return false;
+    });
   }
 }

@@ -4,10 +4,10 @@ import com.google.common.collect.Range;
 import dev.tiller.cli.job.JobProgress.Goal;
 import dev.tiller.cli.job.JobProgress.Phase;
 import dev.tiller.cli.support.ClientOptions;
-import dev.tiller.cli.support.CommandException;
 import dev.tiller.cli.support.ExitCodes;
 import dev.tiller.cli.support.Output;
 import dev.tiller.cli.support.PollTimer;
+import dev.tiller.cli.support.ProgressReader;
 import dev.tiller.client.Api;
 import dev.tiller.client.ApiRequest;
 import dev.tiller.client.TillerException;
@@ -33,12 +33,9 @@ final class JobWatcher {
 
   private static final int MAX_REPORTED_TASK_FAILURES = 3;
 
-  /** Status 0 means that no server answered. */
-  private static final Set<Integer> OUTAGE_STATUSES = Set.of(0, 429, 502, 503, 504);
-
   private final ClientOptions client;
   private final Goal goal;
-  private boolean hasReportedOutage;
+  private final ProgressReader reader = new ProgressReader();
 
   JobWatcher(ClientOptions client, Goal goal) {
     this.client = client;
@@ -74,9 +71,9 @@ final class JobWatcher {
       timer.sleepUntilNextPoll();
       try {
         pollJobs(active);
-        hasReportedOutage = false;
+        reader.recordSuccess();
       } catch (TillerException failure) {
-        handleReadFailure(failure);
+        reader.handleFailure(failure);
       }
     }
     if (watches.stream().anyMatch(watch -> watch.progress.phase() == Phase.BLOCKED)) {
@@ -188,19 +185,6 @@ final class JobWatcher {
         throw failure;
       }
       return List.of();
-    }
-  }
-
-  /** An outage says nothing about the change, so only a refusal ends the command. */
-  private void handleReadFailure(TillerException failure) {
-    String message =
-        "the change is saved, but its progress cannot be read: " + failure.getMessage();
-    if (!OUTAGE_STATUSES.contains(failure.getStatus())) {
-      throw new CommandException(message);
-    }
-    if (!hasReportedOutage) {
-      hasReportedOutage = true;
-      Output.printProgress(message + "; retrying until the cluster answers");
     }
   }
 

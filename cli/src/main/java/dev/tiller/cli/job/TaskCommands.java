@@ -5,7 +5,7 @@ import dev.tiller.cli.support.ClientOptions;
 import dev.tiller.cli.support.CommandException;
 import dev.tiller.cli.support.ListOptions;
 import dev.tiller.cli.support.Output;
-import dev.tiller.cli.support.PollTimer;
+import dev.tiller.cli.support.ProgressReader;
 import dev.tiller.client.Api;
 import dev.tiller.client.ApiRequest;
 import dev.tiller.client.TillerException;
@@ -97,9 +97,8 @@ public final class TaskCommands {
             + (result.outcome() == ChangeOutcome.UNCHANGED
                 ? ": already stopping or stopped" + (force ? "" : "; --force shortens a stop")
                 : ": stopping"));
-    var timer = new PollTimer();
-    while (!detach && !hasEnded(client, id)) {
-      timer.sleepUntilNextPoll();
+    if (!detach) {
+      ProgressReader.waitUntil(() -> hasEnded(client, id));
     }
   }
 

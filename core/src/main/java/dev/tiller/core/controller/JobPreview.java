@@ -110,8 +110,13 @@ public record JobPreview(
             super.sendEvaluations(
                 serverId,
                 evaluations.stream()
-                    .map(evaluation -> evaluation.getJobName().equals(spec.getName()) ? evaluation : limitToAwaitedTasks(evaluation))
-                    .filter(evaluation -> evaluation.getJobName().equals(spec.getName()) || evaluation.getTaskCount() > 0)
+                    .map(evaluation ->
+                        evaluation.getJobName().equals(spec.getName())
+                            ? evaluation
+                            : limitToAwaitedTasks(evaluation))
+                    .filter(evaluation ->
+                        evaluation.getJobName().equals(spec.getName())
+                            || evaluation.getTaskCount() > 0)
                     .toList());
           }
         };
@@ -147,7 +152,9 @@ public record JobPreview(
   /** Another job must be planned for its holds to end, but it must preempt nothing further. */
   private static Evaluation limitToAwaitedTasks(Evaluation evaluation) {
     int taskCount =
-        evaluation.getKind() == Evaluation.Kind.TASKS ? Math.min(evaluation.getTaskCount(), evaluation.getAwaitedTaskCount()) : 0;
+        evaluation.getKind() == Evaluation.Kind.TASKS
+            ? Math.min(evaluation.getTaskCount(), evaluation.getAwaitedTaskCount())
+            : 0;
     return evaluation.toBuilder().setTaskCount(taskCount).build();
   }
 
@@ -187,7 +194,11 @@ public record JobPreview(
 
   /** Returns the number of preempted tasks, without those that stop in {@code initialState}. */
   private static int runScheduler(
-      ClusterState initialState, Tip tip, WorkRounds scheduler, String jobName, Runnable checkCancellation) {
+      ClusterState initialState,
+      Tip tip,
+      WorkRounds scheduler,
+      String jobName,
+      Runnable checkCancellation) {
     int preemptedCount = 0;
     for (int round = 0; round < MAX_ROUND_COUNT; round++) {
       // Retaining the writes would make each garbage collection copy them.
@@ -215,7 +226,8 @@ public record JobPreview(
         List<TaskEnd> ends = job == null ? List.of() : endStoppingTasks(tip, job);
         endedCount += ends.size();
         for (TaskEnd end : ends) {
-          preemptedCount += end.getReason() == StopReason.PREEMPTED && !wasStopping(initialState, end) ? 1 : 0;
+          preemptedCount +=
+              end.getReason() == StopReason.PREEMPTED && !wasStopping(initialState, end) ? 1 : 0;
         }
       }
       if (endedCount == 0) {

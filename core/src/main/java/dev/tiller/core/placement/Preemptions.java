@@ -295,7 +295,8 @@ final class Preemptions {
   }
 
   /** Returns the capacity that the slot frees soon only if {@code job} expedites its stops. */
-  private static WorkerUsage getExpeditableUsage(ClusterState state, WaitingJob job, WorkerState worker, AssignedSlot assigned) {
+  private static WorkerUsage getExpeditableUsage(
+      ClusterState state, WaitingJob job, WorkerState worker, AssignedSlot assigned) {
     return LongStops.getLastingUsage(state, worker, assigned, Integer.MIN_VALUE)
         .minus(LongStops.getLastingUsage(state, worker, assigned, Ranks.getPriority(job.rank)));
   }

@@ -31,7 +31,9 @@ public final class LongStops {
       return WorkerUsage.NONE;
     }
     JobState job = slot.getPredecessorsCount() == 0 ? null : state.findJob(assigned.jobName());
-    return job == null || (hasLongStop(state, job, slot) && getPriority(state, assigned) >= priority) || awaitsLongLease(worker, slot)
+    return job == null
+            || (hasLongStop(state, job, slot) && getPriority(state, assigned) >= priority)
+            || awaitsLongLease(worker, slot)
         ? WorkerUsage.ofSlot(slot)
         : WorkerUsage.ofTask(slot.getTask());
   }

@@ -165,7 +165,8 @@ class JobPreviewTest {
     fixture.putJob(createSpec("first", holderTaskCount, 200));
     JobSpec.Builder spec = createSpec("second", 1, 200).setPriority(priority);
 
-    JobPreview preview = JobPreview.previewJob(fixture.getState(), spec.build(), fixture.tip.getWallMillis());
+    JobPreview preview =
+        JobPreview.previewJob(fixture.getState(), spec.build(), fixture.tip.getWallMillis());
 
     assertThat(preview.createdCount()).isOne();
     assertThat(preview.blockedCount()).isZero();
