@@ -4,7 +4,7 @@
 
 **Cause.** `task exec` and `task logs` took any digits for a task's id.
 
-**Fix.** They first look for a job of that name. If there is one, the digits select it, unless a task has that id. If that task belongs to another job, the command fails and says how to select either.
+**Fix.** They first look for a job of that name. If there is one, the digits select it, unless a task has that id. In that case the command fails and says how to select either.
 
 **Test.** `MockApiTest.numericJobNameSelectsNoTaskOfAnotherJob` failed without the fix. The tester's reproduction now gets that error.
 

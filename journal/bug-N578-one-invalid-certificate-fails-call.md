@@ -4,7 +4,7 @@
 
 **Cause.** The client gives up early once it has had as many certificate failures as it has servers. While the others answered 503, its retries reached the same invalid certificates again.
 
-**Fix.** It gives up early only while it is connected to no server. Counting distinct servers instead would hide a wrong CA file behind a timeout whenever one server is down.
+**Fix.** It gives up early only while it is connected to no server. That left a gap while the other servers are down: [N597](bug-N597-invalid-certificate-during-restart.md).
 
 **Test.** `DispatcherTest.invalidCertificatesOfAMinorityDoNotFailAWriteDuringAnElection` failed without the fix.
 

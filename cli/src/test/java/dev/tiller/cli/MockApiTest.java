@@ -401,7 +401,7 @@ class MockApiTest {
   @ParameterizedTest
   @CsvSource({
     "17, '', '\"task_id\":40'",
-    "17, default/17, '\"task_id\":17'",
+    "17, default/17, 'ambiguous'",
     "17, default/web, 'ambiguous'",
     "17, billing/17, 'ambiguous'",
     "017, default/web, '\"task_id\":17'"

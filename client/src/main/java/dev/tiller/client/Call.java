@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tiller.client.model.Problem;
 import java.security.cert.CertificateException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -65,6 +66,7 @@ final class Call {
    */
   private boolean proxyMayHaveRepeated;
 
+  private final Set<ServerRoute> untrustedRoutes = new HashSet<>();
   private int certificateFailureCount;
   private @Nullable ServerSearch search;
 
@@ -550,15 +552,21 @@ final class Call {
     }
     if (ExceptionUtils.indexOfType(cause, CertificateException.class) >= 0) {
       certificateFailureCount++;
+      untrustedRoutes.add(attempt.route);
     }
-    // The failures may all be of one server. A connected server has a valid certificate.
+    // The CA certificate is wrong only if it fits no connected server, and not a majority.
     if (certificateFailureCount >= dispatcher.pool.routes.size()
+        && 2 * untrustedRoutes.size() > dispatcher.pool.routes.size()
         && !endedAttemptMayArrive
         && dispatcher.pool.routes.stream().noneMatch(route -> route.transport.isConnected())) {
       failCall(
           "TLS handshake failed; check the CA certificate (TILLER_CA_FILE): %s: %s"
               .formatted(attempt.route.name, ExceptionUtils.getRootCause(cause).getMessage()),
-          mayTakeEffect());
+          request.write
+              && (endedAttemptMayTakeEffect
+                  || proxyMayHaveRepeated
+                  || inFlight.stream()
+                      .anyMatch(other -> other.route.transport.mayHaveSent(other))));
     } else {
       recordServerFailure(attempt, nowNanos);
     }

@@ -107,6 +107,12 @@ final class Http2Transport implements Transport {
   }
 
   @Override
+  public boolean mayHaveSent(Listener listener) {
+    StreamHandler handler = handlersByListener.get(listener);
+    return handler == null || handler.stream != null;
+  }
+
+  @Override
   public void cancelRequest(Listener listener) {
     StreamHandler handler = handlersByListener.get(listener);
     if (handler != null) {

@@ -15,6 +15,11 @@ interface Transport {
     return true;
   }
 
+  /** Returns false only if no server can have received the attempt of {@code listener} so far. */
+  default boolean mayHaveSent(Listener listener) {
+    return true;
+  }
+
   /** Closes the connection, which fails its attempts. The next attempt connects again. */
   void closeConnection();
 

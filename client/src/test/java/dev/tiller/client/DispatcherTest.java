@@ -61,6 +61,7 @@ class DispatcherTest {
     boolean refusesConnections;
     boolean dropsConnections;
     boolean hasInvalidCertificate;
+    boolean neverConnects;
     boolean isBehindLoadBalancer;
 
     @Override
@@ -86,7 +87,12 @@ class DispatcherTest {
 
     @Override
     public boolean isConnected() {
-      return !hasInvalidCertificate && !refusesConnections;
+      return !hasInvalidCertificate && !refusesConnections && !neverConnects;
+    }
+
+    @Override
+    public boolean mayHaveSent(Listener listener) {
+      return isConnected();
     }
 
     @Override
@@ -172,6 +178,33 @@ class DispatcherTest {
     assertThat(minority.stream().flatMap(server -> server.receivedKeys.stream()))
         .hasSizeGreaterThanOrEqualTo(servers.size());
     servers.forEach(server -> server.status = 200);
+    runLoad(1000, 0);
+
+    assertThat(results).singleElement().extracting(Result::failure).isNull();
+  }
+
+  /** N596. */
+  @Test
+  void writeThatOnlyWaitsForAConnectionIsRefusedWithInvalidCertificates() {
+    servers.forEach(server -> server.hasInvalidCertificate = true);
+    servers.getFirst().neverConnects = true;
+    servers.getFirst().paused = true;
+
+    TillerException failure = runFailingWrite();
+
+    assertThat(servers.getFirst().receivedKeys).isNotEmpty();
+    assertThat(failure).hasMessageContaining("TLS handshake failed");
+    assertThat(failure.isOutcomeUnknown()).isFalse();
+  }
+
+  /** N597. */
+  @Test
+  void invalidCertificatesOfAMinorityDoNotFailAWriteWhileTheOthersRestart() {
+    servers.forEach(server -> server.refusesConnections = true);
+    servers.subList(0, 2).forEach(server -> server.hasInvalidCertificate = true);
+    startWrite();
+    runLoad(3500, 0);
+    servers.forEach(server -> server.refusesConnections = false);
     runLoad(1000, 0);
 
     assertThat(results).singleElement().extracting(Result::failure).isNull();

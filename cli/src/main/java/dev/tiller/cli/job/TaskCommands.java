@@ -11,13 +11,11 @@ import dev.tiller.client.ApiRequest;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.model.Acknowledgement;
 import dev.tiller.client.model.ChangeOutcome;
-import dev.tiller.client.model.JobDetail;
 import dev.tiller.client.model.LogData;
 import dev.tiller.client.model.TaskInfo;
 import dev.tiller.client.model.TaskState;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -210,22 +208,19 @@ public final class TaskCommands {
 
   /** A job's name can consist of digits too. Throws if {@code digits} could select either. */
   private static boolean isTaskId(ClientOptions client, String digits) {
-    JobDetail job = findResource(client, Api.getJob(digits));
-    if (job == null) {
+    if (findResource(client, Api.getJob(digits)) == null) {
       return true;
     }
     TaskInfo task = findResource(client, Api.getTask(Long.parseLong(digits)));
-    if (task != null
-        && !(task.job().equals(digits)
-            && Objects.equals(task.namespace(), job.summary().namespace()))) {
+    if (task != null) {
       throw new CommandException(
           """
           TASK=%s is ambiguous: it is a job's name, and the id of a task of job=%s in namespace=%s; \
-          use 0%1$s for that task, or an id from `tiller task list --job %1$s`\
+          use 0%1$s for that task, or another id from `tiller task list --job %1$s`\
           """
               .formatted(digits, task.job(), task.namespace()));
     }
-    return task != null;
+    return false;
   }
 
   /** Returns null also if the request selects no single namespace that the token may read. */
