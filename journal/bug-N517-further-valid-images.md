@@ -7,7 +7,7 @@
 **Fix.** The empty entrypoint is dropped, and the working directory is resolved against `/`.
 
 **Open**, for lack of time. A job's `user` is not found if `/etc/passwd` is an absolute link, which is resolved on the machine, and it does not get its groups from `/etc/group`.
-A pull fails if the image's own user is not in its `/etc/passwd`, although the job overrides it. `ContainerVolumeTest.userIsFoundThroughAnAbsoluteLinkInTheImage` shows the first, and is expected to fail.
+A pull fails if the image's own user is not in its `/etc/passwd`, although the job overrides it. `ContainerVolumeTest` has a test for each of the three, which is expected to fail.
 
 **Test.** `ContainerVolumeTest.imageWithAnEmptyEntrypointAndARelativeWorkingDirectoryStarts` failed without the fix.
 

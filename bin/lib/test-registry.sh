@@ -53,6 +53,8 @@ for image; do
       ln -s /etc/image-users "$root/etc/passwd"
       options+=(--config.entrypoint= --config.cmd=pwd --config.workingdir=srv)
       ;;
+    groups) echo ssl:x:103:app >>"$root/etc/group" ;;
+    missing-user) options+=(--config.user=missing) ;;
     large-id) options+=(--config.user=1000650000:70000) ;;
     other-architecture) options+=(--architecture=mips) ;;
     stop-signal)

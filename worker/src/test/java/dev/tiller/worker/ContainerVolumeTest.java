@@ -31,7 +31,15 @@ final class ContainerVolumeTest {
   @BeforeAll
   static void startWorker(@TempDir Path registryDirectory, @TempDir Path directory)
       throws Exception {
-    registry = new TestRegistry(registryDirectory, "tools", "app", "implicit-directory", "unusual");
+    registry =
+        new TestRegistry(
+            registryDirectory,
+            "tools",
+            "app",
+            "implicit-directory",
+            "unusual",
+            "groups",
+            "missing-user");
     worker = registry.startWorker(TestWorker.User.ROOT, directory);
     worker.getAgent().destroyForcibly().waitFor();
     worker.killSupervisor();
@@ -138,6 +146,24 @@ final class ContainerVolumeTest {
   @ExpectedToFail("N517: an absolute link at /etc/passwd is resolved on the machine")
   void userIsFoundThroughAnAbsoluteLinkInTheImage() throws Exception {
     TaskLaunch.Builder launch = createTask(17, "unusual", "id -u");
+    launch.getTemplateBuilder().setUser("app");
+
+    assertThat(runSuccessfully(launch)).isEqualTo("101\n");
+  }
+
+  @Test
+  @ExpectedToFail("N517: the job's user gets no supplementary groups from /etc/group")
+  void userHasItsGroupsFromTheImage() throws Exception {
+    TaskLaunch.Builder launch = createTask(18, "groups", "id -G");
+    launch.getTemplateBuilder().setUser("app");
+
+    assertThat(runSuccessfully(launch)).isEqualTo("102 103\n");
+  }
+
+  @Test
+  @ExpectedToFail("N517: the pull resolves the image's user, although the job overrides it")
+  void imageWhoseUserIsMissingRunsAsTheJobsUser() throws Exception {
+    TaskLaunch.Builder launch = createTask(19, "missing-user", "id -u");
     launch.getTemplateBuilder().setUser("app");
 
     assertThat(runSuccessfully(launch)).isEqualTo("101\n");

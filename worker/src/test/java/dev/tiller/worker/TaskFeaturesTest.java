@@ -311,17 +311,27 @@ record TaskFeaturesTest(User user) {
 
   @Test
   void zipOfTheJdkKeepsNamesThatAreNotAscii() throws Exception {
+    assertZipMemberIsUpdated(1945, "東京/Zürich", "cat data/東京/Zürich");
+  }
+
+  @Test
+  @ExpectedToFail("N512: unzip lists a name with a tab differently than it writes it")
+  void zipMemberWithATabInItsNameIsUpdated() throws Exception {
+    assertZipMemberIsUpdated(1901, "a\tb", "cat data/a*b");
+  }
+
+  private void assertZipMemberIsUpdated(int volumeId, String memberName, String script)
+      throws Exception {
     for (String version : List.of("1", "2")) {
       var archive = new ByteArrayOutputStream();
       try (var zip = new ZipOutputStream(archive)) {
-        zip.putNextEntry(new ZipEntry("東京/Zürich"));
+        zip.putNextEntry(new ZipEntry(memberName));
         zip.write(version.getBytes(UTF_8));
       }
       Artifact.Builder artifact =
-          server.serveArtifact("names-" + version + ".zip", archive.toByteArray());
+          server.serveArtifact(volumeId + "-" + version + ".zip", archive.toByteArray());
 
-      assertThat(runWithVolume(1945, "cat data/東京/Zürich", artifact.setPath("data")))
-          .isEqualTo(version);
+      assertThat(runWithVolume(volumeId, script, artifact.setPath("data"))).isEqualTo(version);
     }
   }
 
