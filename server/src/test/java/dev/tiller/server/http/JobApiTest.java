@@ -507,10 +507,14 @@ class JobApiTest {
           .hasSize(taskCount)
           .isEqualTo(client.listAll(Api.listJobTasks(name, null)).toArray())
           .isEqualTo(client.listAll(Api.listNewestJobTasks(name)).reversed().toArray());
-      // The same list as one streamed HTTP/1.1 response.
+      // The same list as one streamed HTTP/1.1 response. The scans above may exhaust the budget.
+      HttpResponse<String> response =
+          awaitValue(
+              () -> api.sendRequest("GET", "/v1/tasks?limit=250000&job=" + name, null),
+              reply -> reply.statusCode() != 429);
+      assertThat(response.statusCode()).as(response::body).isEqualTo(200);
       assertThat(
-              ApiFixture.parseBody(
-                      api.sendRequest("GET", "/v1/tasks?limit=250000&job=" + name, null))
+              ApiFixture.parseBody(response)
                   .get("items")
                   .equals(ApiJson.MAPPER.readTree(json.toByteArray())))
           .isTrue();
