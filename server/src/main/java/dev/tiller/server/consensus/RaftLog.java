@@ -309,6 +309,14 @@ public final class RaftLog implements ReplicatedLog {
 
   private DataDirectory openStorage() throws IOException {
     Peer self = options.self();
+    // An opening would compare foreign files with this server's mark, and record damage in them.
+    long storedIncarnation = DataDirectory.readIncarnation(createStorageOptions());
+    if (storedIncarnation != 0
+        && storedIncarnation != self.getIncarnation()
+        && !hasLegacyIncarnation(self)) {
+      throw new IncompatibleDataException(
+          RecoveryText.describeForeignData(storedIncarnation, self.getIncarnation()));
+    }
     DataDirectory opened = DataDirectory.open(createStorageOptions());
     if (!opened.getFork().isEmpty()) {
       opened.close();
@@ -323,14 +331,6 @@ public final class RaftLog implements ReplicatedLog {
             "the cluster knows server %d at %s, but it is configured at %s (host/raft/peer/worker/http)"
                 .formatted(self.getId(), stored.getAddress(), self.getAddress()));
       }
-    }
-    long storedIncarnation = opened.getStoredIncarnation();
-    if (storedIncarnation != 0
-        && storedIncarnation != self.getIncarnation()
-        && !hasLegacyIncarnation(self)) {
-      opened.close();
-      throw new IncompatibleDataException(
-          RecoveryText.describeForeignData(storedIncarnation, self.getIncarnation()));
     }
     opened.setIncarnation(self.getIncarnation());
     return opened;

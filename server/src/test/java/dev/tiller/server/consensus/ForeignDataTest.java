@@ -1,11 +1,16 @@
 package dev.tiller.server.consensus;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.server.consensus.VirtualTimeCluster.Server;
 import dev.tiller.server.consensus.storage.IncompatibleDataException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -32,6 +37,29 @@ class ForeignDataTest {
       server.start();
       cluster.runUntil("the value", () -> server.listener.containsValue(value));
     }
+  }
+
+  @Test
+  void refusalChangesNoFile() throws IOException {
+    try (var cluster = new VirtualTimeCluster(directory, 1)) {
+      cluster.commitValue();
+      Server server = cluster.getServer(1);
+      server.stop();
+      Map<Path, ByteString> expectedContents = readFiles(server);
+
+      server.incarnation = OTHER_INCARNATION;
+      assertThatThrownBy(server::start).isInstanceOf(IncompatibleDataException.class);
+
+      assertThat(readFiles(server)).isEqualTo(expectedContents);
+    }
+  }
+
+  private static Map<Path, ByteString> readFiles(Server server) throws IOException {
+    Map<Path, ByteString> contentsByFile = new HashMap<>();
+    for (Path file : server.listFiles("")) {
+      contentsByFile.put(file, ByteString.copyFrom(Files.readAllBytes(file)));
+    }
+    return contentsByFile;
   }
 
   @Test

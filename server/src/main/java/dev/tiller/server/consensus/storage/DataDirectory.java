@@ -114,9 +114,23 @@ public final class DataDirectory implements Closeable {
 
   /** Reads neither the log nor the snapshot, and changes nothing. Returns null if unknown. */
   public static @Nullable Epoch readEpoch(Options options) throws IOException {
+    return createMetadataFile(options).readEpoch();
+  }
+
+  /** Returns the incarnation that has run with the files, or 0 if unknown. Changes nothing. */
+  public static long readIncarnation(Options options) throws IOException {
+    MetadataFile metadata = createMetadataFile(options);
+    try {
+      return metadata.loadFile() ? metadata.get().getIncarnation() : 0;
+    } catch (CorruptionException _) {
+      // The opening of the directory records this damage.
+      return 0;
+    }
+  }
+
+  private static MetadataFile createMetadataFile(Options options) throws IOException {
     var directory = new DurableFiles(options.disk(), options.diskHook(), options.random());
-    return new MetadataFile(directory, new HighWaterMark(options.disk()), options.serverId())
-        .readEpoch();
+    return new MetadataFile(directory, new HighWaterMark(options.disk()), options.serverId());
   }
 
   public static boolean isMetadataFile(@Nullable String fileName) {
@@ -168,11 +182,6 @@ public final class DataDirectory implements Closeable {
   /** Returns whether the files may be an old image, of which only a worker can know. */
   public boolean isUnverifiedSoleVoter() {
     return metadata.get().getIsUnverifiedSoleVoter();
-  }
-
-  /** Returns the incarnation of the server that has run with these files, or 0 if unknown. */
-  public long getStoredIncarnation() {
-    return metadata.get().getIncarnation();
   }
 
   /** The next write of the metadata stores {@code incarnation}. */
