@@ -20,6 +20,7 @@ import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when a job's move to a new revision is promoted, has succeeded or has failed. */
@@ -327,7 +328,9 @@ final class Rollouts {
       tracked.progressCount = updatedCount;
       tracked.progressTaskId = taskId;
     }
-    if (awaitsShutdownDelay(tracked.table) || mayExtraTaskHoldCapacity(job, tracked.table)) {
+    if (awaitsShutdownDelay(tracked.table)
+        || awaitsExtraSlots(job, tracked.table)
+        || mayExtraTaskHoldCapacity(job, tracked.table)) {
       // The new task cannot start yet. The end of the delay or extra task causes another pass.
       tracked.progress.reset();
       return false;
@@ -367,6 +370,17 @@ final class Rollouts {
             && table
                 .streamIndexes(SlotFlag.UNAVAILABLE)
                 .allMatch(index -> table.hasFlag(index, SlotFlag.STOP_DELAYED)));
+  }
+
+  /**
+   * Returns whether only the {@code shutdown_delay} of each extra slot's last task is in the way.
+   */
+  private static boolean awaitsExtraSlots(JobState job, SlotTable table) {
+    int firstIndex = job.getSpec().getCount();
+    return table.getExtraCount() > 0
+        && table.getCount(SlotFlag.UNAVAILABLE) == 0
+        && IntStream.range(firstIndex, firstIndex + table.getExtraCount())
+            .allMatch(index -> table.hasFlag(index, SlotFlag.STOP_DELAYED));
   }
 
   /** Returns the time until the rollout fails for lack of progress. */

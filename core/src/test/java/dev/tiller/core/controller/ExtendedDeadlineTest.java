@@ -10,7 +10,9 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A wait that the job's own settings cause does not fail its rollout. */
 class ExtendedDeadlineTest {
@@ -55,6 +57,25 @@ class ExtendedDeadlineTest {
     assertThat(job.getStatus()).isEqualTo(Rollout.Status.FAILED);
   }
 
+  /** N590. */
+  @ParameterizedTest
+  @CsvSource({"v3, SUCCEEDED", "bad, FAILED"})
+  void rolloutWaitsForTheShutdownDelayOfThePreviousExtraTask(
+      String command, Rollout.Status expectedStatus) {
+    job.spec.setCount(1).getUpdateBuilder().setMaxSurge(1);
+    job.runRelease("v1");
+    job.spec.setShutdownDelayMs(SHUTDOWN_DELAY_MILLIS);
+    job.submitRelease("v2");
+    job.runSeconds(SHUTDOWN_DELAY_MILLIS / 1_000 + 10);
+    assertThat(job.getStatus()).isEqualTo(Rollout.Status.SUCCEEDED);
+    assertThat(job.getTask(1).getShutdownDelayMs()).isPositive();
+
+    job.submitRelease(command);
+    job.runSeconds(300);
+
+    assertThat(job.getStatus()).isEqualTo(expectedStatus);
+  }
+
   /** N525. */
   private void lowerMinHealthyOfAStartingTask() {
     job.spec.getUpdateBuilder().setMinHealthyMs(900_000).setProgressDeadlineMs(HOUR_MILLIS);
@@ -73,6 +94,20 @@ class ExtendedDeadlineTest {
 
     job.fixture.advanceBy(1);
     assertThat(job.getStatus()).isEqualTo(Rollout.Status.FAILED);
+  }
+
+  @Test
+  @ExpectedToFail("N591: the version with the task's min_healthy is deleted from the history")
+  void taskKeepsTheDeadlineOfItsVersionAfterFurtherChanges() {
+    lowerMinHealthyOfAStartingTask();
+    for (int priority = 1; priority <= 7; priority++) {
+      job.spec.setPriority(priority);
+      job.submitRelease("v2");
+    }
+
+    job.fixture.advanceBy(HOUR_MILLIS - 1);
+
+    assertThat(job.getStatus()).isEqualTo(Rollout.Status.RUNNING);
   }
 
   @Test
