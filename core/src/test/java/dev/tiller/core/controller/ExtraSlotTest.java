@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.Constraint;
+import dev.tiller.core.model.Constraint;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.PromoteJob;
 import dev.tiller.core.model.Rollout;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code max_surge}, {@code surge_after} and {@code shutdown_delay}. */
 class ExtraSlotTest {
@@ -331,6 +333,30 @@ class ExtraSlotTest {
     fixture.decideCommand(
         Command.newBuilder().setPromoteJob(PromoteJob.newBuilder().setName("job")));
     assertThat(fleet.getTask("job", 2).getJobVersion()).isEqualTo(2);
+  }
+
+  /** The new version fits once, and its second canary is a slot whose worker was silent. */
+  @Test
+  @ExpectedToFail("N565: a rollout that awaits promotion has no deadline for a further canary")
+  void slotDoesNotStayEmptyForALateCanaryThatFitsNowhere() {
+    spec.setCount(2).getUpdateBuilder().setCanary(2);
+    int silentWorkerId = runWithSurgeAfter();
+    attestSilence(List.of(silentWorkerId), 2, 20_000);
+    spec.getTaskBuilder().getResourcesBuilder().setCpuMillis(600);
+    spec.getPlacementBuilder()
+        .addConstraints(
+            Constraint.newBuilder()
+                .setAttribute("name")
+                .addValues("w" + fleet.getTask("job", 1).getWorkerId()));
+    fleet.runJob(spec);
+
+    attestSilence(List.of(), 0, 0);
+    fixture.advanceBy(60_000);
+    fleet.reportUntilSettled();
+
+    assertThat(fleet.getHealthyIndexes("job"))
+        .as("%s", fixture.getJob("job").job())
+        .contains(0, 1);
   }
 
   @Test
