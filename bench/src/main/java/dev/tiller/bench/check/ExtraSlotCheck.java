@@ -1,16 +1,12 @@
 package dev.tiller.bench.check;
 
-import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
 import dev.tiller.bench.history.FaultRecord;
 import dev.tiller.bench.history.History;
 import dev.tiller.bench.history.TaskRecord;
 import dev.tiller.bench.trace.TraceJob;
 import dev.tiller.core.model.Leases;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -22,12 +18,6 @@ final class ExtraSlotCheck {
   /** The silence begins with the last renewal, which may be this long before the fault. */
   private static final long RENEWAL_MARGIN_US = 3_000_000;
 
-  /** The time that a worker may need to find a server after an outage. */
-  private static final long RECONNECTION_US = 4_000_000;
-
-  /** For each fault whose workers may not have renewed since an outage, the end of that outage. */
-  private final Map<FaultRecord, Long> silenceStartsUs = new HashMap<>();
-
   private final History history;
   private final StopCauses stopCauses;
   private final Consumer<Violation> violations;
@@ -36,18 +26,6 @@ final class ExtraSlotCheck {
     this.history = history;
     this.stopCauses = stopCauses;
     this.violations = violations;
-    RangeSet<Long> possibleOutages = Outages.findPossible(history);
-    for (Range<Long> outage : Outages.findCertain(history).asRanges()) {
-      long endUs = outage.upperEndpoint();
-      Range<Long> enclosing = possibleOutages.rangeContaining(outage.lowerEndpoint());
-      for (FaultRecord fault : history.faults) {
-        if (enclosing != null
-            && fault.startUs > endUs
-            && fault.startUs - RECONNECTION_US <= enclosing.upperEndpoint()) {
-          silenceStartsUs.put(fault, endUs);
-        }
-      }
-    }
   }
 
   /** Checks each extra task at its start and, if it still runs, at the end. */
@@ -106,8 +84,7 @@ final class ExtraSlotCheck {
                   : 0);
       if (current.surgeAfterMs() > 0
           && fault.event.kind().disablesNode()
-          && timeUs - silenceStartsUs.getOrDefault(fault, fault.startUs)
-              >= current.surgeAfterMs() * 1_000L - RENEWAL_MARGIN_US
+          && timeUs - fault.startUs >= current.surgeAfterMs() * 1_000L - RENEWAL_MARGIN_US
           && fault.coversTime(timeUs, aftermathUs)) {
         job.job().tasks.stream()
             .filter(task ->

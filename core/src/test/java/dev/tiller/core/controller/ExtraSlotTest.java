@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.Constraint;
-import dev.tiller.core.model.Constraint;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.PromoteJob;
 import dev.tiller.core.model.Rollout;
@@ -354,9 +353,7 @@ class ExtraSlotTest {
     fixture.advanceBy(60_000);
     fleet.reportUntilSettled();
 
-    assertThat(fleet.getHealthyIndexes("job"))
-        .as("%s", fixture.getJob("job").job())
-        .contains(0, 1);
+    assertThat(fleet.getHealthyIndexes("job")).as("%s", fixture.getJob("job").job()).contains(0, 1);
   }
 
   @Test
