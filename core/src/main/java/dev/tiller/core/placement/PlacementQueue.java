@@ -6,12 +6,14 @@ import dev.tiller.core.decision.Tip;
 import dev.tiller.core.decision.WorkQueue;
 import dev.tiller.core.model.EarlyPlan;
 import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Plan;
 import dev.tiller.core.planner.Fit;
 import dev.tiller.core.planner.Ranks;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
+import dev.tiller.core.state.WorkerUsage;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -120,6 +122,18 @@ public final class PlacementQueue {
   public boolean isReserved(WorkerState worker, JobState job) {
     long rank = computeRank(job);
     return Fit.isHeldAgainst(worker, job.name(), rank) || wakeUps.hasPendingOffer(worker, rank);
+  }
+
+  /**
+   * Returns whether another blocked job, with at least the priority of {@code job}, matches {@code
+   * worker} and fits into {@code free}.
+   */
+  public boolean hasCompetingJob(JobState job, WorkerState worker, WorkerUsage free) {
+    return waitingJobs.hasBlockedJob(other ->
+        !other.name.equals(job.name())
+            && other.request.spec().getPriority() >= job.getSpec().getPriority()
+            && Fit.coversDemand(free, other.demand)
+            && Fit.matchesPlacement(worker, JobSpecs.getEffectivePlacement(other.request.spec())));
   }
 
   /** Returns whether tasks are exiting whose capacity is kept for the job. */

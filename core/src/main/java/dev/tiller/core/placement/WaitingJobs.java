@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Creates, updates and removes the {@link WaitingJob} of each job as its request changes. */
@@ -48,6 +49,11 @@ final class WaitingJobs {
 
   int getBlockedCount() {
     return jobsWithBlockedTasks.size();
+  }
+
+  boolean hasBlockedJob(Predicate<WaitingJob> predicate) {
+    tip.addWork(jobsWithBlockedTasks.size() / 4);
+    return jobsWithBlockedTasks.stream().anyMatch(predicate);
   }
 
   /** Call it when the job's count of tasks has changed, or a plan of it has been applied. */

@@ -6,6 +6,7 @@ import dev.tiller.core.model.Resources;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
+import dev.tiller.core.placement.PlacementQueue;
 import dev.tiller.core.planner.Fit;
 import dev.tiller.core.planner.PreemptibleCapacities;
 import dev.tiller.core.state.AssignedSlot;
@@ -58,7 +59,7 @@ final class BlockingTasks {
    * {@code max_parallel} is then unavailable. After the promotion, the slots that the system job
    * does not have are outside that limit, as in a scale-down.
    */
-  List<Slot> selectSlotsToStop() {
+  List<Slot> selectSlotsToStop(PlacementQueue placements) {
     int maxParallel = goal.getSpec().getUpdate().getMaxParallel();
     long allowedCount =
         maxParallel == 0 ? Long.MAX_VALUE : Math.max(0, maxParallel + 1L - countUnavailableSlots());
@@ -69,6 +70,9 @@ final class BlockingTasks {
       }
       List<Slot> activeSlots =
           blockingSlots.stream().filter(slot -> !Slots.isStopping(slot.getTask())).toList();
+      if (!activeSlots.isEmpty() && hasCompetingJob(placements, workerId, blockingSlots)) {
+        continue;
+      }
       if (goal.isLimitedToCanaries()) {
         // These slots restart on other workers, which renews the budget for the remaining ones.
         return activeSlots.stream().limit(allowedCount).toList();
@@ -116,8 +120,8 @@ final class BlockingTasks {
 
   /**
    * Returns the job's slots that must leave the worker before the target version fits there, or
-   * null if it would not fit without any of them. The tasks that the job can preempt count as
-   * ended.
+   * null if it would not fit without any of them. A system job preempts only on a worker without
+   * its own tasks, so all of them must leave if it needs the capacity of preemptible tasks.
    */
   private @Nullable List<Slot> findBlockingSlots(int workerId) {
     WorkerState worker = tip.getState().findWorker(workerId);
@@ -129,6 +133,7 @@ final class BlockingTasks {
     Resources resources = spec.getTask().getResources();
     boolean requiresDistinctHosts = Fit.requiresDistinctHosts(spec.getPlacement());
     WorkerUsage free = Fit.getFreeResources(worker);
+    WorkerUsage freeAfterPreemption = free;
     List<Slot> blockingSlots = new ArrayList<>();
     List<Slot> otherOwnSlots = new ArrayList<>();
     for (AssignedSlot assigned : worker.slots()) {
@@ -138,7 +143,7 @@ final class BlockingTasks {
           return null;
         } else if (PreemptibleCapacities.getVictimPriority(tip.getState(), assigned.jobName())
             < spec.getPriority()) {
-          free = free.plus(WorkerUsage.ofSlot(assigned.slot()));
+          freeAfterPreemption = freeAfterPreemption.plus(WorkerUsage.ofSlot(assigned.slot()));
         }
       } else if (holdsStaticPort
           || requiresDistinctHosts
@@ -157,7 +162,27 @@ final class BlockingTasks {
         free = free.plus(WorkerUsage.ofSlot(slot));
       }
     }
-    return Fit.coversDemand(free, demand) ? blockingSlots : null;
+    return Fit.coversDemand(addUsage(freeAfterPreemption, blockingSlots), demand)
+        ? blockingSlots
+        : null;
+  }
+
+  private static WorkerUsage addUsage(WorkerUsage initial, List<Slot> slots) {
+    return slots.stream().map(WorkerUsage::ofSlot).reduce(initial, WorkerUsage::plus);
+  }
+
+  /**
+   * Returns whether a blocked job that this job cannot preempt would take the worker's capacity
+   * before the last of {@code blockingSlots} has ended. Nothing holds that capacity.
+   */
+  private boolean hasCompetingJob(
+      PlacementQueue placements, int workerId, List<Slot> blockingSlots) {
+    WorkerState worker = Objects.requireNonNull(tip.getState().findWorker(workerId));
+    return blockingSlots.size() > 1
+        && placements.hasCompetingJob(
+            goal.job(),
+            worker,
+            addUsage(Fit.getFreeResources(worker), blockingSlots.subList(1, blockingSlots.size())));
   }
 
   private boolean isRegular(Slot slot) {

@@ -68,6 +68,10 @@ final class JobEdit {
     this.lastTaskId = tip.getState().getLastTaskId();
   }
 
+  PlacementQueue getPlacements() {
+    return placements;
+  }
+
   boolean isFull() {
     return editedIndexes.size() >= MAX_SLOT_COUNT || tip.getWork() - startWork >= MAX_CHECK_WORK;
   }

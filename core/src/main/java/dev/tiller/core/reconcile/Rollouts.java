@@ -271,10 +271,12 @@ final class Rollouts {
   private boolean exemptFailingWorker(JobGoal goal, SlotTable table, int workerId) {
     Slot slot = goal.job().slots().get(workerId);
     WorkerState worker = tip.getState().findWorker(workerId);
-    // The failing slot is one of the awaited.
+    // The failing slot is one of the awaited. While it backs off, no blocking task leaves the
+    // second worker.
     boolean awaitsSecondWorker =
         table.getCount(SlotFlag.FAILING) + countSkippedSlots(table) == 1
-            && table.getCount(SlotFlag.AWAITED) > 1;
+            && table.getCount(SlotFlag.AWAITED) > 1
+            && table.getCount(SlotFlag.ON_OTHER_WORKER) == 0;
     if (!goal.strategy().hasSlotPerWorker()
         || slot == null
         || worker == null

@@ -251,7 +251,7 @@ final class SlotDecisions {
     }
     // A slot whose task stops as UPDATED would count as a canary.
     StopReason reason = goal.isLimitedToCanaries() ? StopReason.REBALANCED : StopReason.UPDATED;
-    blockingTasks.selectSlotsToStop().stream()
+    blockingTasks.selectSlotsToStop(edit.getPlacements()).stream()
         .limit(JobEdit.MAX_SLOT_COUNT)
         .forEach(slot -> edit.stopTask(getSlot(slot.getIndex()), reason));
   }
