@@ -309,6 +309,80 @@ record TaskFeaturesTest(User user) {
         .isEqualTo("app\nup [1]\n/absent\n");
   }
 
+  /** N605. */
+  @Test
+  void updateKeepsTheTasksFileAtARestoredPath(@TempDir Path directory) throws Exception {
+    Artifact.Builder first = serveArchive(directory, "mkdir conf; echo default >conf/rows");
+    runWithVolume(1837, "echo mine >data/conf/rows; mv data/conf data/saved", first);
+    runWithVolume(1837, "rm -r data/conf; mv data/saved data/conf", first);
+    Artifact.Builder second = serveArchive(directory, "mkdir conf; echo second >conf/rows");
+
+    assertThat(runWithVolume(1837, "cat data/.tiller-artifacts/replaced/conf/rows", second))
+        .isEqualTo("mine\n");
+  }
+
+  /** N607. */
+  @ParameterizedTest
+  @CsvSource({"1836, 1, chmod -R g+w data/", "1832, 2, true"})
+  void updateReplacesAFileThatWasUnpackedThroughALink(
+      int volumeId, String release, String script, @TempDir Path directory) throws Exception {
+    String archiveScript = "mkdir -p static; echo %s >static/a";
+    Artifact.Builder first = serveArchive(directory, archiveScript.formatted("2"));
+    runWithTwoVolumes(volumeId, "rm -r data/static; ln -s ../other data/static", first);
+    // Release 2 is the unchanged artifact, whose file is restored.
+    runWithTwoVolumes(
+        volumeId,
+        script,
+        release.equals("2") ? first : serveArchive(directory, archiveScript.formatted(release)));
+
+    runWithTwoVolumes(
+        volumeId, "cat data/static/a", serveArchive(directory, archiveScript.formatted("3")));
+
+    assertThat(gateway.readStdout(lastTaskId)).isEqualTo("3\n");
+  }
+
+  /** N607. */
+  @Test
+  void updateFailsIfTheTaskHasMovedAnUnchangedFileToAnotherVolume(@TempDir Path directory)
+      throws Exception {
+    runWithTwoVolumes(
+        1835,
+        "mv data/static/a other; rmdir data/static; ln -s ../other data/static",
+        serveArchive(directory, "mkdir static; echo 1 >static/a"));
+
+    TaskReport report =
+        runWithTwoVolumes(1835, "true", serveArchive(directory, "mkdir static; echo 2 >static/a"));
+
+    assertThat(report.getStopReason()).isEqualTo(StopReason.START_FAILED);
+    assertThat(report.getDetail()).contains("cannot update ./data/static/a");
+    assertThat(worker.dataDirectory.resolve("volumes/job.1835/o/a")).hasContent("1");
+  }
+
+  /** N606. */
+  @ParameterizedTest
+  @CsvSource({"1834, tar", "1833, file"})
+  void danglingLinkAboveAnEmptyDirectoryOrAPlainFileFailsNoStart(
+      int volumeId, String kind, @TempDir Path directory) throws Exception {
+    Artifact.Builder artifact =
+        kind.equals("tar")
+            ? serveArchive(directory, "mkdir -p storage/logs; touch app")
+            : server.serveArtifact("linked.yml", new byte[1]).setPath("data/storage/linked.yml");
+    runWithVolume(volumeId, "rm -r data/storage; ln -s /absent data/storage", artifact);
+
+    assertThat(runWithVolume(volumeId, "readlink data/storage", artifact)).isEqualTo("/absent\n");
+  }
+
+  private TaskReport runWithTwoVolumes(int volumeId, String script, Artifact.Builder artifact)
+      throws Exception {
+    TaskLaunch.Builder launch = createTask(script).setVolumeId(volumeId).setSlotIndex(volumeId);
+    launch
+        .getTemplateBuilder()
+        .addVolumes(VolumeMount.newBuilder().setName("d").setPath("data"))
+        .addVolumes(VolumeMount.newBuilder().setName("o").setPath("other"))
+        .addArtifacts(artifact);
+    return gateway.runTask(launch);
+  }
+
   @Test
   void zipOfTheJdkKeepsNamesThatAreNotAscii() throws Exception {
     assertZipMemberIsUpdated(1945, "東京/Zürich", "cat data/東京/Zürich");

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class VolumeApiTest {
   private static final String JOB =
@@ -146,6 +147,28 @@ class VolumeApiTest {
           .filteredOn(volume -> volume.status() != VolumeStatus.UNCLAIMED)
           .map(VolumeInfo::worker)
           .containsExactly(worker);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("N608: an adoption without a worker ignores a copy that has appeared since")
+  void secondMoveOfAVolumeIsAdopted() {
+    long volumeId = 3_000_000;
+    for (int workerId : List.of(8, 9)) {
+      Transaction.Builder transaction = Transaction.newBuilder().setRepair(true);
+      Worker.Builder worker =
+          transaction.addPutWorkersBuilder().setId(workerId).setStatus(Worker.Status.DOWN);
+      worker.getInfoBuilder().setName("down-" + workerId);
+      worker.addUnclaimedVolumesBuilder().setId(volumeId).setJobName("moved-twice").setSlotIndex(0);
+      api.cluster.getServer(1).getNode().commitTransaction(_ -> transaction.build());
+      ApiFixture.awaitValue(
+          () -> listVolumes("moved-twice"),
+          volumes ->
+              volumes.stream().anyMatch(volume -> volume.status() == VolumeStatus.UNCLAIMED));
+
+      assertThat(api.cluster.execute(Api.adoptVolume(volumeId, null, null)).outcome())
+          .as("adoption on worker %d", workerId)
+          .isEqualTo(ChangeOutcome.UPDATED);
     }
   }
 

@@ -12,6 +12,8 @@
 # artifacts. ID.restored lists the files that were unpacked again after the record's time, and
 # displaced.list those that an unfinished run has moved to the backup; ID.unchanged.list has
 # those of them that no task had changed. ID.retired says that a task has started without the artifact.
+# ID.missing.changed lists the files of the latest restoration, and has the time of its start.
+# external.list has the possibly outdated files to which a link leads out of the volume.
 # ID-rest is the retired record of the unchanged files that remain of an artifact with a successor.
 #
 # A task without artifacts runs this script too if a volume has records. Such a VOLUME may be absolute.
@@ -141,6 +143,7 @@ record_returned_files() {
   for record in "$records"/*.unchanged.list; do
     [ -f "$record" ] || continue
     touch -- "$record"
+    rm -f -- "${record%.unchanged.list}.missing.changed"
     mv -- "$record" "${record%.unchanged.list}.restored"
   done
 }
@@ -215,6 +218,7 @@ prepare_restoration() {
   [ -n "$missing_files" ] || return 0
   printf '%s\n' "$missing_files" | make_parents_writable "$volume" >/dev/null
   printf '%s\n' "$missing_files" >"$records/$id.pending"
+  printf '%s\n' "$missing_files" >"$records/$id.missing.changed"
   filter_restored_files "$id" <"$records/$id" | cat - "$records/$id.pending" >"$records/$id.restored.files"
 }
 
@@ -276,8 +280,24 @@ delete_outdated_files() {
     fi
     # This artifact may be an added one, which must not replace the task's own files.
     list_common_files | filter_files | move_files_to_backup
+    check_external_files
   done
   [ -z "$obsolete_ids" ] || delete_empty_directories <"$records/$id.files"
+}
+
+# The common files that remain are outside the volume, and cannot be linked into the backup. One with
+# a later ctime but no later mtime than the unpacking may be the obsolete artifact's or the task's.
+check_external_files() {
+  old_record=.tiller-artifacts/$job_key/$obsolete_id
+  names=$(list_common_files | match_lines "$volume/$old_record.changed" -v |
+    filter_files -cnewer "$old_record.changed" ! -newer "$old_record")
+  [ -n "$names" ] || return 0
+  printf '%s\n' "$names" >"$records/external.list"
+  name=$(list_identical_files | match_lines - -v "$records/external.list" | sed -n 1p)
+  [ -n "$name" ] || return 0
+  echo "cannot update $volume/${name#./}: a link leads out of the volume, and the file may hold the task's data." \
+    "Delete the file to have it replaced, or touch it to keep it" >&2
+  exit 1
 }
 
 delete_empty_directories() {
@@ -301,12 +321,19 @@ filter_unchanged_files() {
   fi
 }
 
-# The mtime misses a rename, hence the backup. So does a ctime from before the unpacking, which
-# ID.changed precedes: the task may have renamed or linked a directory with its own files.
+# Deletes those of the files on standard input whose ctime lies between the mtimes of the records $1 and $2.
+delete_files_of_interval() {
+  filter_files -cnewer ".tiller-artifacts/$job_key/$1" ! -cnewer ".tiller-artifacts/$job_key/$2" | delete_files
+}
+
+# Only a ctime within the unpacking or the latest restoration shows that a file is the artifact's. Other files
+# go to the backup: the mtime misses a rename, and the task may have renamed or linked a directory with its own files.
 remove_unchanged_files() {
   unchanged_files=$(filter_unchanged_files | sort -u)
-  if has_original_ctimes; then
-    printf '%s\n' "$unchanged_files" | filter_files -cnewer ".tiller-artifacts/$job_key/$obsolete_id.changed" | delete_files
+  printf '%s\n' "$unchanged_files" | delete_files_of_interval "$obsolete_id.changed" "$obsolete_id"
+  if [ -f "$records/$obsolete_id.missing.changed" ]; then
+    printf '%s\n' "$unchanged_files" | match_lines "$records/$obsolete_id.missing.changed" |
+      delete_files_of_interval "$obsolete_id.missing.changed" "$obsolete_id.restored"
   fi
   printf '%s\n' "$unchanged_files" | filter_files | move_files_to_backup
 }
@@ -359,6 +386,7 @@ prepare_volume() {
   visit_artifacts create_shared_records "$@"
   lock_records
   undo_unfinished_run
+  [ -z "$volume_ids" ] || targets_volume=true
   obsolete_ids=$(list_obsolete_records)
   checks_unrecorded_files=false
   if may_have_unrecorded_files; then checks_unrecorded_files=true; fi
@@ -369,7 +397,6 @@ prepare_volume() {
   sync -- "$@" "$records"
   # The unpacked files need a later time than ID.changed, on a clock with ticks of up to 10 ms.
   sleep 0.01
-  [ -z "$(cat -- "$@" | filter_ancestors "$volume" '-xtype l')" ] || has_dangling_links=true
 }
 
 # Prints the names of the members that occur more than once, and whose file does not exist.
@@ -384,7 +411,7 @@ list_repeated_members() {
 
 # A task may have replaced a directory with a link to a path that only its own sandbox has.
 list_dangling_links() {
-  if $has_dangling_links; then list_members | filter_ancestors "$target" '-xtype l'; fi
+  if $targets_volume; then list_members | filter_ancestors "$target" '-xtype l'; fi
 }
 
 unpack_zip() {
@@ -409,11 +436,17 @@ unpack_tar() {
   printf '%s' "$read_only_names" | tr '\n' '\0' | (cd "$target" && xargs -0r chmod u-w --)
 }
 
+install_file() {
+  if [ -e "$target" ] && [ ! -d "$target" ]; then return 0; fi
+  if $targets_volume && [ -n "$(printf '%s\n' "$target" | filter_ancestors . '-xtype l')" ]; then return 0; fi
+  install -D -T -m 755 "$file" "$target"
+}
+
 unpack_artifact() {
   case $kind in
     tar) mkdir -p -- "$target" && unpack_tar ;;
     zip) mkdir -p -- "$target" && unpack_zip ;;
-    file) { [ -e "$target" ] && [ ! -d "$target" ]; } || install -D -T -m 755 "$file" "$target" ;;
+    file) install_file ;;
   esac || {
     status=$?
     echo "cannot unpack the artifact with sha256 ${id#*.}" >&2
@@ -465,7 +498,7 @@ commit_volume() {
     cat -- "$record" >>"$records/former.changed"
     filter_files <"$records/former.changed" | LC_ALL=C sort -u -o "$records/former.changed"
     remaining_files=$(list_remaining_files)
-    rm -f -- "$record" "$record.changed" "$record.restored" "$record.retired"
+    rm -f -- "$record" "$record.changed" "$record.missing.changed" "$record.restored" "$record.retired"
     [ -n "$remaining_files" ] || continue
     record=${record%-rest}-rest
     touch -- "$record.retired"
@@ -484,7 +517,7 @@ if [ -n "$lock_file" ]; then
   exec 9<"$lock_file"
   flock 9
 fi
-current_ids= locked_inodes= prepared_inodes= has_dangling_links=false
+current_ids= locked_inodes= prepared_inodes= targets_volume=false
 visit_artifacts add_current_id "$@"
 visit_volumes prepare_volume "$@"
 visit_artifacts unpack_artifact "$@"
