@@ -11,6 +11,7 @@ import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Rollout.Status;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
+import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.model.UpdatePolicy;
@@ -123,7 +124,10 @@ final class Rollouts {
       return true;
     }
     if (rollout.getStatus() == Status.AWAITING_PROMOTION) {
-      return false;
+      // The new version may fit nowhere, and only the deadline gives such a slot back.
+      return hasVacatedCanary(job, table)
+          && !areCanariesHealthy(goal, table)
+          && commitRollout(job, tracked, rollout.toBuilder().setStatus(Status.RUNNING));
     }
     if (!rollout.getPromoted() && areCanariesHealthy(goal, table)) {
       return commitRollout(job, tracked, rollout.toBuilder().setStatus(Status.AWAITING_PROMOTION));
@@ -172,6 +176,14 @@ final class Rollouts {
   static boolean hasOnlyUnplaceableSlots(SlotTable table) {
     return table.getCount(SlotFlag.UNPLACEABLE) > 0
         && !table.hasAny(SlotFlag.REGULAR.mask | SlotFlag.RETAINED.mask);
+  }
+
+  /** Returns whether the rollout has stopped a task for a canary that has not been placed yet. */
+  private static boolean hasVacatedCanary(JobState job, SlotTable table) {
+    return table
+        .streamIndexes(SlotFlag.SELECTED_CANARY)
+        .mapToObj(job.slots()::get)
+        .anyMatch(slot -> slot != null && slot.getLastEnd().getReason() == StopReason.UPDATED);
   }
 
   /** Returns how many failing workers a system job's rollout may pass. */

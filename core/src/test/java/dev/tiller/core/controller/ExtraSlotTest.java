@@ -23,7 +23,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code max_surge}, {@code surge_after} and {@code shutdown_delay}. */
 class ExtraSlotTest {
@@ -334,9 +333,8 @@ class ExtraSlotTest {
     assertThat(fleet.getTask("job", 2).getJobVersion()).isEqualTo(2);
   }
 
-  /** The new version fits once, and its second canary is a slot whose worker was silent. */
+  /** N565. The new version fits once, and its second canary is a slot whose worker was silent. */
   @Test
-  @ExpectedToFail("N565: a rollout that awaits promotion has no deadline for a further canary")
   void slotDoesNotStayEmptyForALateCanaryThatFitsNowhere() {
     spec.setCount(2).getUpdateBuilder().setCanary(2);
     int silentWorkerId = runWithSurgeAfter();
