@@ -1,12 +1,14 @@
-# N565: a late canary that fits nowhere leaves its slot empty
+# N565: a late canary that fitted nowhere left its slot empty
 
-**Found by** the simulator, in 1 of 8,000 new seeds (5670532, at `db05aaae`). **Open; no fix was tried, for lack of time.**
+**Found by** the simulator, in 6 of 38,000 new seeds.
 
-**Symptom.** A job with `canary: 2` and `surge_after` awaited promotion with one canary, because the other slot's worker was silent. Once that slot ran the stable version again, the rollout
-stopped it for the second canary, which fitted nowhere. The slot stayed empty, and the job `blocked`.
+**Symptom.** A rollout awaited promotion with fewer canaries than `canary`, for example because another slot's worker was silent. Once that slot ran the stable version again, the rollout
+stopped it for a further canary, which fitted nowhere. The slot stayed empty, and the job `blocked`.
 
-**Cause.** A slot that a rollout has vacated waits for the new version. Usually `progress_deadline` ends that wait, but a rollout that awaits promotion has no deadline.
+**Cause.** A slot that a rollout has vacated waits for the new version. Usually `progress_deadline` ends that wait, but a rollout that awaited promotion had no deadline.
 
-**Test.** `ExtraSlotTest.slotDoesNotStayEmptyForALateCanaryThatFitsNowhere` is expected to fail. It was not run on real processes.
+**Fix.** The rollout is `running` again while such a slot is empty and it has too few healthy canaries. An empty slot that it only tries, without having stopped its task, changes nothing.
 
-**Cost.** None, because nothing was changed. A fix could make the rollout `running` again when it vacates a slot, but must not do so for an empty slot that it only tries.
+**Test.** `ExtraSlotTest.slotDoesNotStayEmptyForALateCanaryThatFitsNowhere` failed without the fix, and the six seeds pass with it.
+
+**Cost.** Such a rollout can now fail, and be reverted, after it has awaited promotion. `job promote` is refused until the late canary is healthy.

@@ -69,7 +69,9 @@ public final class JobVersions {
     if (newRun && hasLevel3 && old.getSummary().getLiveSlotCount() > 0) {
       job.setLastStopVersion(old.job().getVersion());
     }
-    job.setVersion(old.job().getVersion() + 1);
+    // Versions outlast a job record that damage has removed.
+    long lastRetainedVersion = old.versions().isEmpty() ? 0 : old.versions().getLast().getVersion();
+    job.setVersion(Math.max(old.job().getVersion(), lastRetainedVersion) + 1);
     long revision = findRevision(tip.getState(), old, spec, job.getRunId());
     JobVersion previous = newRun ? null : old.findVersion(old.job().getVersion());
     boolean changesDependencies =
