@@ -8,3 +8,5 @@
 The fix of N581 stays, because without it a repeated command silently returns a slot to outdated data. The command's output names `--worker`.
 
 **Test.** `VolumeApiTest.secondMoveOfAVolumeIsAdopted` is expected to fail.
+
+**Cost.** None, because nothing was changed.
