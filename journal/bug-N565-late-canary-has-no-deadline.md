@@ -9,6 +9,9 @@ stopped it for a further canary, which fitted nowhere. The slot stayed empty, an
 
 **Fix.** The rollout is `running` again while such a slot is empty and it has too few healthy canaries. An empty slot that it only tries, without having stopped its task, changes nothing.
 
-**Test.** `ExtraSlotTest.slotDoesNotStayEmptyForALateCanaryThatFitsNowhere` failed without the fix, and the six seeds pass with it.
+**Failed attempt.** The first form of that fix looped the leader in 1 of about 10,000 further seeds, and ran the simulator out of memory. A system job's flags depend on the rollout's status,
+so each status called for the other. A leader now resumes a rollout at most once for each stopped task. In such a case the rollout may await promotion again, with the slot still empty.
+
+**Tests.** `RandomSeedsTest.lateCanaryOfASystemJobDoesNotLoopTheLeader` replays that seed. `ExtraSlotTest.slotDoesNotStayEmptyForALateCanaryThatFitsNowhere` failed without the fix, and the six seeds pass with it.
 
 **Cost.** Such a rollout can now fail, and be reverted, after it has awaited promotion. `job promote` is refused until the late canary is healthy.

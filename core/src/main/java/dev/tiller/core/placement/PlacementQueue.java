@@ -125,15 +125,18 @@ public final class PlacementQueue {
   }
 
   /**
-   * Returns whether another blocked job, with at least the priority of {@code job}, matches {@code
+   * Returns whether another blocked job, with at least the priority of {@code job}, can use {@code
    * worker} and fits into {@code free}.
    */
   public boolean hasCompetingJob(JobState job, WorkerState worker, WorkerUsage free) {
-    return waitingJobs.hasBlockedJob(other ->
-        !other.name.equals(job.name())
-            && other.request.spec().getPriority() >= job.getSpec().getPriority()
-            && Fit.coversDemand(free, other.demand)
-            && Fit.matchesPlacement(worker, JobSpecs.getEffectivePlacement(other.request.spec())));
+    return waitingJobs.hasBlockedJob(
+        worker,
+        other ->
+            !other.name.equals(job.name())
+                && other.request.spec().getPriority() >= job.getSpec().getPriority()
+                && Fit.coversDemand(free, other.demand)
+                && Fit.matchesPlacement(
+                    worker, JobSpecs.getEffectivePlacement(other.request.spec())));
   }
 
   /** Returns whether tasks are exiting whose capacity is kept for the job. */

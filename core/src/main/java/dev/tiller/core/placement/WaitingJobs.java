@@ -4,6 +4,7 @@ import dev.tiller.core.decision.Tip;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.planner.Ranks;
 import dev.tiller.core.state.JobState;
+import dev.tiller.core.state.WorkerState;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -51,9 +52,13 @@ final class WaitingJobs {
     return jobsWithBlockedTasks.size();
   }
 
-  boolean hasBlockedJob(Predicate<WaitingJob> predicate) {
+  /** Returns whether a blocked job that accepts {@code worker} satisfies {@code predicate}. */
+  boolean hasBlockedJob(WorkerState worker, Predicate<WaitingJob> predicate) {
     tip.addWork(jobsWithBlockedTasks.size() / 4);
-    return jobsWithBlockedTasks.stream().anyMatch(predicate);
+    var tenants = new WorkerTenants(tip, worker);
+    return jobsWithBlockedTasks.stream()
+        .anyMatch(
+            job -> predicate.test(job) && job.acceptsWorkerIgnoringHold(tip.getState(), tenants));
   }
 
   /** Call it when the job's count of tasks has changed, or a plan of it has been applied. */

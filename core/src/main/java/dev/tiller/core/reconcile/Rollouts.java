@@ -20,6 +20,7 @@ import dev.tiller.core.planner.Fit;
 import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -124,10 +125,7 @@ final class Rollouts {
       return true;
     }
     if (rollout.getStatus() == Status.AWAITING_PROMOTION) {
-      // The new version may fit nowhere, and only the deadline gives such a slot back.
-      return hasVacatedCanary(job, table)
-          && !areCanariesHealthy(goal, table)
-          && commitRollout(job, tracked, rollout.toBuilder().setStatus(Status.RUNNING));
+      return resumeForLateCanary(goal, tracked);
     }
     if (!rollout.getPromoted() && areCanariesHealthy(goal, table)) {
       return commitRollout(job, tracked, rollout.toBuilder().setStatus(Status.AWAITING_PROMOTION));
@@ -178,12 +176,28 @@ final class Rollouts {
         && !table.hasAny(SlotFlag.REGULAR.mask | SlotFlag.RETAINED.mask);
   }
 
-  /** Returns whether the rollout has stopped a task for a canary that has not been placed yet. */
-  private static boolean hasVacatedCanary(JobState job, SlotTable table) {
-    return table
-        .streamIndexes(SlotFlag.SELECTED_CANARY)
-        .mapToObj(job.slots()::get)
-        .anyMatch(slot -> slot != null && slot.getLastEnd().getReason() == StopReason.UPDATED);
+  /**
+   * Makes a rollout RUNNING again if it has stopped a task for a canary that has not been placed.
+   * The new version may fit nowhere, and only the deadline gives such a slot back.
+   */
+  private boolean resumeForLateCanary(JobGoal goal, TrackedJob tracked) {
+    JobState job = goal.job();
+    long stoppedTaskId =
+        tracked
+            .table
+            .streamIndexes(SlotFlag.SELECTED_CANARY)
+            .mapToObj(job.slots()::get)
+            .filter(slot -> slot != null && slot.getLastEnd().getReason() == StopReason.UPDATED)
+            .mapToLong(slot -> Objects.requireNonNull(slot).getLastEnd().getTaskId())
+            .max()
+            .orElse(0);
+    // The slots' flags depend on the status, which could otherwise alternate without end.
+    if (stoppedTaskId <= tracked.resumedForTaskId || areCanariesHealthy(goal, tracked.table)) {
+      return false;
+    }
+    tracked.resumedForTaskId = stoppedTaskId;
+    return commitRollout(
+        job, tracked, job.job().getRollout().toBuilder().setStatus(Status.RUNNING));
   }
 
   /** Returns how many failing workers a system job's rollout may pass. */

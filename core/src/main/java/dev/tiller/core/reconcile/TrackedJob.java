@@ -39,6 +39,9 @@ final class TrackedJob {
   int progressCount;
   long progressTaskId;
 
+  /** The newest stopped task for whose successor a rollout has ceased to await promotion. */
+  long resumedForTaskId;
+
   /** Whether {@link #progress} has passed the job's deadline, but not that of a starting task. */
   boolean isProgressExtended;
 

@@ -3,6 +3,7 @@ package dev.tiller.core.controller;
 import static dev.tiller.core.controller.ControllerFixture.createSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.core.model.Constraint;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.Rollout;
 import org.junit.jupiter.api.Test;
@@ -63,6 +64,23 @@ class BlockingTasksTest {
       job.runSeconds(1);
       fleet.reportUntilSettled();
     }
+
+    assertThat(job.listCommands()).containsExactly("v2", "v2");
+  }
+
+  /** N620. */
+  @Test
+  void systemVersionStartsBesideABlockedJobThatCannotUseTheWorker() {
+    fleet.addWorkers(2, 410, "dc1");
+    JobSpec.Builder proxy = createSpec("proxy", 3, 10).setPriority(PRIORITY);
+    proxy
+        .getPlacementBuilder()
+        .addConstraints(Constraint.newBuilder().setOperator(Constraint.Operator.DISTINCT_HOSTS));
+    fleet.runJob(proxy);
+    spec.setCount(8).getUpdateBuilder().setMaxParallel(2);
+    job.runRelease("v1");
+    submitSystemVersion("v2", 300);
+    job.runSeconds(30);
 
     assertThat(job.listCommands()).containsExactly("v2", "v2");
   }
