@@ -14,4 +14,6 @@ so each status called for the other. A leader now resumes a rollout at most once
 
 **Tests.** `RandomSeedsTest.lateCanaryOfASystemJobDoesNotLoopTheLeader` replays that seed. `ExtraSlotTest.slotDoesNotStayEmptyForALateCanaryThatFitsNowhere` failed without the fix, and the six seeds pass with it.
 
+On real processes, a tester saw the slot stay empty without the fix, and run again after 8.6 s with its first form.
+
 **Cost.** Such a rollout can now fail, and be reverted, after it has awaited promotion. `job promote` is refused until the late canary is healthy.

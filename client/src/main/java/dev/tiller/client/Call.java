@@ -306,11 +306,14 @@ final class Call {
       finishSearch(search.fallbackReply);
     } else if (remainingNanos <= 0) {
       failCall(
-          "%s timed out after %d ms: %s"
+          "%s timed out after %d ms: %s%s"
               .formatted(
                   request,
                   dispatcher.timeout.plusNanos(getExtensionNanos()).toMillis(),
-                  getLastFailure().message()),
+                  getLastFailure().message(),
+                  untrustedRoutes.isEmpty()
+                      ? ""
+                      : "; a TLS handshake failed, so check the CA certificate (TILLER_CA_FILE)"),
           mayTakeEffect());
     } else if (request.write
         && !hasOutstandingAttempt()

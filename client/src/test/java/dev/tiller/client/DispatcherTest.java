@@ -210,6 +210,15 @@ class DispatcherTest {
     assertThat(results).singleElement().extracting(Result::failure).isNull();
   }
 
+  /** N623. */
+  @Test
+  void failureNamesInvalidCertificatesOfAMinorityIfTheOthersAreDown() {
+    servers.forEach(server -> server.refusesConnections = true);
+    servers.subList(0, 2).forEach(server -> server.hasInvalidCertificate = true);
+
+    assertThat(runFailingWrite()).hasMessageContaining("check the CA certificate");
+  }
+
   @Test
   void invalidCertificatesFailAWriteEarlyAlsoIfAServerIsDown() {
     servers.forEach(server -> server.hasInvalidCertificate = true);

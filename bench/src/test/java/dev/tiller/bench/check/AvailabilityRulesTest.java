@@ -247,20 +247,32 @@ class AvailabilityRulesTest {
     assertViolations(NEEDLESS_EXTRA_SLOT, violationCount);
   }
 
-  /** The servers restart at 121 s, and serve from 140 s. */
   @Test
   @ExpectedToFail("N571: the checker assumes a renewal while the servers were restarting")
   void silenceCountsFromAnOutageAfterWhichTheWorkerCouldNotRenew() {
+    addExtraSlotAfterAnOutage(135_000, 141_000);
+
+    assertViolations(NEEDLESS_EXTRA_SLOT, 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"135000, 137999", "144001, 145000"})
+  void earlyExtraSlotAfterAnOutageIsNeedless(long faultStartMs, long startMs) {
+    addExtraSlotAfterAnOutage(faultStartMs, startMs);
+
+    assertViolations(NEEDLESS_EXTRA_SLOT, 1);
+  }
+
+  /** The servers restart at 121 s, and serve from 140 s. */
+  private void addExtraSlotAfterAnOutage(long faultStartMs, long startMs) {
     builder.submitJob(0, "j", LONG_LEASE);
     builder.startTask(5, "j", 0, 1, 0);
     for (int serverId = 1; serverId <= 5; serverId++) {
       builder.addFault(FaultKind.KILL, "server:" + serverId, 1_000, 121_000).recoveredUs =
           140_000_000;
     }
-    builder.addFault(FaultKind.ISOLATE, "workers:a", 135_000, 180_000);
-    stopTask(builder.startTask(141_000, "j", 1, 1, 1), 181_000);
-
-    assertViolations(NEEDLESS_EXTRA_SLOT, 0);
+    builder.addFault(FaultKind.ISOLATE, "workers:a", faultStartMs, 180_000);
+    stopTask(builder.startTask(startMs, "j", 1, 1, 1), 181_000);
   }
 
   @ParameterizedTest
