@@ -1,4 +1,4 @@
-# N565: a late canary that fitted nowhere left its slot empty
+# N565: a late canary that fitted nowhere left its slot empty (partly fixed)
 
 **Found by** the simulator, in 6 of 38,000 new seeds.
 
@@ -15,5 +15,7 @@ so each status called for the other. A leader now resumes a rollout at most once
 **Tests.** `RandomSeedsTest.lateCanaryOfASystemJobDoesNotLoopTheLeader` replays that seed. `ExtraSlotTest.slotDoesNotStayEmptyForALateCanaryThatFitsNowhere` failed without the fix, and the six seeds pass with it.
 
 On real processes, a tester saw the slot stay empty without the fix, and run again after 8.6 s with its first form.
+
+**Open.** At `8ea7831e`, 7 of 80,000 new seeds still ended with such a slot, six of them of a system job. They were not examined. `RandomSeedsTest.lateCanaryOfASystemJobGivesItsSlotBack` replays one, and is expected to fail.
 
 **Cost.** Such a rollout can now fail, and be reverted, after it has awaited promotion. `job promote` is refused until the late canary is healthy.

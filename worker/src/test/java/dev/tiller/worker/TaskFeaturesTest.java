@@ -358,6 +358,21 @@ record TaskFeaturesTest(User user) {
     assertThat(worker.dataDirectory.resolve("volumes/job.1835/o/a")).hasContent("1");
   }
 
+  @Test
+  @ExpectedToFail("N621: only the files of the latest restoration count as unchanged")
+  void updateReplacesLinkedFilesOfTwoRestorations(@TempDir Path directory) throws Exception {
+    String archiveScript = "mkdir static; echo %s | tee static/a >static/b";
+    Artifact.Builder first = serveArchive(directory, archiveScript.formatted("1"));
+    runWithTwoVolumes(1831, "rm -r data/static; ln -s ../other data/static", first);
+    runWithTwoVolumes(1831, "rm data/static/b", first);
+    runWithTwoVolumes(1831, "true", first);
+
+    TaskReport report =
+        runWithTwoVolumes(1831, "true", serveArchive(directory, archiveScript.formatted("2")));
+
+    assertThat(report.getStopReason()).as(report.getDetail()).isEqualTo(StopReason.COMPLETED);
+  }
+
   /** N606. */
   @ParameterizedTest
   @CsvSource({"1834, tar", "1833, file"})
