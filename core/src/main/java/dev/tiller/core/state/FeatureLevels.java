@@ -5,8 +5,8 @@ package dev.tiller.core.state;
  * cluster's level once every server supports the new one, and never lowers it.
  */
 public final class FeatureLevels {
-  /** The newest level that this build knows. Level 3 is that of version 0.3.0. */
-  public static final int SUPPORTED = 3;
+  /** The newest level that this build knows. Level 4 is that of version 0.4.0. */
+  public static final int SUPPORTED = 4;
 
   /** A server that supports this level exchanges health reports, whatever the cluster's level. */
   public static final int HEALTH_REPORTS = 3;
@@ -25,5 +25,10 @@ public final class FeatureLevels {
   /** Returns false while a server of version 0.2.0 may be a member. */
   public static boolean hasLevel3(ClusterState state) {
     return getLevel(state) >= 3;
+  }
+
+  /** Returns false while a server of version 0.3.0 may be a member. */
+  public static boolean hasLevel4(ClusterState state) {
+    return getLevel(state) >= 4;
   }
 }
