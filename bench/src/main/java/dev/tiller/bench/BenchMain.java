@@ -142,6 +142,11 @@ public final class BenchMain {
     }
     printObjects(output, "failover: ", result.get("failovers"));
     printObjects(output, "slow start: ", result.get("slowest_starts"));
+    if (result.get("worker_faulted").asLong() > 0) {
+      output.printf(
+          "on faulted workers, and not in start_ms: tasks=%s start_ms=%s%n",
+          result.get("worker_faulted"), result.get("worker_faulted_start_ms"));
+    }
     report.listViolationExamples().forEach(violation -> output.println("VIOLATION " + violation));
     result
         .get("targets_met")

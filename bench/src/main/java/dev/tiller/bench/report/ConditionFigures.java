@@ -52,6 +52,8 @@ final class ConditionFigures {
     starts.slowest.describeSamples(blockedSlots).stream()
         .findFirst()
         .ifPresent(slowest -> figures.set("slowest_start", slowest));
+    figures.put("worker_faulted", starts.workerFaultedCount);
+    putSummary(figures, "worker_faulted_start_ms", starts.workerFaultedLatencies.createSummary());
     putSamples(figures, "file_age_ms", FileAges.measureAges(history, jobs));
     figures.put("blocked", starts.blockedCount);
     figures.put("never_started", starts.neverStartedCount);

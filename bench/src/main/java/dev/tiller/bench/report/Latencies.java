@@ -22,10 +22,20 @@ final class Latencies {
   /** An {@code endUs} of {@link History#NEVER} is an infinite latency. */
   void addSample(long originUs, long scheduledUs, long endUs) {
     int second = (int) ((scheduledUs - originUs) / 1_000_000);
+    getSamples(second).add(endUs == History.NEVER ? endUs : endUs - scheduledUs);
+  }
+
+  void addSamples(Latencies other) {
+    for (int second = 0; second < other.getSecondCount(); second++) {
+      getSamples(second).addAll(other.samplesBySecond.get(second));
+    }
+  }
+
+  private LongArrayList getSamples(int second) {
     while (samplesBySecond.size() <= second) {
       samplesBySecond.add(new LongArrayList());
     }
-    samplesBySecond.get(second).add(endUs == History.NEVER ? endUs : endUs - scheduledUs);
+    return samplesBySecond.get(second);
   }
 
   int getSecondCount() {

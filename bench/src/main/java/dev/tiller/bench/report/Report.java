@@ -185,11 +185,14 @@ public final class Report {
     }
   }
 
-  /** Returns a count of the other jobs, and that of each condition. */
-  private LongStream listCounts(ToLongFunction<StartAccounting> getCount) {
+  /** Returns the starts of the jobs without a condition, and those of each condition. */
+  private Stream<StartAccounting> listGroups() {
     return Stream.concat(
-            Stream.of(starts), conditions.values().stream().map(condition -> condition.starts))
-        .mapToLong(getCount);
+        Stream.of(starts), conditions.values().stream().map(condition -> condition.starts));
+  }
+
+  private LongStream listCounts(ToLongFunction<StartAccounting> getCount) {
+    return listGroups().mapToLong(getCount);
   }
 
   /** Divides by the trace's duration, or by the time until {@code lastUs} if that is longer. */
@@ -233,6 +236,9 @@ public final class Report {
     result.put("blocked_superseded", listCounts(group -> group.blockedSupersededCount).sum());
     result.put("held_back", listCounts(group -> group.heldBackCount).sum());
     result.put("worker_faulted", listCounts(group -> group.workerFaultedCount).sum());
+    var workerFaultedLatencies = new Latencies();
+    listGroups().forEach(group -> workerFaultedLatencies.addSamples(group.workerFaultedLatencies));
+    putSummary(result, "worker_faulted_start_ms", workerFaultedLatencies.createSummary());
     result.put("preempted", checks.preemptedCount());
     result.put(
         "lease_expired_tasks",

@@ -7,7 +7,6 @@ import dev.tiller.bench.check.Expectation;
 import dev.tiller.bench.check.MatchedJob;
 import dev.tiller.bench.history.FaultRecord;
 import dev.tiller.bench.history.History;
-import dev.tiller.bench.history.TaskRecord;
 import dev.tiller.bench.trace.TraceEvent.Phase;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -15,10 +14,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Assigns each task that a change asked for a start latency, or a reason for leaving it out. */
 final class StartAccounting {
   final Latencies latencies = new Latencies();
+
+  /** Of the tasks whose slot was assigned to a faulted worker, which {@link #latencies} omits. */
+  final Latencies workerFaultedLatencies = new Latencies();
+
   final SlowestStarts slowest;
   long placementCount;
   long neverStartedCount;
@@ -42,17 +46,20 @@ final class StartAccounting {
     for (MatchedJob job : jobs) {
       Set<Expectation> heldBack = findHeldBack(job);
       Map<Expectation, SlowestStarts.Sample> samples = new HashMap<>();
+      Map<Expectation, SlowestStarts.Sample> faultedSamples = new HashMap<>();
       job.expectations()
           .reversed()
-          .forEach(expectation -> accountExpectation(expectation, heldBack, samples));
+          .forEach(
+              expectation -> accountExpectation(expectation, heldBack, samples, faultedSamples));
     }
   }
 
-  /** {@code samples} has the sample of each later expectation that has one. */
+  /** {@code samples} and {@code faultedSamples} have the samples of the later expectations. */
   private void accountExpectation(
       Expectation expectation,
       Set<Expectation> heldBack,
-      Map<Expectation, SlowestStarts.Sample> samples) {
+      Map<Expectation, SlowestStarts.Sample> samples,
+      Map<Expectation, SlowestStarts.Sample> faultedSamples) {
     boolean measured =
         expectation.change.event.phase() == Phase.MEASURE
             || expectation.scheduledUs >= history.measureStartUs;
@@ -88,26 +95,46 @@ final class StartAccounting {
     }
     if (history.faults.stream().anyMatch(fault -> wasDelayedBy(expectation, fault))) {
       workerFaultedCount++;
+      SlowestStarts.Sample sample =
+          createSample(
+              expectation,
+              faultedSamples.getOrDefault(
+                  expectation.successor, samples.get(expectation.successor)));
+      if (sample != null) {
+        faultedSamples.put(expectation, sample);
+        workerFaultedLatencies.addSample(
+            history.measureStartUs, expectation.scheduledUs, sample.endUs());
+      }
     } else if (heldBack.contains(expectation)) {
       heldBackCount++;
     } else {
-      long endUs = expectation.getFirstStartUs();
-      TaskRecord task = unstarted ? null : expectation.tasks.getFirst();
       if (unstarted) {
         supersededCount++;
         maxSupersededWaitUs =
             Math.max(maxSupersededWaitUs, expectation.supersededUs - expectation.scheduledUs);
-        // The slot stays empty until its successor starts, however often it is superseded.
-        SlowestStarts.Sample next = samples.get(expectation.successor);
-        endUs = next == null ? requireNonNull(expectation.supersedingChange).ackUs : next.endUs();
-        task = next == null ? null : next.task();
       }
-      if (endUs >= expectation.scheduledUs || !unstarted) {
-        var sample = new SlowestStarts.Sample(expectation, endUs, task);
+      SlowestStarts.Sample sample = createSample(expectation, samples.get(expectation.successor));
+      if (sample != null) {
         samples.put(expectation, sample);
         addSample(sample);
       }
     }
+  }
+
+  /**
+   * Returns null if the expectation was superseded before it was due. {@code next} is the sample of
+   * its successor: a slot stays empty until a task starts, however often it is superseded.
+   */
+  private static SlowestStarts.@Nullable Sample createSample(
+      Expectation expectation, SlowestStarts.@Nullable Sample next) {
+    if (!expectation.tasks.isEmpty()) {
+      return new SlowestStarts.Sample(
+          expectation, expectation.getFirstStartUs(), expectation.tasks.getFirst());
+    }
+    long endUs = next == null ? requireNonNull(expectation.supersedingChange).ackUs : next.endUs();
+    return endUs < expectation.scheduledUs
+        ? null
+        : new SlowestStarts.Sample(expectation, endUs, next == null ? null : next.task());
   }
 
   private void addSample(SlowestStarts.Sample sample) {

@@ -204,6 +204,39 @@ class ReportTest {
   }
 
   @Test
+  void tasksOfFaultedWorkersHaveTheirOwnStartLatency() {
+    FaultRecord fault = builder.addFault(FaultKind.ISOLATE, "workers:a", 1_000, 41_000);
+    fault.assignedUntilUs.put(new FaultRecord.SlotId("lost", 0), 23_000_000L);
+    fault.assignedUntilUs.put(new FaultRecord.SlotId("updated", 0), 23_000_000L);
+    builder.submitJob(1_500, "updated", "'cpu':1");
+    builder.submitJob(9_000, "updated", "'cpu':1,'revision':2");
+    builder.startTask(23_500, "updated", 0, 2, 1);
+    builder.submitJob(2_000, "lost", "'cpu':1");
+    builder.startTask(23_000, "lost", 0, 1, 1);
+    builder.submitJob(2_000, "unaffected", "'cpu':1");
+    builder.startTask(2_007, "unaffected", 0, 1, 1);
+
+    JsonNode result = buildResult();
+    assertThat(result.get("worker_faulted").asInt()).isEqualTo(3);
+    assertThat(result.at("/worker_faulted_start_ms/p50").asDouble()).isEqualTo(21_000);
+    assertThat(result.at("/worker_faulted_start_ms/max").asDouble())
+        .as("a superseded task waits until its successor starts")
+        .isEqualTo(22_000);
+    assertThat(result.at("/start_ms/max").asDouble()).isEqualTo(7);
+  }
+
+  @Test
+  void runWithoutWorkerFaultReportsZeroFaultedTasks() {
+    builder.submitJob(0, "j", "");
+    builder.startTask(5, "j", 0, 1, 0);
+
+    JsonNode result = buildResult();
+    assertThat(result.get("worker_faulted").asInt()).isZero();
+    assertThat(result.get("worker_faulted_start_ms").toString())
+        .isEqualTo("{\"p50\":0.0,\"p99\":0.0,\"max\":0.0}");
+  }
+
+  @Test
   void worstWindowShowsAnOutageThatTheWholeRunHides() {
     for (int i = 0; i < 600; i++) {
       builder.submitJob(i * 100L, "j" + i, "'cpu':1,'memory_mb':1");
