@@ -13,6 +13,7 @@ would then be stored without a digest.
 
 **The stored digest is only a fallback.** Using it whenever a tag is unchanged would spare the lookup, but a pipeline that pushes a tag and submits again
 would no longer deploy. A registry that says the tag is gone is believed.
+The fallback was a mistake too, and is now the user's choice; see [N720](bug-N720-deploy-during-registry-outage.md).
 
 **An unknown error is transient.** skopeo 1.9.3 exits with 1 for every failure, so its text decides. Against a mock, 401, 403 and 404 each gave one of
 two or three texts, depending on the body; a 429 was retried by skopeo until its own timeout. Refusals are listed, and the rest gives 503, since a wrong 503

@@ -54,6 +54,14 @@ public final class ApiRequest<T> {
     return withParameter("expected_version", version);
   }
 
+  /**
+   * For a put or a plan: if {@code keepsDigests}, each image tag that the stored job has keeps its
+   * digest, so its registry need not be available.
+   */
+  public ApiRequest<T> withKeepDigests(boolean keepsDigests) {
+    return keepsDigests ? withParameter("keep_digests", true) : this;
+  }
+
   /** Replaces the random key, so that a write whose outcome is unknown can be repeated safely. */
   public ApiRequest<T> withIdempotencyKey(String key) {
     return withOptions(

@@ -55,6 +55,7 @@ public final class JobCommands {
       @Parameters(paramLabel = "FILE", arity = "1..*", description = FILE_DESCRIPTION)
           List<Path> files,
       @Mixin VersionOption expectedVersion,
+      @Mixin DigestOption digests,
       @Mixin WaitOptions wait,
       @Mixin ClientOptions client,
       @Mixin Output output)
@@ -67,7 +68,8 @@ public final class JobCommands {
     }
     var summary = new DeploySummary(entries.size());
     List<JobChange> changes =
-        new JobSubmitter(client, expectedVersion.value, summary).submitJobs(entries);
+        new JobSubmitter(client, expectedVersion.value, digests.keepsDigests, summary)
+            .submitJobs(entries);
     output.printResult(changes, () -> JobViews.renderChanges(changes));
     return wait.waitForChanges(client, changes, summary);
   }
@@ -76,9 +78,11 @@ public final class JobCommands {
   void planJobs(
       @Parameters(paramLabel = "FILE", arity = "1..*", description = FILE_DESCRIPTION)
           List<Path> files,
+      @Mixin DigestOption digests,
       @Mixin ClientOptions client,
       @Mixin Output output) {
-    List<JobPlan> plans = JobFiles.planJobs(client, JobFiles.readValidJobs(files, client));
+    List<JobPlan> plans =
+        JobFiles.planJobs(client, JobFiles.readValidJobs(files, client), digests.keepsDigests);
     output.printResult(
         plans, () -> plans.stream().map(JobViews::renderPlan).collect(Collectors.joining("\n")));
   }

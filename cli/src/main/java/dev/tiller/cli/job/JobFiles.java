@@ -107,9 +107,13 @@ final class JobFiles {
   }
 
   /** Returns a plan for each entry, or reports every job that the server refuses and throws. */
-  static List<JobPlan> planJobs(ClientOptions client, List<JobFileEntry> entries) {
+  static List<JobPlan> planJobs(
+      ClientOptions client, List<JobFileEntry> entries, boolean keepsDigests) {
     var results =
-        client.executeAll(entries.stream().map(entry -> Api.planJob(entry.definition())).toList());
+        client.executeAll(
+            entries.stream()
+                .map(entry -> Api.planJob(entry.definition()).withKeepDigests(keepsDigests))
+                .toList());
     int failureCount = 0;
     for (int index = 0; index < entries.size(); index++) {
       TillerException failure = ClientOptions.getFailure(results.get(index));

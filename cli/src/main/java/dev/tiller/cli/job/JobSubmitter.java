@@ -20,15 +20,21 @@ import org.jspecify.annotations.Nullable;
 final class JobSubmitter {
   private final ClientOptions client;
   private final @Nullable Long expectedVersion;
+  private final boolean keepsDigests;
   private final DeploySummary summary;
   private final List<JobChange> changes = new ArrayList<>();
   // Qualified names.
   private final Set<String> pendingNames = new HashSet<>();
   private final Set<String> failedNames = new HashSet<>();
 
-  JobSubmitter(ClientOptions client, @Nullable Long expectedVersion, DeploySummary summary) {
+  JobSubmitter(
+      ClientOptions client,
+      @Nullable Long expectedVersion,
+      boolean keepsDigests,
+      DeploySummary summary) {
     this.client = client;
     this.expectedVersion = expectedVersion;
+    this.keepsDigests = keepsDigests;
     this.summary = summary;
   }
 
@@ -66,7 +72,10 @@ final class JobSubmitter {
     var results =
         client.executeAll(
             entries.stream()
-                .map(entry -> Api.putJob(entry.definition()).withExpectedVersion(expectedVersion))
+                .map(entry ->
+                    Api.putJob(entry.definition())
+                        .withExpectedVersion(expectedVersion)
+                        .withKeepDigests(keepsDigests))
                 .toList());
     for (int index = 0; index < entries.size(); index++) {
       JobFileEntry entry = entries.get(index);

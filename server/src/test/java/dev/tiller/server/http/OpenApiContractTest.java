@@ -184,7 +184,7 @@ class OpenApiContractTest {
           var client = new ApiClient().setRequestInterceptor(request -> request.header("Authorization", "Bearer " + arguments[1]));
           client.updateBaseUri(arguments[0]);
           var api = new DefaultApi(client);
-          var change = api.putJob("generated", new JobDefinition().command(List.of("run")).count(0), 0L, null, "key", null);
+          var change = api.putJob("generated", new JobDefinition().command(List.of("run")).count(0), 0L, null, null, "key", null);
           var job = api.listJobs("generated", null, null, null, 10L, null, null).getItems().getFirst();
           IO.println(change.getOutcome() + " " + job.getName() + " " + api.getJob("generated", null).getDefinition().getLease());
         }

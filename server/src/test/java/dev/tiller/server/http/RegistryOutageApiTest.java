@@ -7,6 +7,9 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.hash.Hashing;
 import dev.tiller.client.Api;
+import dev.tiller.client.TillerClient;
+import dev.tiller.client.json.ApiJson;
+import dev.tiller.client.model.JobDefinition;
 import dev.tiller.core.fairness.Flow;
 import dev.tiller.core.fairness.ShareMeters;
 import io.vertx.core.Vertx;
@@ -19,6 +22,7 @@ import java.net.Socket;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -132,6 +136,11 @@ class RegistryOutageApiTest {
     return api.sendRequest("PUT", "/v1/jobs/" + name, defineJob(name, tag, value), headers);
   }
 
+  private HttpResponse<String> putJobKeepingDigests(String name, String tag, String value) {
+    return api.sendRequest(
+        "PUT", "/v1/jobs/%s?keep_digests=true".formatted(name), defineJob(name, tag, value));
+  }
+
   private String getExpectedImage() {
     return repository + ":1@sha256:" + Hashing.sha256().hashString(manifest, UTF_8);
   }
@@ -232,23 +241,71 @@ class RegistryOutageApiTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"401, 400", "502, 503"})
+  void failedLookupOfAnUnchangedTagRefusesTheChange(int registryStatus, int expectedStatus) {
+    String name = "refused-" + registryStatus;
+    putJob(name, "1", "a");
+    manifestStatus = registryStatus;
+
+    HttpResponse<String> response = putJob(name, "1", "b");
+
+    assertThat(response.statusCode()).isEqualTo(expectedStatus);
+    assertThat(parseBody(response).at("/detail").asString())
+        .contains("cannot resolve " + repository, "--keep-digests", "keep_digests=true");
+    assertThat(api.cluster.execute(Api.getJob(name)).definition().env()).containsEntry("A", "a");
+  }
+
   @Test
-  void unchangedTagKeepsItsDigestWithAWarningOnlyWhileTheRegistryIsUnavailable() {
+  void keptDigestNeedsNoRegistry() {
     putJob("kept", "1", "a");
+    String keptImage = getExpectedImage();
     manifest = "{\"schemaVersion\": 2, \"layers\": [ ]}";
-    assertThat(parseBody(putJob("kept", "1", "b")).has("warnings")).isFalse();
-    assertThat(getStoredImage("kept")).isEqualTo(getExpectedImage());
+    assertThat(putJobKeepingDigests("kept", "1", "b").statusCode()).isEqualTo(200);
+    assertThat(getStoredImage("kept")).isEqualTo(keptImage);
     registry.close().await();
 
+    String definition = defineJob("kept", "1", "c");
+    HttpResponse<String> refusedPlan = api.sendRequest("POST", "/v1/jobs/kept/plan", definition);
     JsonNode plan =
-        parseBody(api.sendRequest("POST", "/v1/jobs/kept/plan", defineJob("kept", "1", "c")));
-    JsonNode change = parseBody(putJob("kept", "1", "c"));
+        parseBody(api.sendRequest("POST", "/v1/jobs/kept/plan?keep_digests=true", definition));
+    JsonNode change = parseBody(putJobKeepingDigests("kept", "1", "c"));
 
-    assertThat(plan.at("/warnings/0").asString()).contains(getExpectedImage());
+    assertThat(refusedPlan.statusCode()).isEqualTo(503);
+    assertThat(refusedPlan.body()).contains("connection refused");
+    assertThat(plan.at("/warnings/0").asString()).contains(keptImage);
     assertThat(change.at("/version").asInt()).isEqualTo(3);
-    assertThat(change.at("/warnings/0").asString()).contains(getExpectedImage(), "refused");
-    assertThat(getStoredImage("kept")).isEqualTo(getExpectedImage());
-    assertThat(putJob("kept", "2", "c").statusCode()).isEqualTo(503);
+    assertThat(change.at("/warnings/0").asString()).contains(keptImage);
+    assertThat(getStoredImage("kept")).isEqualTo(keptImage);
+    assertThat(api.cluster.execute(Api.scaleJob("kept", 2)).version()).isEqualTo(4);
+  }
+
+  @Test
+  void tagWithoutAStoredDigestIsResolvedAlthoughDigestsAreKept() {
+    putJobKeepingDigests("new-tag", "1", "a");
+    assertThat(getStoredImage("new-tag")).isEqualTo(getExpectedImage());
+    registry.close().await();
+
+    HttpResponse<String> response = putJobKeepingDigests("new-tag", "2", "a");
+
+    assertThat(response.statusCode()).isEqualTo(503);
+    assertThat(response.body()).doesNotContain("keep_digests");
+  }
+
+  @Test
+  void keptDigestIsThatOfTheClientsPreviousChange() throws IOException {
+    putJob("pipelined", "1", "a");
+    JobDefinition job =
+        ApiJson.MAPPER.readValue(defineJob("pipelined", "1", "b"), JobDefinition.class);
+    manifest = "{\"schemaVersion\": 2, \"layers\": [ ]}";
+
+    try (TillerClient client = api.cluster.createClient(List.of(api.cluster.getMember(1)))) {
+      var first = client.executeAsync(Api.putJob(job));
+      var second = client.executeAsync(Api.putJob(job).withKeepDigests(true));
+      CompletableFuture.allOf(first, second).join();
+    }
+
+    assertThat(getStoredImage("pipelined")).isEqualTo(getExpectedImage());
   }
 
   @ParameterizedTest
@@ -325,7 +382,7 @@ class RegistryOutageApiTest {
         parseBody(
             api.sendRequest(
                 "POST",
-                "/v1/batch/submit",
+                "/v1/batch/submit?keep_digests=true",
                 "{\"jobs\": [%s, %s]}"
                     .formatted(defineJob("new-item", "1", "a"), defineJob("item", "1", "b"))));
     assertThat(second.at("/results/0/problem/status").asInt()).isEqualTo(503);

@@ -6,12 +6,12 @@ import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.state.JobState;
+import dev.tiller.server.http.endpoints.RegistryLookups.Failed;
 import dev.tiller.server.http.endpoints.RegistryLookups.Found;
 import dev.tiller.server.http.endpoints.RegistryLookups.Lookup;
-import dev.tiller.server.http.endpoints.RegistryLookups.Unavailable;
 import dev.tiller.server.http.routing.Exchange;
+import dev.tiller.server.http.routing.Parameter;
 import dev.tiller.server.http.routing.ProblemException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,12 +20,20 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Adds digests to the images of a task, so that all tasks of a version run the same content. */
 final class ImageResolver {
   /** A spec in which every image has a digest. */
   record Resolution(JobSpec spec, List<String> warnings) {}
+
+  static final Parameter<Boolean> KEEP_DIGESTS =
+      new Parameter<>(
+          "keep_digests",
+          Boolean.class,
+          "Each image tag that the job already has keeps its digest, and its registry is not asked.");
+
+  private static final String KEEP_DIGESTS_REMEDY =
+      "; to keep the digest that the job has, use --keep-digests (in the API, keep_digests=true)";
 
   private ImageResolver() {}
 
@@ -36,22 +44,29 @@ final class ImageResolver {
   }
 
   /**
-   * Asks the registries. While one is unavailable, a tag that the stored job has too keeps its
-   * digest, and any other fails the result with 503.
+   * Asks the registries, and fails if one does not give a digest. With {@link #KEEP_DIGESTS}, it
+   * asks only for the tags that the stored job lacks.
    */
   static CompletableFuture<Resolution> resolveImages(Exchange exchange, JobSpec spec) {
-    Map<String, CompletableFuture<Lookup>> lookups = new LinkedHashMap<>();
-    String namespace = Namespaces.getNamespace(spec.getName());
-    streamTags(spec.getTask())
-        .distinct()
-        .forEach(
-            image -> lookups.put(image, RegistryLookups.startLookup(exchange, namespace, image)));
-    return CompletableFuture.allOf(lookups.values().toArray(CompletableFuture[]::new))
-        .thenCompose(_ ->
-            lookups.values().stream().allMatch(lookup -> lookup.join() instanceof Found)
-                ? CompletableFuture.completedFuture(applyLookups(spec, lookups, null))
-                : exchange.readState(
-                    state -> applyLookups(spec, lookups, state.findVisibleJob(spec.getName()))));
+    if (!needsRegistry(spec.getTask()) || !keepsDigests(exchange)) {
+      return lookUpTags(exchange, spec).thenApply(resolved -> new Resolution(resolved, List.of()));
+    }
+    return readStoredTask(exchange, spec)
+        .thenCompose(stored -> {
+          List<String> warnings =
+              streamTags(spec.getTask())
+                  .distinct()
+                  .flatMap(tag -> findStoredImage(stored, tag).stream())
+                  .map("the job keeps the image %s, although its tag may have moved"::formatted)
+                  .toList();
+          JobSpec kept = spec.toBuilder().setTask(copyDigests(spec.getTask(), stored)).build();
+          return lookUpTags(exchange, kept)
+              .thenApply(resolved -> new Resolution(resolved, warnings));
+        });
+  }
+
+  static boolean keepsDigests(Exchange exchange) {
+    return exchange.getParameter(KEEP_DIGESTS, false);
   }
 
   /** Takes the digests from {@code stored}, and contacts no registry. */
@@ -59,28 +74,45 @@ final class ImageResolver {
     return replaceImages(task, image -> findStoredImage(stored, image).orElse(image));
   }
 
-  private static Resolution applyLookups(
-      JobSpec spec, Map<String, CompletableFuture<Lookup>> lookups, @Nullable JobState stored) {
-    Map<String, String> resolvedByTag = new HashMap<>();
-    List<String> warnings = new ArrayList<>();
-    lookups.forEach((image, lookup) -> {
-      switch (lookup.join()) {
-        case Found(String resolved) -> resolvedByTag.put(image, resolved);
-        case Unavailable(String reason) -> {
-          String resolved =
-              Optional.ofNullable(stored)
-                  .flatMap(job -> findStoredImage(job.getSpec().getTask(), image))
-                  .orElseThrow(() -> ProblemException.createForField(503, "image", reason));
-          resolvedByTag.put(image, resolved);
-          warnings.add(
-              "the job keeps the image %s, although its tag may have moved: %s"
-                  .formatted(resolved, reason));
-        }
-      }
+  private static CompletableFuture<JobSpec> lookUpTags(Exchange exchange, JobSpec spec) {
+    Map<String, CompletableFuture<Lookup>> lookups = new LinkedHashMap<>();
+    String namespace = Namespaces.getNamespace(spec.getName());
+    streamTags(spec.getTask())
+        .distinct()
+        .forEach(tag -> lookups.put(tag, RegistryLookups.startLookup(exchange, namespace, tag)));
+    return CompletableFuture.allOf(lookups.values().toArray(CompletableFuture[]::new))
+        .thenCompose(_ -> {
+          Map<String, String> resolvedByTag = new HashMap<>();
+          for (var lookup : lookups.entrySet()) {
+            switch (lookup.getValue().join()) {
+              case Found(String resolved) -> resolvedByTag.put(lookup.getKey(), resolved);
+              case Failed failed -> {
+                return refuseSpec(exchange, spec, lookup.getKey(), failed);
+              }
+            }
+          }
+          TaskTemplate task =
+              replaceImages(spec.getTask(), image -> resolvedByTag.getOrDefault(image, image));
+          return CompletableFuture.completedFuture(spec.toBuilder().setTask(task).build());
+        });
+  }
+
+  private static CompletableFuture<JobSpec> refuseSpec(
+      Exchange exchange, JobSpec spec, String tag, Failed failed) {
+    return readStoredTask(exchange, spec)
+        .thenApply(stored -> {
+          String remedy = findStoredImage(stored, tag).isPresent() ? KEEP_DIGESTS_REMEDY : "";
+          throw ProblemException.createForField(
+              failed.isTransient() ? 503 : 400, "image", failed.reason() + remedy);
+        });
+  }
+
+  /** The result is empty if the job does not exist. */
+  private static CompletableFuture<TaskTemplate> readStoredTask(Exchange exchange, JobSpec spec) {
+    return exchange.readState(state -> {
+      JobState job = state.findVisibleJob(spec.getName());
+      return job == null ? TaskTemplate.getDefaultInstance() : job.getSpec().getTask();
     });
-    TaskTemplate task =
-        replaceImages(spec.getTask(), image -> resolvedByTag.getOrDefault(image, image));
-    return new Resolution(spec.toBuilder().setTask(task).build(), warnings);
   }
 
   private static Optional<String> findStoredImage(TaskTemplate stored, String image) {

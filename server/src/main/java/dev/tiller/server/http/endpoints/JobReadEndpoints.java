@@ -64,6 +64,7 @@ public final class JobReadEndpoints {
                 READ,
                 "planJob",
                 "Show what submitting a definition would do")
+            .withParameters(ImageResolver.KEEP_DIGESTS)
             .withBody(JobDefinition.class)
             .buildJson(JobPlan.class, JobReadEndpoints::planJob));
   }

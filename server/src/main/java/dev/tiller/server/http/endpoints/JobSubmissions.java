@@ -38,7 +38,13 @@ final class JobSubmissions {
     if (known != null) {
       return CompletableFuture.completedFuture(new PreparedChange(unresolved, known, List.of()));
     }
-    return ImageResolver.resolveImages(exchange, command.getSpec())
+    // The predecessor may store the digest that this change keeps.
+    CompletableFuture<?> predecessor =
+        ImageResolver.keepsDigests(exchange)
+            ? exchange.awaitPredecessor()
+            : CompletableFuture.completedFuture(true);
+    return predecessor
+        .thenCompose(_ -> ImageResolver.resolveImages(exchange, command.getSpec()))
         .thenApply(resolution ->
             new PreparedChange(
                 Command.newBuilder().setPutJob(command.setSpec(resolution.spec())),

@@ -54,7 +54,7 @@ public final class JobWriteEndpoints {
   public static List<Route> createRoutes() {
     return List.of(
         Route.defineRoute("PUT", "/v1/jobs/{name}", DEPLOY, "putJob", "Create or update a job")
-            .withParameters(EXPECTED_VERSION)
+            .withParameters(EXPECTED_VERSION, ImageResolver.KEEP_DIGESTS)
             .withBody(JobDefinition.class)
             .buildJson(JobChange.class, JobWriteEndpoints::putJob),
         Route.defineRoute("DELETE", "/v1/jobs/{name}", DEPLOY, "stopJob", "Stop a job's tasks")
@@ -110,6 +110,7 @@ public final class JobWriteEndpoints {
                 DEPLOY,
                 "putJobs",
                 "Create or update several jobs, with a result for each")
+            .withParameters(ImageResolver.KEEP_DIGESTS)
             .withBody(BatchSubmitRequest.class)
             .buildJson(BatchResponse.class, JobWriteEndpoints::putJobs),
         Route.defineRoute(

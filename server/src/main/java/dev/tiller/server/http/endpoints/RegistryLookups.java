@@ -6,7 +6,6 @@ import com.google.common.base.Ascii;
 import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingInputStream;
 import com.google.common.io.ByteStreams;
-import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.core.model.ImageReference;
 import dev.tiller.server.http.routing.Exchange;
 import java.io.IOException;
@@ -19,13 +18,12 @@ import java.util.regex.Pattern;
 
 /** Asks registries for the digests of tags, with skopeo. */
 final class RegistryLookups {
-  /** The outcome of a lookup, unless the registry has refused the image. */
   sealed interface Lookup {}
 
   record Found(String imageWithDigest) implements Lookup {}
 
-  /** A later lookup may succeed. */
-  record Unavailable(String reason) implements Lookup {}
+  /** If {@code isTransient}, a later lookup may succeed. */
+  record Failed(String reason, boolean isTransient) implements Lookup {}
 
   private record Key(String namespace, String image) {}
 
@@ -53,7 +51,6 @@ final class RegistryLookups {
 
   private RegistryLookups() {}
 
-  /** The result fails with an {@link InvalidFieldException} if the registry refuses the image. */
   static CompletableFuture<Lookup> startLookup(Exchange exchange, String namespace, String image) {
     var key = new Key(namespace, image);
     var start = new CompletableFuture<ImageReference>();
@@ -73,7 +70,7 @@ final class RegistryLookups {
     // The client may have pushed the tag after that lookup began, so only an outage is shared.
     return earlier
         .result()
-        .handle((outcome, _) -> outcome instanceof Unavailable)
+        .handle((outcome, _) -> outcome instanceof Failed failed && failed.isTransient())
         .thenCompose(isUnavailable ->
             isUnavailable ? earlier.result() : startLookup(exchange, namespace, image));
   }
@@ -91,13 +88,12 @@ final class RegistryLookups {
       error = new String(process.getErrorStream().readAllBytes(), UTF_8).strip();
       if (process.onExit().join().exitValue() == 0) {
         return new Found(image.withSha256(manifest.hash().toString()).toString());
-      } else if (!REFUSAL.matcher(error).find()) {
-        return new Unavailable(describeError(image, error));
       }
+      return new Failed(describeError(image, error), !REFUSAL.matcher(error).find());
     } catch (IOException e) {
       error = "install skopeo on every server, or write the image with @sha256: " + e.getMessage();
     }
-    throw new InvalidFieldException("image", describeError(image, error));
+    return new Failed(describeError(image, error), false);
   }
 
   private static String describeError(ImageReference image, String error) {
