@@ -1,11 +1,15 @@
 package dev.tiller.client;
 
+import org.jspecify.annotations.Nullable;
+
 /** One transmission of a request. A losing attempt is left to end, as it cannot be recalled. */
 final class Attempt implements Transport.Listener {
   private final Call call;
   final ServerRoute route;
   final long sentNanos;
-  final boolean resend;
+
+  /** Null for the first attempt of a call. */
+  final RetryBudget.@Nullable Cause resendCause;
 
   /** Whether an earlier change of the job was unanswered when this attempt was sent. */
   final boolean behindPredecessor;
@@ -19,11 +23,11 @@ final class Attempt implements Transport.Listener {
   /** Whether the job's changes have moved to another server. */
   boolean abandoned;
 
-  Attempt(Call call, ServerRoute route, long sentNanos, boolean resend, boolean behindPredecessor) {
+  Attempt(Call call, ServerRoute route, long sentNanos, RetryBudget.@Nullable Cause resendCause, boolean behindPredecessor) {
     this.call = call;
     this.route = route;
     this.sentNanos = sentNanos;
-    this.resend = resend;
+    this.resendCause = resendCause;
     this.behindPredecessor = behindPredecessor;
   }
 

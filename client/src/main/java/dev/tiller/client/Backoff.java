@@ -2,7 +2,9 @@ package dev.tiller.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.tiller.client.RetryBudget.Cause;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** When one call may be sent again, and which part of the retry budget pays for that. */
 final class Backoff {
@@ -46,22 +48,22 @@ final class Backoff {
     return earlyRetryCount >= MAX_EARLY_RETRY_COUNT;
   }
 
-  /** Returns true, and charges {@code dispatcher}'s budget, if the call may be sent again now. */
-  boolean tryAcquireResend(Dispatcher dispatcher, long nowNanos) {
+  /** Charges {@code dispatcher}'s budget and returns the cause, or null if the call has to wait. */
+  @Nullable Cause tryAcquireResend(Dispatcher dispatcher, long nowNanos) {
     boolean due = nowNanos >= dueNanos;
     RetryBudget budget = dispatcher.retryBudget;
     if (!dispatcher.pool.hasHealthyRoute()) {
-      return due && budget.tryAcquire(RetryBudget.Cause.SPECULATION, nowNanos);
+      return due && budget.tryAcquire(Cause.SPECULATION, nowNanos) ? Cause.SPECULATION : null;
     } else if (!refused) {
-      return budget.tryAcquire(RetryBudget.Cause.FAILOVER, nowNanos);
+      return budget.tryAcquire(Cause.FAILOVER, nowNanos) ? Cause.FAILOVER : null;
     }
     boolean early = !due && !hasOwnRefusals() && dispatcher.newestAnsweredNanos > startNanos;
-    if (!(due || early) || !budget.tryAcquire(RetryBudget.Cause.DELAY, nowNanos)) {
-      return false;
+    if (!(due || early) || !budget.tryAcquire(Cause.REFUSAL, nowNanos)) {
+      return null;
     }
     earlyRetryCount += early ? 1 : 0;
     refused = false;
-    return true;
+    return Cause.REFUSAL;
   }
 
   private void startDelay(long maxDelayNanos, long nowNanos) {

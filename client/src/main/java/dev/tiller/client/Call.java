@@ -46,9 +46,11 @@ final class Call {
   /** The predecessor's key for which the cluster has refused this call. */
   private @Nullable String refusedPredecessorKey;
 
+  /** The cause of a resend that the budget has paid for, and that waits for the window. */
+  private RetryBudget.@Nullable Cause chargedCause;
+
   private boolean sent;
   private boolean queued;
-  private boolean resendCharged;
   private boolean occupiesWindow;
   private boolean finished;
   private boolean behindUnknownOutcome;
@@ -180,10 +182,12 @@ final class Call {
             && (route == null || route.isAvoided() || !mayFollow(predecessor)))) {
       return false;
     }
-    if (sent && !resendCharged && !backoff.tryAcquireResend(dispatcher, nowNanos)) {
-      return false;
+    if (sent && chargedCause == null) {
+      chargedCause = backoff.tryAcquireResend(dispatcher, nowNanos);
+      if (chargedCause == null) {
+        return false;
+      }
     }
-    resendCharged = sent;
     // Successors that are in flight must not occupy the slot that their predecessor needs.
     if (isWindowed()
         && !(admitted || occupiesWindow || flow.window.isOpen())
@@ -192,7 +196,8 @@ final class Call {
       flow.window.enqueueCall(this, nowNanos);
       return false;
     }
-    resendCharged = false;
+    RetryBudget.Cause cause = chargedCause;
+    chargedCause = null;
     if (sentRequest == null) {
       sentRequest =
           predecessor == null
@@ -202,7 +207,7 @@ final class Call {
     if (predecessor == null) {
       inFlight.forEach(replaced -> sequence.abandonRoute(replaced.route));
     }
-    sendAttempt(route == null ? selectRoute(nowNanos) : route, nowNanos);
+    sendAttempt(route == null ? selectRoute(nowNanos) : route, cause, nowNanos);
     return true;
   }
 
@@ -236,7 +241,7 @@ final class Call {
     }
   }
 
-  private void sendAttempt(ServerRoute route, long nowNanos) {
+  private void sendAttempt(ServerRoute route, RetryBudget.@Nullable Cause resendCause, long nowNanos) {
     Attempt existing = findAttempt(route);
     if (existing != null) {
       existing.abandoned = false;
@@ -250,7 +255,7 @@ final class Call {
     if (!mayTakeEffect()) {
       keySentNanos = nowNanos;
     }
-    var attempt = new Attempt(this, route, nowNanos, sent, !sequence.isFirst(this));
+    var attempt = new Attempt(this, route, nowNanos, resendCause, !sequence.isFirst(this));
     sent = true;
     inFlight.add(attempt);
     updateWindowSlot();
@@ -388,7 +393,7 @@ final class Call {
       if (cause == RetryBudget.Cause.DELAY) {
         sequence.abandonRoute(attempt.route);
       }
-      sendAttempt(route, nowNanos);
+      sendAttempt(route, cause, nowNanos);
     }
   }
 
@@ -470,7 +475,7 @@ final class Call {
       }
       duplicated |= !other.route.isAvoided();
     }
-    dispatcher.retryBudget.recordAnswer(attempt.resend && !duplicated);
+    dispatcher.retryBudget.recordAnswer(duplicated ? null : attempt.resendCause);
     if (isWindowed()) {
       flow.window.recordAnswer(request, nowNanos - attempt.sentNanos);
     }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future.State;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -622,6 +623,53 @@ class DispatcherTest {
     servers.forEach(server -> server.status = 200);
     runLoad(900, 0);
     assertThat(dispatcher.getActiveCallCount()).isZero();
+  }
+
+  /** N700. The servers hold 250 requests at once, so 2,000 take at least eight round trips. */
+  @ParameterizedTest
+  @CsvSource({"504, true", "504, false", "429, true", "429, false"})
+  void refusedBurstDrainsAtTheServersRateAfterFailuresHaveEmptiedTheBudget(
+      int failureStatus, boolean isWrite) {
+    for (FakeServer server : servers) {
+      server.status = failureStatus;
+      server.answersProbesAtOnce = true;
+    }
+    for (int index = 0; index < 1000; index++) {
+      var _ = startRequest(Api.getJob("job"));
+    }
+    runLoad(TIMEOUT_MILLIS + 10, 0);
+    for (FakeServer server : servers) {
+      server.status = 200;
+      server.latencyMillis = 100;
+      server.maxPendingCount = 50;
+    }
+    runLoad(1000, 0);
+
+    var replies =
+        IntStream.range(0, 2000)
+            .mapToObj(index -> isWrite ? Api.scaleJob("job-" + index, 1) : Api.getJob("job"))
+            .map(this::startRequest)
+            .toList();
+    runLoad(20 * 100, 0);
+
+    assertThat(replies.stream().filter(reply -> reply.state() == State.SUCCESS).count())
+        .isEqualTo(2000);
+  }
+
+  @Test
+  void refusedReadsAreResentWithinTheBudgetAndDelayNoFailover() {
+    servers.forEach(server -> server.answersProbesAtOnce = true);
+    for (int index = 0; index < 3000; index++) {
+      var _ = startRequest(Api.getJob("job").withNamespace("flood"));
+    }
+    runLoad(1000, 0);
+    assertThat(dispatcher.getStatistics().retryCount()).isBetween(1000L, 1000L + 20);
+
+    servers.getFirst().dropsConnections = true;
+    runLoad(1, 1000);
+    runLoad(20, 0);
+
+    assertThat(results).hasSize(1000).allMatch(result -> result.failure() == null);
   }
 
   @Test
