@@ -25,6 +25,8 @@ Its successors then followed it there, and those copies were not counted at all.
 | Budget | Each resend costs 1, and each answer earns 0.1. The balance is at most 2,000, of which half is reserved for failovers. Ten resends a second are always permitted | Copies add at most a tenth to the load |
 | Refund | A resend that gets the answer, with no other attempt on a healthy server, earns 2 | It was work and not waste. With a plain budget of 10%, a backlog without new traffic would drain at ten a second |
 
+Refused requests now have a balance of their own; see [N700](bug-N700-backlog-drains-slowly.md).
+
 ## What failed
 
 - **Growth by the square root of the window** in each round trip, which converges to equal shares too. After an outage with a round trip of 200 ms it served 87 writes in

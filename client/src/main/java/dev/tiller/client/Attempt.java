@@ -23,7 +23,12 @@ final class Attempt implements Transport.Listener {
   /** Whether the job's changes have moved to another server. */
   boolean abandoned;
 
-  Attempt(Call call, ServerRoute route, long sentNanos, RetryBudget.@Nullable Cause resendCause, boolean behindPredecessor) {
+  Attempt(
+      Call call,
+      ServerRoute route,
+      long sentNanos,
+      RetryBudget.@Nullable Cause resendCause,
+      boolean behindPredecessor) {
     this.call = call;
     this.route = route;
     this.sentNanos = sentNanos;

@@ -241,7 +241,8 @@ final class Call {
     }
   }
 
-  private void sendAttempt(ServerRoute route, RetryBudget.@Nullable Cause resendCause, long nowNanos) {
+  private void sendAttempt(
+      ServerRoute route, RetryBudget.@Nullable Cause resendCause, long nowNanos) {
     Attempt existing = findAttempt(route);
     if (existing != null) {
       existing.abandoned = false;

@@ -9,7 +9,9 @@ import org.jspecify.annotations.Nullable;
 final class RetryBudget {
   /** Why a request is sent again, which determines the balance that it may use. */
   enum Cause {
-    /** It was refused. It has a balance of its own, so refusals and faults never delay each other. */
+    /**
+     * It was refused. It has a balance of its own, so refusals and faults never delay each other.
+     */
     REFUSAL(0),
     /** Its server has failed, and another is healthy. */
     FAILOVER(0),
