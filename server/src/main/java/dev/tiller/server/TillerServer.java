@@ -1,5 +1,8 @@
 package dev.tiller.server;
 
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tiller.core.decision.StepKind;
 import dev.tiller.core.model.Member;
@@ -90,6 +93,20 @@ public final class TillerServer implements AutoCloseable {
           Thread.ofPlatform().name("heap").daemon().factory());
   private final ComponentThread inputThread =
       new ComponentThread("inputs", (_, error) -> handleFailure("inputs thread", error));
+  // An interrupt would fail the write in progress, so this is no ComponentThread.
+  private final ExecutorService fileExecutor =
+      new ThreadPoolExecutor(
+          1,
+          1,
+          0,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform()
+              .name("files")
+              .daemon()
+              .uncaughtExceptionHandler((_, error) -> handleFailure("files thread", error))
+              .factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
   private final ServerNode node;
   private final ServerNetwork network;
   private final DirectoryLock lock;
@@ -295,6 +312,8 @@ public final class TillerServer implements AutoCloseable {
     inputThread.stop();
     network.close();
     metrics.close();
+    fileExecutor.shutdown();
+    var _ = Uninterruptibles.awaitTerminationUninterruptibly(fileExecutor, DRAIN_TIMEOUT);
     lock.close();
   }
 
@@ -364,6 +383,11 @@ public final class TillerServer implements AutoCloseable {
     @Override
     public void writeUnrevokedTokens(byte[] bytes) throws IOException {
       tokensFile.writeBytes(bytes);
+    }
+
+    @Override
+    public Executor getFileExecutor() {
+      return fileExecutor;
     }
 
     @Override

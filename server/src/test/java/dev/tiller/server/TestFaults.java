@@ -30,6 +30,12 @@ final class TestFaults {
   /** The kinds of files of which a write has failed. */
   final Set<DiskHook.Target> failedTargets = ConcurrentHashMap.newKeySet();
 
+  /** Runs on the writing thread, before each write of any server's list of unrevoked tokens. */
+  volatile Runnable beforeTokensWrite = () -> {};
+
+  /** Is added to the monotonic clock of every server's node. */
+  volatile long clockOffsetNanos;
+
   private final Path markRoot;
   private final Set<List<Integer>> cutLinks = ConcurrentHashMap.newKeySet();
   private final Set<Integer> stalledIds = ConcurrentHashMap.newKeySet();
@@ -86,6 +92,11 @@ final class TestFaults {
   ServerHooks createHooks(int serverId) {
     return new ServerHooks() {
       @Override
+      public long readNanos() {
+        return ServerHooks.super.readNanos() + clockOffsetNanos;
+      }
+
+      @Override
       public long readWallMillis() {
         return System.currentTimeMillis() + wallOffsetMillis;
       }
@@ -120,6 +131,9 @@ final class TestFaults {
       @Override
       public DiskHook getDiskHook() {
         return target -> {
+          if (target == DiskHook.Target.UNREVOKED_TOKENS) {
+            beforeTokensWrite.run();
+          }
           if (fullTargets.contains(target)) {
             failedTargets.add(target);
             throw new IOException("No space left on device");

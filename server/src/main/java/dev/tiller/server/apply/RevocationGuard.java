@@ -1,5 +1,7 @@
 package dev.tiller.server.apply;
 
+import dev.tiller.server.concurrent.CoalescedTask;
+import dev.tiller.server.replica.ServerEnvironment.Component;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
@@ -19,7 +21,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a token revoked, or valid, across a restart. A restarted server holds only its last
  * snapshot until a quorum tells it which entries are committed, and still answers status and
- * metrics requests.
+ * metrics requests. The file is written on its own thread, so a slow disk delays no entry.
  */
 public final class RevocationGuard {
   private static final Logger LOG = LoggerFactory.getLogger(RevocationGuard.class);
@@ -36,16 +38,23 @@ public final class RevocationGuard {
   }
 
   private final ServerEnvironment environment;
+  private final CoalescedTask writeTask;
   private volatile Stored stored;
 
-  /** The file is missing, unreadable or outdated. */
-  private boolean needsWrite;
+  /** What the next run of {@code writeTask} stores. */
+  private volatile byte[] latestBytes = {};
 
-  private boolean isFailing;
+  /** The file is missing, unreadable or outdated. */
+  private volatile boolean needsWrite;
+
   private long nextRetryNanos;
+
+  // Confined to the file executor.
+  private boolean isFailing;
 
   public RevocationGuard(ServerEnvironment environment) {
     this.environment = environment;
+    this.writeTask = new CoalescedTask(environment.getFileExecutor(), this::writeFile);
     this.stored = readStored(environment);
     // A full disk may not allow a new file, but always allows the truncation of an existing one.
     needsWrite = stored.tokensByHash().isEmpty();
@@ -80,7 +89,7 @@ public final class RevocationGuard {
   }
 
   /**
-   * Must precede the publication of {@code next}. Writes durably, but only for a revocation. An
+   * Must precede the publication of {@code next}. Starts a write, but only for a revocation. An
    * unreadable file stays, because a replayed state may precede the revocation that it recorded.
    */
   void recordChange(ClusterState previous, ClusterState next) {
@@ -98,6 +107,11 @@ public final class RevocationGuard {
       return latest.tokensByHash().get(hash);
     }
     return isRevokedAfter(state, hash) ? null : state.findToken(hash);
+  }
+
+  /** Runs {@code action} on the replica's executor, once every write started so far has ended. */
+  public void runAfterWrites(Runnable action) {
+    environment.getFileExecutor().execute(() -> environment.getExecutor(Component.REPLICA).execute(action));
   }
 
   /** Makes {@link #retryWrite} store the new tokens, at most once a second. */
@@ -124,9 +138,14 @@ public final class RevocationGuard {
             .addAllTokens(state.getTokens())
             .build();
     stored = new Stored(tokens);
+    latestBytes = withChecksum(tokens).toByteArray();
+    needsWrite = false;
+    writeTask.scheduleRun();
+  }
+
+  private void writeFile() {
     try {
-      environment.writeUnrevokedTokens(withChecksum(tokens).toByteArray());
-      needsWrite = false;
+      environment.writeUnrevokedTokens(latestBytes);
       isFailing = false;
     } catch (IOException exception) {
       if (!isFailing) {
@@ -134,7 +153,6 @@ public final class RevocationGuard {
       }
       needsWrite = true;
       isFailing = true;
-      nextRetryNanos = environment.readNanos() + Timeouts.RETRY_NANOS;
     }
   }
 }

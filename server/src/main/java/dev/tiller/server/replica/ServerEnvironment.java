@@ -122,6 +122,11 @@ public interface ServerEnvironment {
    */
   default void writeUnrevokedTokens(byte[] bytes) throws IOException {}
 
+  /** Returns the serial executor that calls {@link #writeUnrevokedTokens}. */
+  default Executor getFileExecutor() {
+    return Runnable::run;
+  }
+
   /** Returns the threads that decode a snapshot. */
   default ListMapper getListMapper() {
     return ListMapper.SEQUENTIAL;

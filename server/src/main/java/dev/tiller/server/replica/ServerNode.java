@@ -256,7 +256,14 @@ public final class ServerNode implements ReplicatedLog.Listener {
                 ? packed
                 : packed.toBuilder().setIdempotencyKey(context.createIdempotencyKey()).build(),
             acceptance,
-            (result, _) -> future.complete(result)));
+            (result, _) -> {
+              // A revocation that this server has acknowledged must outlast its restart.
+              if (packed.hasRevokeToken() || packed.hasDeleteNamespace()) {
+                revocations.runAfterWrites(() -> future.complete(result));
+              } else {
+                future.complete(result);
+              }
+            }));
     return future;
   }
 
@@ -318,7 +325,7 @@ public final class ServerNode implements ReplicatedLog.Listener {
     return status.hasCaughtUp() ? state.findToken(hash) : revocations.findToken(state, hash);
   }
 
-  /** Returns whether monitoring may show the jobs and namespaces of the local state. */
+  /** Returns whether monitoring may show the totals, jobs and namespaces of the local state. */
   public boolean hasRecentState() {
     return getStatus().hasCaughtUp() && context.readNanos() - servedNanos < MAX_STATE_AGE_NANOS;
   }
