@@ -150,7 +150,7 @@ export function createOverviewPage() {
           "bad",
           "No quorum.",
           cluster.job_count === undefined
-            ? `Server ${cluster.server_id} has had none since it started, so it knows no totals.`
+            ? `Server ${cluster.server_id} has had none since it started or for 5 minutes, so it shows no totals.`
             : `The totals in grey are the last that server ${cluster.server_id} knew.`,
         ),
     );

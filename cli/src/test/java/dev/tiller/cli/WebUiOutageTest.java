@@ -86,7 +86,7 @@ class WebUiOutageTest {
       browser.waitForText(".stale .card, .stale.card", "Servers serving", "Queue depth");
 
       startServer(1);
-      browser.waitForText("main", "so it knows no totals", "Jobs unknown", "blocked –");
+      browser.waitForText("main", "so it shows no totals", "Jobs unknown", "blocked –");
       browser.findElement("#sign-out").click();
       browser.findElement("#token").sendKeys("wrong", Keys.ENTER);
       browser.waitForText(".login", "The token could not be checked");

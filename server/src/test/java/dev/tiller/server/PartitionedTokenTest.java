@@ -13,13 +13,11 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PartitionedTokenTest {
   @Test
@@ -52,10 +50,9 @@ class PartitionedTokenTest {
     }
   }
 
+  /** Such a server cannot tell a revoked token from a valid one. */
   @Test
-  @ExpectedToFail("L22: a server that hears no peer cannot tell a revoked token from a valid one")
-  void partitionedServerRefusesATokenThatTheMajorityRevoked(@TempDir Path directory)
-      throws Exception {
+  void partitionedServerOmitsTheTotalsAfterFiveMinutes(@TempDir Path directory) throws Exception {
     try (var cluster = TestCluster.start(directory, 3);
         TillerClient minority = cluster.createClient(cluster.getMembers().subList(0, 1));
         TillerClient majority = cluster.createClient(cluster.getMembers().subList(1, 3));
@@ -71,18 +68,31 @@ class PartitionedTokenTest {
       majority.execute(Api.revokeToken("reader"));
 
       String url = ServerAddresses.formatHttpUrl(cluster.getMember(1));
-      Map<String, Integer> statusByTarget = new TreeMap<>();
-      for (String target :
-          List.of("/v1/token", "/v1/cluster", "/v1/cluster/activity", "/metrics")) {
-        HttpRequest request =
-            HttpRequest.newBuilder(URI.create(url + target))
-                .header("Authorization", "Bearer " + token)
-                .timeout(TestCluster.TIMEOUT)
-                .build();
-        statusByTarget.put(
-            target, http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode());
-      }
-      assertThat(statusByTarget).doesNotContainValue(200);
+      assertThat(readBody(http, url + "/v1/cluster", token)).contains("job_count");
+      assertThat(readBody(http, url + "/metrics", token)).contains("tiller_jobs 0");
+
+      cluster.getFaults().clockOffsetNanos = TimeUnit.MINUTES.toNanos(5);
+
+      assertThat(readBody(http, url + "/v1/cluster", token))
+          .contains("servers")
+          .doesNotContain("job_count", "task_count", "ready_worker_count");
+      assertThat(readBody(http, url + "/metrics", token))
+          .contains("tiller_jobs NaN", "tiller_tasks NaN");
     }
+  }
+
+  /** Repeats the request, which is refused just after a step of the clock. */
+  private static String readBody(HttpClient http, String url, String token) {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(url))
+            .header("Authorization", "Bearer " + token)
+            .timeout(TestCluster.TIMEOUT)
+            .build();
+    return await()
+        .atMost(TestCluster.TIMEOUT)
+        .until(
+            () -> http.send(request, HttpResponse.BodyHandlers.ofString()),
+            response -> response.statusCode() == 200)
+        .body();
   }
 }

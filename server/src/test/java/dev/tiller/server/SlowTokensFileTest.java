@@ -3,10 +3,10 @@ package dev.tiller.server;
 import static dev.tiller.server.ClusterScript.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.RevokeToken;
-import com.google.common.collect.Iterables;
 import dev.tiller.server.replica.ServerNode;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;

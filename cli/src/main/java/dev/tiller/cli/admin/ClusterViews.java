@@ -43,7 +43,7 @@ final class ClusterViews {
                 "Jobs",
                 status ->
                     status.jobCount() == null
-                        ? "unknown, as are workers and tasks: this server has had no quorum since it started"
+                        ? "unknown, as are workers and tasks: this server has had no quorum since it started, or for 5 minutes"
                         : status.jobCount())
             .addColumn("Tasks", ClusterStatus::taskCount)
             .addColumn("Repairs", ClusterStatus::repairCount)

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param serverId the server that answered
  * @param linearizable false if that server could not reach a quorum, so the figures may be stale
  * @param jobCount includes purged jobs whose tasks are still stopping. This and the other counts
- *     are null if the server has not reached a quorum since its start
+ *     are null if the server has not reached a quorum since its start, or has been out of service
+ *     for 5 minutes
  * @param placementsHeld true after a restore or a forced recovery, until every earlier lease has
  *     ended
  * @param maxLease the {@code max_lease} of the latest leader, such as "5m"

@@ -1,7 +1,5 @@
 package dev.tiller.server.apply;
 
-import dev.tiller.server.concurrent.CoalescedTask;
-import dev.tiller.server.replica.ServerEnvironment.Component;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
@@ -9,8 +7,10 @@ import com.google.common.hash.Hashing;
 import dev.tiller.core.model.Token;
 import dev.tiller.core.model.UnrevokedTokens;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.server.concurrent.CoalescedTask;
 import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.replica.ServerEnvironment;
+import dev.tiller.server.replica.ServerEnvironment.Component;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
@@ -111,7 +111,9 @@ public final class RevocationGuard {
 
   /** Runs {@code action} on the replica's executor, once every write started so far has ended. */
   public void runAfterWrites(Runnable action) {
-    environment.getFileExecutor().execute(() -> environment.getExecutor(Component.REPLICA).execute(action));
+    environment
+        .getFileExecutor()
+        .execute(() -> environment.getExecutor(Component.REPLICA).execute(action));
   }
 
   /** Makes {@link #retryWrite} store the new tokens, at most once a second. */

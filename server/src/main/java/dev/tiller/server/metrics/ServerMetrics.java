@@ -243,9 +243,9 @@ public final class ServerMetrics implements AutoCloseable {
     registerGauge(name, description, () -> hideIfUnknown(value.get()));
   }
 
-  /** Until it has caught up once, a server has only its last snapshot. */
+  /** A state that is not recent may be an old snapshot, or predate the revocation of a token. */
   private double hideIfUnknown(Number value) {
-    return node.getStatus().hasCaughtUp() ? value.doubleValue() : Double.NaN;
+    return node.hasRecentState() ? value.doubleValue() : Double.NaN;
   }
 
   private void registerCounters(NodeCounters counters) {

@@ -120,7 +120,8 @@ public final class ClusterEndpoints {
                 ClusterViews.renderStatus(
                     linearizable ? exchange.checkToken(node.getLocalState()) : node.getLocalState(),
                     node.getStatus(),
-                    linearizable)));
+                    linearizable,
+                    node.hasRecentState())));
   }
 
   private static CompletableFuture<Page<Repair>> listRepairs(Exchange exchange) {

@@ -26,8 +26,9 @@ import java.util.Objects;
 public final class ClusterViews {
   private ClusterViews() {}
 
+  /** Omits the totals unless {@code state} is {@code linearizable} or {@code isRecent}. */
   public static ClusterStatus renderStatus(
-      ClusterState state, NodeStatus node, boolean linearizable) {
+      ClusterState state, NodeStatus node, boolean linearizable, boolean isRecent) {
     long maxAppliedIndex =
         node.servers().stream()
             .mapToLong(server -> getStatus(server).getAppliedIndex())
@@ -35,7 +36,7 @@ public final class ClusterViews {
             .orElse(0);
     List<WorkerState> workers = state.getWorkers().toList();
     int maxLeaseMillis = state.getClusterInfo().getMaxLeaseMs();
-    boolean known = linearizable || node.hasCaughtUp();
+    boolean known = linearizable || isRecent;
     return new ClusterStatus(
         node.serverId(),
         linearizable,
