@@ -227,7 +227,6 @@ final class Faults {
   private PeerStatus.Builder falsifyStatus(PeerStatus status) {
     PeerStatus.Builder falsified =
         status.toBuilder()
-            .addAllSuspectedServerIds(getServerIds())
             .setStalledTerm(cluster.committedLog.getLastTerm())
             .setRenewalsStalled(true);
     getServerIds().forEach(id -> falsified.addAttestations(createFalseAttestation(id)));

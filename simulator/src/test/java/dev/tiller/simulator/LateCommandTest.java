@@ -19,7 +19,6 @@ import dev.tiller.protocol.wire.Decisions;
 import dev.tiller.protocol.wire.ForwardedCommand;
 import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.server.replica.ServerEnvironment.Component;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -300,22 +299,6 @@ class LateCommandTest extends DirectedTest {
 
     assertThat(getCount()).isEqualTo(2);
     undo.run();
-  }
-
-  /** Version 0.2.0 would queue a membership command again for each copy that differs. */
-  @Test
-  void leaderOfAnEarlierVersionGetsEqualCopies() {
-    Runnable restoreLevel = Faults.setFeatureLevel(origin.inboundFilters, 2);
-    cluster.runFor(100 * MILLISECOND);
-    List<ForwardedCommand> copies = new ArrayList<>();
-    Runnable stopRecording = faults.changeCommands(origin, copy -> copies.add(copy.build()));
-
-    awaitCode(origin.getNode().submitCommand(createAddition(ADDED_ID, true)));
-
-    copies.removeIf(copy -> !copy.getCommand().hasAddServer());
-    assertThat(copies).hasSizeGreaterThan(5).containsOnly(copies.getFirst());
-    stopRecording.run();
-    restoreLevel.run();
   }
 
   @Test

@@ -4,6 +4,7 @@ import static dev.tiller.simulator.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.core.model.Capabilities;
+import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.Variable;
 import dev.tiller.core.model.WorkerInfo;
 import java.util.List;
@@ -25,7 +26,7 @@ class SlewedClockTest extends DirectedTest {
 
   @Test
   void workerWhoseClockIsSlewedStopsItsTaskBeforeTheReplacement() {
-    Machine machine = startTask(CURRENT_INFO);
+    Machine machine = startTask();
 
     machine.clock.setSlewFactor(1 - SLEW);
 
@@ -34,7 +35,7 @@ class SlewedClockTest extends DirectedTest {
 
   @Test
   void serversWhoseClocksAreSlewedWaitForTheWholeLease() {
-    Machine machine = startTask(CURRENT_INFO);
+    Machine machine = startTask();
 
     cluster.servers.forEach(server -> server.clock.setSlewFactor(1 + SLEW));
 
@@ -44,7 +45,7 @@ class SlewedClockTest extends DirectedTest {
   /** An old supervisor has no raw clock, so the slew affects its deadlines as a drift does. */
   @Test
   void serversWaitLongerForAnOldSupervisor() {
-    Machine machine = startTask(OLD_INFO);
+    Machine machine = startTaskOfOldSupervisor();
 
     machine.clock.setSpeedFactor(1 - SLEW);
     cluster.servers.forEach(server -> server.clock.setSlewFactor(1 + SLEW));
@@ -54,16 +55,34 @@ class SlewedClockTest extends DirectedTest {
 
   @Test
   void serversWaitLongerForAnOldSupervisorWhoseNameANewOneHasTaken() {
-    Machine machine = startTask(OLD_INFO);
+    Machine machine = startTaskOfOldSupervisor();
 
     machine.clock.setSpeedFactor(1 - SLEW);
 
     assertThat(replaceTask(machine, CURRENT_INFO)).isLessThan(350 * SECOND);
   }
 
-  private Machine startTask(WorkerInfo info) {
+  /** Leaves the record and the lease as a gateway of 0.3.0 did, which accepted such a worker. */
+  private Machine startTaskOfOldSupervisor() {
+    Machine machine = startTask();
+    Runnable reconnect = faults.blockTraffic(List.of(machine.hostId), faults.getServerIds());
+    cluster.runFor(SECOND);
+    cluster
+        .findLeader()
+        .getNode()
+        .commitTransaction(state ->
+            Transaction.newBuilder()
+                .addPutWorkers(
+                    state.findWorker(OLD_INFO.getName()).worker().toBuilder().setInfo(OLD_INFO))
+                .build());
+    // No time passes before replaceTask blocks the traffic again.
+    reconnect.run();
+    return machine;
+  }
+
+  private Machine startTask() {
     startCluster(3, 0);
-    Machine machine = cluster.addMachine(info);
+    Machine machine = cluster.addMachine(CURRENT_INFO);
     machine.start();
     runJob(setLease(Jobs.createService("service", 1), LEASE_MILLIS));
     return machine;

@@ -358,35 +358,6 @@ class SlowServerTest extends DirectedTest {
     heal.run();
   }
 
-  /** They report in their statuses, and do not vote against a leader that they hear. */
-  @Test
-  void slowLeaderTransfersLeadershipIfItsPeersAreOfThePreviousRelease() {
-    Server leader = cluster.findLeader();
-    for (Server follower : cluster.getFollowers()) {
-      var _ =
-          Faults.addFilter(
-              follower.inboundFilters, message -> message.hasHealth() ? null : message);
-      var _ =
-          Faults.addFilter(
-              follower.outboundFilters, message -> convertToLegacy(message, leader.id));
-    }
-
-    awaitOtherLeader(leader, 300 * MILLISECOND);
-    cluster.servers.forEach(server -> {
-      server.inboundFilters.clear();
-      server.outboundFilters.clear();
-    });
-  }
-
-  private static PeerMessage convertToLegacy(PeerMessage message, int slowId) {
-    if (!message.hasStatus()) {
-      return message.hasHealth() ? null : message;
-    }
-    PeerMessage.Builder legacy = message.toBuilder();
-    legacy.getStatusBuilder().setSupportedFeatureLevel(2).addSlowServerIds(slowId);
-    return legacy.build();
-  }
-
   private static boolean isExcluded(Server server) {
     return server.getNode().getStatus().unavailableReason().contains("slow");
   }

@@ -189,9 +189,7 @@ final class FaultHooks implements ServerHooks {
         .setStatus(
             status.toBuilder()
                 .clearAttestations()
-                .addAttestations(attestExpiry(status.getHead().getSequence()))
-                .clearSuspectedServerIds()
-                .addAllSuspectedServerIds(peerIds))
+                .addAttestations(attestExpiry(status.getHead().getSequence())))
         .build();
   }
 

@@ -3,9 +3,10 @@ package dev.tiller.core.commands;
 import dev.tiller.core.decision.Results;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
-import dev.tiller.core.model.Precondition;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.FeatureLevels;
+import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,28 +14,26 @@ import org.jspecify.annotations.Nullable;
  * the command must check this, because an older leader ignores or stores the fields that it lacks.
  */
 public final class FeatureGate {
+  /** {@code name} is what the user wrote, such as a field of the job file. */
+  private record Feature(String name, Predicate<Command> isUsedBy) {}
+
+  /** What a server of 0.3.0 would mishandle, one feature in each line. */
+  private static final List<Feature> LEVEL_4_FEATURES = List.of();
+
   private FeatureGate() {}
 
   public static @Nullable CommandResult findRefusal(ClusterState state, Command command) {
-    String feature = FeatureLevels.hasLevel3(state) ? null : findLevel3Feature(command);
-    return feature == null
-        ? null
-        : Results.createError(
-            CommandResult.Code.CONFLICT, "%s requires version 0.3.0 on every server", feature);
-  }
-
-  private static @Nullable String findLevel3Feature(Command command) {
-    if (command.getPutNamespace().getWeight() != 0) {
-      return "weight";
-    } else if (command.getStopJob().getForce() || command.getStopTask().getForce()) {
-      return "force=true";
-    } else if (command.hasAdoptVolume() || command.getDeleteVolume().hasVolumeId()) {
-      return "selecting a volume by its id";
+    if (FeatureLevels.hasLevel4(state)) {
+      return null;
     }
-    Precondition precondition = command.getPrecondition();
-    int runTagCount =
-        precondition.getIfMatch().getRunVersionsCount()
-            + precondition.getIfNoneMatch().getRunVersionsCount();
-    return runTagCount > 0 ? "an entity tag with a creation id" : null;
+    for (Feature feature : LEVEL_4_FEATURES) {
+      if (feature.isUsedBy().test(command)) {
+        return Results.createError(
+            CommandResult.Code.CONFLICT,
+            "%s requires version 0.4.0 on every server",
+            feature.name());
+      }
+    }
+    return null;
   }
 }

@@ -180,8 +180,7 @@ public final class WorkerCommands {
           RetiredIncarnation.newBuilder()
               .setIncarnation(old.incarnation())
               .setRenewalSequence(tip.getState().getRenewalSequence(old.id()))
-              .setSlewedClock(
-                  FeatureLevels.hasLevel3(tip.getState()) && SlewedClocks.hasSlewedClock(old)));
+              .setSlewedClock(SlewedClocks.hasSlewedClock(old.info())));
     }
   }
 

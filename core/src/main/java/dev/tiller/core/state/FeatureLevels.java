@@ -8,9 +8,6 @@ public final class FeatureLevels {
   /** The newest level that this build knows. Level 4 is that of version 0.4.0. */
   public static final int SUPPORTED = 4;
 
-  /** A server that supports this level exchanges health reports, whatever the cluster's level. */
-  public static final int HEALTH_REPORTS = 3;
-
   /**
    * Level 1 is only read. A leader raises the level at once, since no older server can follow it.
    */

@@ -29,7 +29,10 @@ public record Snapshot(ClusterState state, long appliedIndex) {
   static final int INCREMENTAL_VERSION = 3;
 
   /** The layout of version 2 for a state of feature level 3, which 0.2.0 must not restore. */
-  static final int LEVEL_3_VERSION = 4;
+  private static final int LEVEL_3_VERSION = 4;
+
+  /** The same for a state of feature level 4, which 0.3.0 must not restore. */
+  static final int LEVEL_4_VERSION = 5;
 
   static final int BUFFER_BYTES = 64 * 1024;
   private static final int RECORDS_PER_TRANSACTION = 1024;
@@ -54,8 +57,7 @@ public record Snapshot(ClusterState state, long appliedIndex) {
   public void writeTo(OutputStream stream, ListMapper mapper) throws IOException {
     var output = new MessageWriter(stream);
     output.writeMagic();
-    output.writeMessage(
-        createHeader(FeatureLevels.hasLevel3(state) ? LEVEL_3_VERSION : FORMAT_VERSION));
+    output.writeMessage(createHeader(getFormatVersion()));
     var _ = ContentCheckpoint.NONE.writeChanges(state, output);
     output.writeMessage(ContentList.getDefaultInstance());
     writeTransactions(output, mapper);
@@ -67,6 +69,14 @@ public record Snapshot(ClusterState state, long appliedIndex) {
     output.writeMessage(ContentList.getDefaultInstance());
     output.writeMessage(createHeader(INCREMENTAL_VERSION));
     writeTransactions(output, mapper);
+  }
+
+  private int getFormatVersion() {
+    return switch (FeatureLevels.getLevel(state)) {
+      case 1, 2 -> FORMAT_VERSION;
+      case 3 -> LEVEL_3_VERSION;
+      default -> LEVEL_4_VERSION;
+    };
   }
 
   private SnapshotHeader createHeader(int formatVersion) {

@@ -113,10 +113,10 @@ public final class SnapshotReader {
   private void readHeader(ByteString bytes) throws IOException {
     header = SnapshotHeader.parseFrom(bytes);
     int version = header.getFormatVersion();
-    if (version < 1 || version > Snapshot.LEVEL_3_VERSION) {
+    if (version < 1 || version > Snapshot.LEVEL_4_VERSION) {
       throw new IOException(
           "snapshot formatVersion=%d is not supported; this build reads versions 1 to %d"
-              .formatted(version, Snapshot.LEVEL_3_VERSION));
+              .formatted(version, Snapshot.LEVEL_4_VERSION));
     }
     section = section == Section.HEADER && version > 1 ? Section.CONTENTS : Section.RECORDS;
   }

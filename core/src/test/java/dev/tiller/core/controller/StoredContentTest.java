@@ -24,6 +24,7 @@ import dev.tiller.core.model.Variable;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.ContentCheckpoint;
 import dev.tiller.core.state.EntryApplier;
+import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.InvariantViolationException;
 import dev.tiller.core.state.ListMapper;
 import dev.tiller.core.state.Snapshot;
@@ -232,7 +233,8 @@ class StoredContentTest {
 
     fixture = new ControllerFixture(state);
     List<Task> tasks = fixture.getTasks("job");
-    assertThat(fixture.getState().getClusterInfo().getFeatureLevel()).isEqualTo(3);
+    assertThat(fixture.getState().getClusterInfo().getFeatureLevel())
+        .isEqualTo(FeatureLevels.SUPPORTED);
     assertThat(getSpec("job").getTask().getFiles(0).getContent()).hasSize(3_000);
     assertThat(fixture.putJob(getSpec("job").toBuilder()).getCode()).isEqualTo(Code.UNCHANGED);
     for (int count = 3; count < 12; count++) {

@@ -11,9 +11,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class BackupFormatTest {
-  /** N17: the restore of 0.2.0 accepts versions 1 and 2, and knows no record of level 3. */
+  /** N17: an earlier release must refuse to restore a backup whose records it does not know. */
   @ParameterizedTest
-  @CsvSource({"2, 2", "3, 4"})
+  @CsvSource({"2, 2", "3, 4", "4, 5"})
   void backupHasTheFormatOfItsFeatureLevel(int featureLevel, int formatVersion) throws IOException {
     Transaction transaction =
         Transaction.newBuilder()

@@ -47,9 +47,6 @@ public final class CommandForwarder {
   /** Behind more commands, an early plan would be out of date when the leader checks it. */
   private static final int MAX_PENDING_COUNT_FOR_EARLY_PLAN = 128;
 
-  /** An older leader recognizes the copies of a membership command only if they are equal. */
-  private static final int TIMESTAMP_FEATURE_LEVEL = 3;
-
   /** Gets a result on the replica's executor. */
   public interface Completion {
     /** {@code sequence} is that of the entry that the result depends on, or 0. */
@@ -113,7 +110,6 @@ public final class CommandForwarder {
   // The leader's latest timestamp, and this server's time when it arrived.
   private long leaderNanos;
   private long leaderHeardNanos;
-  private boolean leaderChecksTimestamps;
 
   public CommandForwarder(NodeContext context, Supplier<ClusterState> stateSupplier) {
     this.earlyPlanner = new EarlyPlanner(context, stateSupplier);
@@ -181,7 +177,6 @@ public final class CommandForwarder {
   public void recordLeaderStatus(PeerStatus status, long nowNanos) {
     leaderNanos = status.getSentNanos();
     leaderHeardNanos = nowNanos;
-    leaderChecksTimestamps = status.getSupportedFeatureLevel() >= TIMESTAMP_FEATURE_LEVEL;
   }
 
   /** The leader accepts no further command from a server that it has removed. */
@@ -352,12 +347,12 @@ public final class CommandForwarder {
   }
 
   private ForwardedCommand createCopy(Pending pending, long nowNanos) {
-    ForwardedCommand.Builder copy = pending.message.clearLeaderNanos().clearWaitedNanos();
+    ForwardedCommand.Builder copy = pending.message;
     // The leader checks only an age, so a command with an earlier deadline counts as older.
     long acceptedNanos = pending.acceptance.deadlineNanos() - Timeouts.MAX_COMMAND_DELAY_NANOS;
     if (leaderId == context.serverId()) {
       copy.setLeaderNanos(nowNanos).setWaitedNanos(nowNanos - acceptedNanos);
-    } else if (leaderChecksTimestamps) {
+    } else {
       copy.setLeaderNanos(leaderNanos)
           .setWaitedNanos(Math.max(0, leaderHeardNanos - acceptedNanos));
     }

@@ -2,6 +2,7 @@ package dev.tiller.server.gateway;
 
 import dev.tiller.core.model.Registration;
 import dev.tiller.core.model.WorkerInfo;
+import dev.tiller.core.state.SlewedClocks;
 import org.jspecify.annotations.Nullable;
 
 /** Checks what a worker says about itself before it can reach the log. */
@@ -21,6 +22,10 @@ final class Registrations {
     if (!info.getName().equals(authenticatedName)) {
       return "the certificate is for worker=%s, not %s"
           .formatted(authenticatedName, info.getName());
+    }
+    if (SlewedClocks.hasSlewedClock(info)) {
+      return "the agent or its supervisor has a version before 0.3.0; upgrade the agent and restart"
+          + " it while it runs no task, which replaces the supervisor";
     }
     if (registration.getIncarnation() == 0) {
       return "incarnation must not be 0";

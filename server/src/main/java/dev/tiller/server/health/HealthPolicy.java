@@ -57,14 +57,7 @@ final class HealthPolicy {
     }
     silentIds = newSilentIds;
     slowIds = newSlowIds;
-    // Peers of 0.2.0 report a successor without tolerance, so it applies that itself.
-    exclusion.updateExclusion(
-        isReportedSlow(serverId)
-            && (exclusion.isExcluded()
-                || leaderId != serverId
-                || !table.hasLegacyPeer()
-                || !tolerance.tolerateSlowness(nowNanos)),
-        nowNanos);
+    exclusion.updateExclusion(isReportedSlow(serverId), nowNanos);
     // A deposed leader may recover before a slow election ends.
     isLeaderSlow =
         (currentLeaderId == 0 && isLeaderSlow)
@@ -102,7 +95,7 @@ final class HealthPolicy {
   /**
    * Returns whether a majority finds {@code id} silent or slow, in any combination: packet loss
    * shows as either. This server need not be among them, because the election needs its vote if one
-   * of them is faulty too. Peers of 0.2.0 do not count, because they would not vote.
+   * of them is faulty too.
    */
   boolean shouldReplaceLeader(int id) {
     PeerHealth leader = table.findPeer(id);
@@ -110,7 +103,7 @@ final class HealthPolicy {
         && table.isSharedByMajority(
             slowIds.contains(id)
                 || ((leader.isSilent() || id == leaderId) && silentIds.contains(id)),
-            peer -> peer.sendsReports && peer.reportsFaulty(id));
+            peer -> peer.reportsFaulty(id));
   }
 
   /** A server leads better once its code is compiled, which takes up to about a minute. */
@@ -140,7 +133,6 @@ final class HealthPolicy {
     }
     return new HealthView(
         exclusion.isExcluded(),
-        exclusion.isExcluded() && table.hasLegacyPeer(),
         table.isIsolated(),
         isSaturated,
         unresponsiveIds,

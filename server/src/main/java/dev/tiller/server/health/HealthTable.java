@@ -90,11 +90,6 @@ final class HealthTable {
         });
   }
 
-  /** Returns whether a voter that is not silent runs 0.2.0. */
-  boolean hasLegacyPeer() {
-    return voters.stream().anyMatch(peer -> !peer.isSilent() && !peer.sendsReports);
-  }
-
   boolean isIsolated() {
     return !isSharedByMajority(true, _ -> true);
   }

@@ -6,8 +6,6 @@ import java.util.List;
  * The conclusions of the {@link PeerMonitor}, for other threads.
  *
  * @param isExcluded whether this server is out of service because a majority finds it slow
- * @param mustTransferLeadership whether it is excluded, and has peers of 0.2.0, which wait for a
- *     transfer. Others elect a successor themselves, from better measurements than a slow server's.
  * @param isIsolated whether it finds a majority of the voters silent
  * @param isSaturated whether the links carry a large transfer
  * @param silentIds the peers that this server finds silent, or whose replica thread is stuck
@@ -17,7 +15,6 @@ import java.util.List;
  */
 public record HealthView(
     boolean isExcluded,
-    boolean mustTransferLeadership,
     boolean isIsolated,
     boolean isSaturated,
     List<Integer> silentIds,
@@ -25,5 +22,5 @@ public record HealthView(
     List<Integer> faultyIds,
     List<Integer> successorIds) {
   static final HealthView INITIAL =
-      new HealthView(false, false, false, false, List.of(), List.of(), List.of(), List.of());
+      new HealthView(false, false, false, List.of(), List.of(), List.of(), List.of());
 }

@@ -36,9 +36,6 @@ final class PeerHealth {
   final LossEstimator loss;
   HealthReport report = HealthReport.getDefaultInstance();
 
-  /** Whether it sends {@link HealthReport}s. For a 0.2.0 peer, {@link #report} is of its status. */
-  boolean sendsReports;
-
   private @Nullable LargeTransfer transfer;
   private long reportNanos;
   private long heardNanos;

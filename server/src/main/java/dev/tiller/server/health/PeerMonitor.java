@@ -1,11 +1,9 @@
 package dev.tiller.server.health;
 
 import dev.tiller.core.model.Member;
-import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.protocol.transport.LinkStatistics;
 import dev.tiller.protocol.wire.HealthReport;
 import dev.tiller.protocol.wire.PeerMessage;
-import dev.tiller.protocol.wire.PeerStatus;
 import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.consensus.ReplicatedLog.LogStatus;
 import dev.tiller.server.health.FailoverTimer.Detection;
@@ -98,18 +96,11 @@ public final class PeerMonitor {
       recordLeaderReturn(nowNanos);
     }
     if (message.hasHealth()) {
-      peer.sendsReports = true;
       peer.recordReport(message.getHealth(), context.serverId(), nowNanos);
       // The sender's request for a pre-vote may be the next message.
       rejectLeaderIfFaulty(nowNanos);
     } else if (message.hasLargeTransfer()) {
       peer.recordTransfer(message.getLargeTransfer());
-    } else if (message.hasStatus()) {
-      PeerStatus status = message.getStatus();
-      peer.sendsReports = status.getSupportedFeatureLevel() >= FeatureLevels.HEALTH_REPORTS;
-      if (!peer.sendsReports) {
-        peer.recordReport(LegacyHealth.convertStatus(status), context.serverId(), nowNanos);
-      }
     }
   }
 
@@ -247,16 +238,13 @@ public final class PeerMonitor {
         .setUptimeNanos(nowNanos - startNanos)
         .setIsUnfitToLead(!sample.isFitToLead() || log.isDeprioritized());
     for (PeerHealth peer : table.getPeers()) {
-      if (peer.sendsReports && peer.report.hasSentNanos()) {
+      if (peer.report.hasSentNanos()) {
         report.addEchoes(peer.createEcho(nowNanos));
       }
     }
     sentReport = report.build();
     for (PeerHealth peer : table.getPeers()) {
-      // To a peer of 0.2.0, any message shows that the sender's replica thread runs.
-      if (peer.sendsReports) {
-        context.sendMessage(peer.id, PeerMessage.newBuilder().setHealth(sentReport));
-      }
+      context.sendMessage(peer.id, PeerMessage.newBuilder().setHealth(sentReport));
     }
   }
 

@@ -32,8 +32,9 @@ final class SuccessorTolerance {
   }
 
   /**
-   * Like {@link #tolerateSlowness}, but the first successor stays only for a {@code cause} that is
-   * typical of load. It may have failed together with its predecessor.
+   * Records that the leader is slow, and returns whether it may stay. The first successor stays
+   * only for a {@code cause} that is typical of load. It may have failed together with its
+   * predecessor.
    */
   boolean tolerateCause(Cause cause, long nowNanos) {
     boolean isTypicalOfLoad =
@@ -44,8 +45,7 @@ final class SuccessorTolerance {
     return (isTypicalOfLoad || backoffCount > 0) && tolerateSlowness(nowNanos);
   }
 
-  /** Records that the leader is slow, and returns whether it may stay. */
-  boolean tolerateSlowness(long nowNanos) {
+  private boolean tolerateSlowness(long nowNanos) {
     if (nowNanos - endNanos >= 0 || nowNanos - slowNanos >= Timeouts.HEALTHY_SUCCESSOR_NANOS) {
       return false;
     }

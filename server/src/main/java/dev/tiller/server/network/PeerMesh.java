@@ -42,6 +42,9 @@ public final class PeerMesh implements AutoCloseable {
 
   private static final int MAX_LOGGED_FAILURES = 4;
 
+  private static final String OLD_PEER_REFUSAL =
+      "the peer runs a version before 0.3.0; upgrade every server to 0.3.0 first";
+
   /** Receives the mesh's events on its event loop, and must not block. */
   public interface Receiver {
     /** {@code sender} may be any server that has a certificate of this cluster. */
@@ -305,7 +308,7 @@ public final class PeerMesh implements AutoCloseable {
     }
   }
 
-  /** One connection. It joins a link once the peer has said who it is. */
+  /** One connection. It joins a link after the peer's hello and first frame count. */
   private final class Channel implements ConnectionHandler {
     final Connection connection;
     @Nullable Peer peer;
@@ -343,17 +346,25 @@ public final class PeerMesh implements AutoCloseable {
     public void onFrame(ByteBuffer bytes) throws IOException {
       heardNanos = System.nanoTime();
       PeerFrame frame = PeerFrame.parseFrom(bytes);
-      if (peer == null) {
+      if (refusal != null) {
+        return;
+      } else if (peer == null) {
         acceptHello(frame);
         return;
+      } else if (link == null) {
+        // Since 0.3.0, a server answers a hello with its count.
+        if (!frame.hasSenderCount()) {
+          refuseConnection(OLD_PEER_REFUSAL);
+          return;
+        }
+        link = links.computeIfAbsent(new Endpoint(peer), Link::new);
+        link.attachChannel(this);
       }
       frameCounter.countFrame(peer.getId());
       if (frame.hasSenderCount()) {
         frameCounter.recordPeerCount(peer.getId(), frame.getSenderCount());
       }
-      if (receiver != null
-          && link != null
-          && frame.getKindCase() != PeerFrame.KindCase.KIND_NOT_SET) {
+      if (receiver != null && frame.getKindCase() != PeerFrame.KindCase.KIND_NOT_SET) {
         link.recordFrame(this);
         receiver.onFrame(peer, frame);
       }
@@ -377,7 +388,7 @@ public final class PeerMesh implements AutoCloseable {
 
     private void acceptHello(PeerFrame frame) {
       if (!frame.hasHello()) {
-        refuseConnection("the peer runs an incompatible version of Tiller");
+        refuseConnection(OLD_PEER_REFUSAL);
         return;
       }
       Peer sender = frame.getHello();
@@ -403,8 +414,6 @@ public final class PeerMesh implements AutoCloseable {
       frameCounter.countFrame(sender.getId());
       peer = sender;
       sendPing(false);
-      link = links.computeIfAbsent(endpoint, Link::new);
-      link.attachChannel(this);
     }
   }
 }

@@ -1,7 +1,5 @@
 package dev.tiller.server.replica;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.Member;
@@ -21,7 +19,6 @@ import dev.tiller.server.gateway.Gateway;
 import dev.tiller.server.health.Attester;
 import dev.tiller.server.health.FailoverTimer;
 import dev.tiller.server.health.LeaderStallDetector;
-import dev.tiller.server.health.LegacyHealth;
 import dev.tiller.server.health.PeerMonitor;
 import dev.tiller.server.health.PeerTable;
 import dev.tiller.server.health.ServiceMonitor;
@@ -317,10 +314,7 @@ final class PeerProtocol {
       return;
     }
     long stalledTerm = stallDetector.getStalledTerm();
-    if (isLeading()
-        && (shuttingDown
-            || health.getView().mustTransferLeadership()
-            || replica.getLeadership() == null)) {
+    if (isLeading() && (shuttingDown || replica.getLeadership() == null)) {
       leaderActionNanos = nowNanos;
       var _ = context.getLog().transferLeadership(peers.findSuccessorId(_ -> true, nowNanos));
     } else if (stalledTerm != 0
@@ -425,13 +419,10 @@ final class PeerProtocol {
       status.setLastFailover(failover);
     }
     stallDetector.describeStall(status);
-    LegacyHealth.describePeers(status, peers, health.getView(), nowNanos);
     double slowdown = context.environment().sampleReplicaSlowdown();
     health.recordReplicaSample(slowdown, unavailableReason.isEmpty());
     status
         .setSentNanos(nowNanos)
-        .setWriteNanos(MILLISECONDS.toNanos(context.getLog().getStatus().recentWriteMillis()))
-        .setThreadSlowdown((float) slowdown)
         .setHearsForkedLeader(context.getLog().getStatus().hearsForkedLeader())
         .setSnapshotIndex(context.getLog().getStatus().snapshotIndex());
     if (replica.getReloadReason() == null) {

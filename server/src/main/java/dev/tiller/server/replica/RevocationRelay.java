@@ -16,7 +16,6 @@ import java.util.Set;
  */
 final class RevocationRelay {
   private static final long INTERVAL_NANOS = 5 * Timeouts.RESPONSIVE_NANOS;
-  private static final int MIN_FEATURE_LEVEL = 3;
 
   private record PeerTokens(long sequence, Set<String> hashes) {}
 
@@ -59,7 +58,6 @@ final class RevocationRelay {
     PeerStatus status = server.status();
     return status != null
         && server.responsive()
-        && status.getSupportedFeatureLevel() >= MIN_FEATURE_LEVEL
         && !status.getUnavailableReason().isEmpty()
         && status.getHead().getSequence() < state.getSequence();
   }

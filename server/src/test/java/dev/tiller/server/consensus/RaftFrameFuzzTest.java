@@ -15,6 +15,7 @@ import dev.tiller.raft.model.Epoch;
 import dev.tiller.raft.model.Peer;
 import dev.tiller.raft.model.RaftMessage;
 import dev.tiller.server.consensus.TestCluster.Server;
+import dev.tiller.server.consensus.model.FrameCount;
 import dev.tiller.server.consensus.model.PeerFrame;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -50,7 +51,7 @@ class RaftFrameFuzzTest {
       for (int trial = 0; trial < 150; trial++) {
         Connection connection = openConnection(server, new Identity.Server(2));
         if (trial % 10 != 0) {
-          connection.sendMessage(createHello(2));
+          sendHandshake(connection, 2);
         }
         // Every kind of frame with a random body, and then one that cannot be parsed.
         for (int field : List.of(12, 13, 14, 15, 100)) {
@@ -96,7 +97,7 @@ class RaftFrameFuzzTest {
         assertThat(closures.tryAcquire(30, TimeUnit.SECONDS)).isTrue();
       }
       Connection connection = openConnection(server, new Identity.Server(3));
-      connection.sendMessage(createHello(3));
+      sendHandshake(connection, 3);
       connection.sendMessage(request);
       connection.sendMessage(new byte[] {-1});
       assertThat(closures.tryAcquire(30, TimeUnit.SECONDS)).isTrue();
@@ -106,10 +107,12 @@ class RaftFrameFuzzTest {
     }
   }
 
-  private static PeerFrame createHello(int serverId) {
-    return PeerFrame.newBuilder()
-        .setHello(Peer.newBuilder().setId(serverId).setIncarnation(1).setAddress(UNUSED_ADDRESS))
-        .build();
+  private static void sendHandshake(Connection connection, int serverId) {
+    Peer.Builder peer =
+        Peer.newBuilder().setId(serverId).setIncarnation(1).setAddress(UNUSED_ADDRESS);
+    connection.sendMessage(PeerFrame.newBuilder().setHello(peer).build());
+    connection.sendMessage(
+        PeerFrame.newBuilder().setSenderCount(FrameCount.getDefaultInstance()).build());
   }
 
   private Connection openConnection(Server server, Identity identity) {

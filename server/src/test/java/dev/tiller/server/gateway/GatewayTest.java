@@ -218,6 +218,27 @@ class GatewayTest implements GatewayHost {
     }
   }
 
+  /** An agent of 0.3.0 reports raw_clock only if its supervisor has it. */
+  @Test
+  void workerWithAnAgentOrSupervisorBefore030IsRefusedAndNotRenewed() {
+    WorkerInfo.Builder info = WorkerInfo.newBuilder().setName("old");
+    info.addAttributesBuilder().setName("driver").setValue("exec");
+    var connection = new Connection("old", sentMessages::add);
+
+    sendMessage(
+        connection,
+        WorkerMessage.newBuilder()
+            .setRegistration(
+                Registration.newBuilder().setInfo(info).setIncarnation(1).setProtocolLevel(1)));
+    sendMessage(
+        connection, WorkerMessage.newBuilder().setRenew(Renew.newBuilder().setRequestId(1)));
+
+    assertThat(sentMessages).hasSize(1);
+    assertThat(sentMessages.getFirst().getRefusal().getReason())
+        .contains("has a version before 0.3.0; upgrade the agent");
+    assertThat(batches).isEmpty();
+  }
+
   private Connection connectWorker(int workerId) {
     WorkerInfo info =
         WorkerInfo.newBuilder()

@@ -11,6 +11,7 @@ import dev.tiller.protocol.tls.CertificateAuthority;
 import dev.tiller.protocol.tls.Identity;
 import dev.tiller.protocol.tls.TlsContext;
 import dev.tiller.protocol.transport.Connection;
+import dev.tiller.protocol.transport.ConnectionHandler;
 import dev.tiller.protocol.transport.Limits;
 import dev.tiller.protocol.transport.LinkFilter;
 import dev.tiller.protocol.transport.Transport;
@@ -19,11 +20,13 @@ import dev.tiller.raft.model.Peer;
 import dev.tiller.server.TestCluster;
 import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.consensus.Peers;
+import dev.tiller.server.consensus.model.FrameCount;
 import dev.tiller.server.consensus.model.PeerFrame;
 import dev.tiller.server.consensus.storage.FrameCounter;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,6 +35,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -41,6 +45,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PeerMeshTest {
   private static final PeerFrame FRAME =
       PeerFrame.newBuilder().setMessage(PeerMessage.getDefaultInstance()).build();
+
+  private static final PeerFrame PING =
+      PeerFrame.newBuilder().setSenderCount(FrameCount.getDefaultInstance()).build();
 
   private final CertificateAuthority authority = CertificateAuthority.generateAuthority();
   private final List<Node> nodes = new ArrayList<>();
@@ -132,6 +139,7 @@ class PeerMeshTest {
                   Limits.SERVER,
                   connection -> {
                     connection.sendMessage(hello);
+                    connection.sendMessage(PING);
                     return _ -> connection.sendMessage(PeerFrame.getDefaultInstance());
                   })
               .join();
@@ -145,9 +153,12 @@ class PeerMeshTest {
               Limits.SERVER,
               connection -> {
                 connection.sendMessage(hello);
-                // Server 1 sends pings only on a connection that has joined its link.
+                connection.sendMessage(PING);
+                // Server 1 sends a second ping only on a connection that has joined its link.
+                var pingCount = new AtomicInteger();
                 return frame -> {
-                  if (PeerFrame.parseFrom(frame).getKindCase() == PeerFrame.KindCase.KIND_NOT_SET) {
+                  if (PeerFrame.parseFrom(frame).hasSenderCount()
+                      && pingCount.incrementAndGet() > 1) {
                     second.complete(connection);
                   }
                 };
@@ -164,6 +175,39 @@ class PeerMeshTest {
 
       assertThat(node.changedPeers.poll(10, SECONDS)).isEqualTo(peer);
       assertThat(node.disconnectedPeers).isEmpty();
+    }
+  }
+
+  /** A server of 0.2.0 sends no count after its hello. */
+  @Test
+  void peerOfAVersionBefore030IsDisconnectedAndItsFramesAreDropped() throws Exception {
+    Member member = TestCluster.createMember(1);
+    var node = new Node(member);
+    Peer peer = Peers.toPeer(TestCluster.createMember(2), 2);
+    var tls = new TlsContext(authority.issueCredentials(new Identity.Server(2), List.of()));
+    var closure = new CompletableFuture<Void>();
+    var handler =
+        new ConnectionHandler() {
+          @Override
+          public void onFrame(ByteBuffer frame) {}
+
+          @Override
+          public void onClosed(Throwable cause) {
+            closure.complete(null);
+          }
+        };
+    try (var transport = new Transport("test", 1)) {
+      Connection connection =
+          transport
+              .openConnection(
+                  member.getHost(), member.getPeerPort(), tls, Limits.SERVER, _ -> handler)
+              .join();
+
+      connection.sendMessage(PeerFrame.newBuilder().setHello(peer).build());
+      connection.sendMessage(FRAME);
+
+      assertThat(closure).succeedsWithin(Duration.ofSeconds(10));
+      assertThat(node.senders).isEmpty();
     }
   }
 

@@ -7,7 +7,6 @@ import dev.tiller.core.model.Capabilities;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskReport;
-import dev.tiller.protocol.clock.KernelClocks;
 import dev.tiller.protocol.wire.LogChunk;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.agent.LogReader;
@@ -35,13 +34,11 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,13 +58,9 @@ public final class ExecDriver implements Driver, AutoCloseable {
   private final List<TaskReport> earlierResults;
   private final AtomicInteger unansweredExtensionCount = new AtomicInteger();
   private final Map<Long, Consumer<LogChunk>> execCallbacks = new ConcurrentHashMap<>();
-  private final Map<Long, TaskReport> rejectionsByTask = new ConcurrentHashMap<>();
   private volatile long lastEventNanos = System.nanoTime();
   private Consumer<TaskReport> listener = _ -> {};
   private List<RetainedTask> retainedTasks;
-
-  /** Null if the supervisor masks its reports itself. */
-  private final @Nullable ReportMask mask;
 
   ExecDriver(
       MessageChannel<SupervisorEvent> channel,
@@ -80,7 +73,6 @@ public final class ExecDriver implements Driver, AutoCloseable {
     this.retainedTasks = AttachedTasks.decodeTasks(attached);
     this.attached = attached.toBuilder().clearTasks().clearTemplates().clearTexts().build();
     this.settings = settings;
-    this.mask = attached.getVersion().startsWith("0.2.") ? new ReportMask() : null;
   }
 
   /**
@@ -93,6 +85,7 @@ public final class ExecDriver implements Driver, AutoCloseable {
     ExecDriver driver = openDriver(directory, settings);
     try {
       ProcessHandle supervisor = directory.findSupervisor();
+      driver.refuseOldSupervisor(supervisor);
       if (driver.hasServedAnotherCluster()) {
         driver.stopRetainedTasks();
       } else if (!driver.needsReplacement(supervisor, directory)) {
@@ -110,6 +103,16 @@ public final class ExecDriver implements Driver, AutoCloseable {
     }
     driver.close();
     return openDriver(directory, settings);
+  }
+
+  /** One without tasks is replaced like that of any other release. */
+  void refuseOldSupervisor(ProcessHandle supervisor) throws IOException {
+    if (!getSupervisorFeatures().contains(Capabilities.RAW_CLOCK) && !retainedTasks.isEmpty()) {
+      throw new IOException(
+          ("the supervisor with pid=%d has a version before 0.3.0, and has tasks; drain the worker"
+                  + " with an agent of 0.3.0 first, or kill that process and with it the tasks")
+              .formatted(supervisor.pid()));
+    }
   }
 
   private boolean hasServedAnotherCluster() {
@@ -233,10 +236,8 @@ public final class ExecDriver implements Driver, AutoCloseable {
     while ((event = channel.receiveMessage()) != null) {
       lastEventNanos = System.nanoTime();
       if (event.hasReport()) {
-        TaskReport report =
-            Objects.requireNonNullElse(
-                rejectionsByTask.remove(event.getReport().getTaskId()), event.getReport());
-        loop.execute(() -> listener.accept(mask == null ? report : mask.maskReport(report)));
+        TaskReport report = event.getReport();
+        loop.execute(() -> listener.accept(report));
       } else if (event.hasExec()) {
         LogChunk reply = event.getExec();
         Consumer<LogChunk> callback = execCallbacks.remove(reply.getRequestId());
@@ -256,12 +257,10 @@ public final class ExecDriver implements Driver, AutoCloseable {
     return (request, taskEnded, callback) -> {
       if (!request.hasExec()) {
         logs.readChunk(request, taskEnded, callback);
-      } else if (getSupervisorFeatures().contains(Capabilities.EXEC)) {
+      } else {
         // Each server draws its request ids from a random start, so they do not collide.
         execCallbacks.put(request.getRequestId(), callback);
         sendRequest(SupervisorRequest.newBuilder().setExec(request));
-      } else {
-        callback.accept(LogChunk.newBuilder().setRequestId(request.getRequestId()).build());
       }
     };
   }
@@ -277,13 +276,7 @@ public final class ExecDriver implements Driver, AutoCloseable {
     List<RetainedTask> tasks = retainedTasks;
     // The content of a task must not outlive the task.
     retainedTasks = List.of();
-    if (mask == null) {
-      return tasks;
-    }
-    tasks.forEach(task -> mask.addRetainedTask(task.launch()));
-    return tasks.stream()
-        .map(task -> new RetainedTask(task.launch(), mask.maskReport(task.report())))
-        .toList();
+    return tasks;
   }
 
   @Override
@@ -295,23 +288,12 @@ public final class ExecDriver implements Driver, AutoCloseable {
     }
     // A burst of large starts must not delay it, but it must not cover a task that is to be killed.
     channel.sendAhead(
-        createExtension(renewalSentNanos),
+        SupervisorRequest.newBuilder().setExtendLeasesRawNanos(renewalSentNanos).build(),
         queued ->
             queued instanceof SupervisorRequest request
                 && (request.hasStartTask()
                     || request.hasAddSecretValues()
                     || request.hasReleaseTaskId()));
-  }
-
-  private SupervisorRequest createExtension(long renewalSentNanos) {
-    SupervisorRequest.Builder request = SupervisorRequest.newBuilder();
-    if (getSupervisorFeatures().contains(Capabilities.RAW_CLOCK)) {
-      return request.setExtendLeasesRawNanos(renewalSentNanos).build();
-    }
-    // In this order of the reads, a pause between them shortens the lease.
-    long bootNanos = KernelClocks.readBootNanos();
-    long ageNanos = KernelClocks.readRawBootNanos() - renewalSentNanos;
-    return request.setExtendLeasesNanos(bootNanos - ageNanos).build();
   }
 
   @Override
@@ -323,16 +305,11 @@ public final class ExecDriver implements Driver, AutoCloseable {
 
   @Override
   public void startTask(TaskLaunch launch) {
-    if (mask != null) {
-      mask.addTask(launch);
-    }
     sendRequest(SupervisorRequest.newBuilder().setStartTask(launch));
   }
 
-  /** An older supervisor takes this for a task without a lease, and so retains it as ended too. */
   @Override
   public void rejectTask(TaskLaunch launch, TaskReport report) {
-    rejectionsByTask.put(launch.getTaskId(), report);
     sendRequest(SupervisorRequest.newBuilder().setStartTask(launch).setRejection(report));
   }
 
@@ -353,17 +330,10 @@ public final class ExecDriver implements Driver, AutoCloseable {
   @Override
   public void updateFiles(
       long taskId, List<InlineFile> files, List<String> signals, List<String> secretValues) {
-    List<InlineFile> sentFiles = files;
-    if (mask != null) {
-      mask.addValues(taskId, secretValues);
-      // A supervisor of release 0.2.0 would retain such a file as if the task had started with it.
-      sentFiles =
-          files.stream().filter(file -> !file.getOnChange().equals(RESTART_ACTION)).toList();
-    }
     channel.sendUpdate(
         UpdateFiles.newBuilder()
             .setTaskId(taskId)
-            .addAllFiles(sentFiles)
+            .addAllFiles(files)
             .addAllSignals(signals)
             .addAllSecretValues(secretValues)
             .build());
@@ -371,9 +341,7 @@ public final class ExecDriver implements Driver, AutoCloseable {
 
   @Override
   public void addSecretValues(long taskId, List<String> values) {
-    if (mask != null) {
-      mask.addValues(taskId, values);
-    } else if (!values.isEmpty()) {
+    if (!values.isEmpty()) {
       sendRequest(
           SupervisorRequest.newBuilder()
               .setAddSecretValues(
@@ -390,9 +358,6 @@ public final class ExecDriver implements Driver, AutoCloseable {
 
   @Override
   public void releaseTask(long taskId) {
-    if (mask != null) {
-      mask.removeTask(taskId);
-    }
     sendRequest(SupervisorRequest.newBuilder().setReleaseTaskId(taskId));
   }
 

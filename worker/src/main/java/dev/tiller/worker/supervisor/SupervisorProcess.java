@@ -214,8 +214,6 @@ public final class SupervisorProcess implements TaskRuntime {
   private void handleRequest(MessageChannel<SupervisorRequest> channel, SupervisorRequest request) {
     switch (request.getKindCase()) {
       case ATTACH -> attachAgent(channel, request.getAttach());
-      case EXTEND_LEASES_NANOS ->
-          extendLeases(loop.readRawNanos() - (loop.readNanos() - request.getExtendLeasesNanos()));
       case EXTEND_LEASES_RAW_NANOS -> extendLeases(request.getExtendLeasesRawNanos());
       case START_TASK -> {
         if (request.hasRejection()) {
