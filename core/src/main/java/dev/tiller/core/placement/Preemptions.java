@@ -1,5 +1,7 @@
 package dev.tiller.core.placement;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.tiller.core.decision.ExpeditedStops;
 import dev.tiller.core.decision.TaskEnds;
 import dev.tiller.core.decision.Tip;
@@ -95,12 +97,13 @@ final class Preemptions {
   /** Frees capacity for at most {@code maxTaskCount} tasks, and returns for how many it did. */
   int preemptTasks(WaitingJob job, List<Preemption> preemptions, int maxTaskCount) {
     Map<Integer, Target> targets = new LinkedHashMap<>();
+    Multiset<String> healthyVictimJobNames = HashMultiset.create();
     int taskCount = 0;
     for (int index = 0; index < preemptions.size() && taskCount < maxTaskCount; index++) {
       Preemption preemption = preemptions.get(index);
       Target target =
           targets.computeIfAbsent(preemption.getWorkerId(), workerId -> findTarget(job, workerId));
-      if (target != null && addTask(job, target, preemption.getVictimTaskIdsList())) {
+      if (target != null && addTask(job, target, preemption, healthyVictimJobNames)) {
         taskCount++;
       }
     }
@@ -232,17 +235,30 @@ final class Preemptions {
     return count;
   }
 
-  /** Takes only the victims that are still needed, and none unless the task then fits. */
-  private boolean addTask(WaitingJob job, Target target, List<Long> victimTaskIds) {
+  /**
+   * Takes only the victims that are still needed. It takes none unless the task then fits, or if a
+   * budget that the planner relied on has been used since.
+   *
+   * @param healthyVictimJobNames has an element for each healthy victim of the plan so far
+   */
+  private boolean addTask(
+      WaitingJob job,
+      Target target,
+      Preemption preemption,
+      Multiset<String> healthyVictimJobNames) {
     if (target.taskCount == target.maxTaskCount) {
       return false;
     }
     List<Long> neededIds = new ArrayList<>();
+    Multiset<String> jobNames = HashMultiset.create();
     WorkerUsage free = target.free;
-    for (long taskId : victimTaskIds) {
+    for (long taskId : preemption.getVictimTaskIdsList()) {
       AssignedSlot victim = findVictim(job, target.worker, taskId);
       if (!Fit.coversDemand(free, job.demand) && victim != null) {
         neededIds.add(taskId);
+        if (victim.slot().getTask().getHealthy()) {
+          jobNames.add(victim.jobName());
+        }
         free =
             free.plus(
                 LongStops.getLastingUsage(
@@ -252,6 +268,15 @@ final class Preemptions {
     if (!Fit.coversDemand(free, job.demand)) {
       return false;
     }
+    for (String name : jobNames.elementSet()) {
+      JobState owner = Objects.requireNonNull(tip.getState().findJob(name));
+      int stopCount = healthyVictimJobNames.count(name) + jobNames.count(name);
+      if (owner.getSummary().healthyCount() - stopCount
+          < preemption.getMinHealthyCountsOrDefault(name, Integer.MIN_VALUE)) {
+        return false;
+      }
+    }
+    healthyVictimJobNames.addAll(jobNames);
     target.victimTaskIds.addAll(neededIds);
     target.free = free.minus(job.demand);
     target.taskCount++;

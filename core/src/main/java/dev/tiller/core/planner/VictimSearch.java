@@ -30,6 +30,9 @@ final class VictimSearch {
   /** The search selects victims on this many more workers than it can use, to compare them. */
   private static final int EXTRA_WORKER_COUNT = 32;
 
+  /** And on up to this many further ones while the best victims exceed an availability budget. */
+  private static final int MAX_BUDGET_WORKER_COUNT = 512;
+
   private static final int UNITS_PER_HOST = 8;
 
   /**
@@ -63,23 +66,26 @@ final class VictimSearch {
 
   private final Candidates candidates;
   private final PreemptibleCapacities preemptibleCapacities;
+  private final VictimBudgets budgets;
   private final int priority;
   private final IntSet heldWorkerIds = new IntOpenHashSet();
   private final Int2IntOpenHashMap chosenCountsByWorkerId = new Int2IntOpenHashMap();
+  private int budgetWorkerCount;
 
   VictimSearch(Candidates candidates, PreemptibleCapacities preemptibleCapacities) {
     this.candidates = candidates;
     this.preemptibleCapacities = preemptibleCapacities;
+    budgets = new VictimBudgets(candidates.state, candidates.meter);
     priority = Ranks.getPriority(candidates.evaluation.getRank());
     candidates.getChosenWorkerIds().forEach(workerId -> chosenCountsByWorkerId.addTo(workerId, 1));
   }
 
   /**
    * Returns preemptions for up to {@code taskCount} tasks, the least disruptive first: by the
-   * highest priority among the victims, and then by their number. It estimates the victims of every
-   * worker, and selects them on the workers with the best estimates. A task gets no preemption yet
-   * if its best victims are on a worker whose hold queue it may not join. It reorders {@code
-   * hostIds}.
+   * highest priority among the victims, by those beyond their budgets, and then by their number. It
+   * estimates the victims of every worker, and selects them on the workers with the best estimates.
+   * A task gets no preemption yet if its best victims are on a worker whose hold queue it may not
+   * join. It reorders {@code hostIds}.
    */
   List<Preemption> findPreemptions(IntArrayList hostIds, int taskCount) {
     var selections =
@@ -99,31 +105,55 @@ final class VictimSearch {
     for (int index = 0;
         index < taskCount && victimCount < MAX_VICTIM_COUNT && !selections.isEmpty();
         index++) {
-      // An estimate may have been too low.
-      while (!hosts.isEmpty()
-          && hosts.element().estimate().highestPriority()
-              < selections.element().highestPriority()) {
-        addSelection(selections, createSelector(hosts.remove()));
-      }
-      Selection selection = selections.remove();
+      Selection selection = removeBestSelection(selections, hosts);
       VictimSelector selector = selection.selector();
       if (workerIds.add(selector.getWorkerId()) && workerIds.size() > MAX_WORKER_COUNT) {
         break;
       }
       victimCount += selection.victims().size();
+      selector.commitSelection(selection);
       if (!selector.isDeferred()) {
-        Preemption.Builder preemption = Preemption.newBuilder().setWorkerId(selector.getWorkerId());
-        for (Candidate victim : selection.victims()) {
-          preemption.addVictimTaskIds(victim.slot().slot().getTask().getId());
-        }
-        preemptions.add(preemption.build());
+        preemptions.add(createPreemption(selection));
       }
       if (!candidates.isOnePerWorker) {
-        selector.commitSelection(selection);
         addSelection(selections, selector);
       }
     }
     return preemptions;
+  }
+
+  /** A budget only shrinks, so a selection is made again only once it is the best. */
+  private Selection removeBestSelection(
+      PriorityQueue<Selection> selections, PriorityQueue<Host> hosts) {
+    while (true) {
+      Selection best = selections.element();
+      // An estimate may have been too low, and ignores the budgets.
+      int nextPriority =
+          hosts.isEmpty() ? Integer.MAX_VALUE : hosts.element().estimate().highestPriority();
+      if (best.isOutdated()) {
+        addSelection(selections, selections.remove().selector());
+      } else if (nextPriority < best.highestPriority()
+          || (nextPriority == best.highestPriority()
+              && best.excessCount() > 0
+              && budgetWorkerCount++ < MAX_BUDGET_WORKER_COUNT)) {
+        addSelection(selections, createSelector(hosts.remove()));
+      } else {
+        return selections.remove();
+      }
+    }
+  }
+
+  /** {@code selection} must have been committed. */
+  private static Preemption createPreemption(Selection selection) {
+    Preemption.Builder preemption =
+        Preemption.newBuilder().setWorkerId(selection.selector().getWorkerId());
+    for (Candidate victim : selection.victims()) {
+      preemption.addVictimTaskIds(victim.slot().slot().getTask().getId());
+      if (victim.budget().remainingCount >= 0 && victim.budget().minHealthyCount > 0) {
+        preemption.putMinHealthyCounts(victim.slot().jobName(), victim.budget().minHealthyCount);
+      }
+    }
+    return preemption.build();
   }
 
   /**
@@ -269,7 +299,7 @@ final class VictimSearch {
       if (victimPriority < priority
           && !LongStops.awaitsLongLease(worker, slot.slot())
           && !slot.jobName().equals(candidates.evaluation.getJobName())) {
-        victims.add(new Candidate(slot, victimPriority, usage));
+        victims.add(new Candidate(slot, victimPriority, usage, budgets.getBudget(slot)));
       }
     }
     return new VictimSelector(

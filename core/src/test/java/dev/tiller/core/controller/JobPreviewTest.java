@@ -88,9 +88,9 @@ class JobPreviewTest {
   }
 
   @Test
-  @ExpectedToFail("N215: the rollout preempts 18 tasks, and its preview 19")
+  @ExpectedToFail("N215: the rollout preempts 24 tasks, and its preview 25")
   void rolloutThatPacksBetterThanItsPreviewPreemptsAsManyAsThat() {
-    rolloutThatEnlargesTasksPreemptsAsManyAsItsPreview(3, 3, 0, 120);
+    rolloutThatEnlargesTasksPreemptsAsManyAsItsPreview(4, 2, 0, 120);
   }
 
   @Test
