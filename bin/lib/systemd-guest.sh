@@ -1,7 +1,9 @@
 #!/bin/bash
 # Runs inside the machine of bin/check-systemd. It installs Tiller as docs/operations.md describes.
 set -Eeuo pipefail
-trap 'echo "FAILED at line $LINENO"; journalctl --no-pager -n 40 -u "tiller-*"' ERR
+trap 'echo "FAILED at line $LINENO"; journalctl --no-pager -n 40 -u "tiller-*"; list_denials' ERR
+
+list_denials() { journalctl --no-pager --output=cat --grep 'apparmor="DENIED"' || true; }
 
 wait_until() {
   local deadline=$((SECONDS + 400))
@@ -11,8 +13,9 @@ wait_until() {
   done
 }
 
+# Under emulation the server can stall, and answers 503 meanwhile.
 call_api() {
-  curl --silent --fail-with-body -H "Authorization: Bearer $(</root/prod/admin-token)" \
+  curl --silent --show-error --fail --retry 10 -H "Authorization: Bearer $(</root/prod/admin-token)" \
     -H 'Content-Type: application/json' "http://127.0.0.1:7400/v1/$1" "${@:2}"
 }
 
@@ -84,12 +87,14 @@ check_containers() {
   call_api "jobs/container-$1/tasks" | jq --compact-output '.items[0] | {state, detail}'
   port=$(call_api "jobs/container-$1/tasks" | jq '.items[0].ports.http')
   [[ $(curl --silent "127.0.0.1:$port/image") == tools ]]
-  echo "ok: a container on $1 answers on its forwarded port"
+  [[ $(ss -Hltn sport = ":$port") == *" 127.0.0.1:$port "* ]]
+  echo "ok: a container on $1 answers on its forwarded port, at the worker's address only"
 }
 
 systemctl start multi-user.target
 systemctl --version | head -1
 [[ $(stat --file-system --format=%T /sys/fs/cgroup) == cgroup2fs ]]
+grep -E '^pas(st|ta) \(enforce\)$' /sys/kernel/security/apparmor/profiles
 ip address add 10.0.2.15/24 dev eth0 && ip link set eth0 up && ip route add default via 10.0.2.2
 mkdir -p /srv/registry
 sleep infinity | /root/test-registry.sh /srv/registry 5001 tools &

@@ -1,5 +1,5 @@
-# Creates a task's network, in a mount namespace with a /run of its own. Once the network is ready, the
-# script prints an empty line from inside it, and ends when pasta does.
+# Creates a task's network, in a mount namespace with a /run and a /tmp of its own. Once the network is
+# ready, the script prints an empty line from inside it, and ends when pasta does.
 #
 # Arguments: IP_PROGRAM NFT_PROGRAM PASTA_PROGRAM PASTA_OPTION...
 #
@@ -9,19 +9,21 @@
 set -e
 ip=$1 nft=$2
 shift 2
-mkdir /run/netns
+# The AppArmor profile of pasta lets it open a namespace only here, and write only in /tmp.
+namespaces=/run/user/0/netns
+mkdir -p $namespaces
 for name in relay task; do
-  : >/run/netns/$name
-  unshare --net=/run/netns/$name /bin/sh -c 'echo 0 >/proc/sys/net/ipv4/ip_unprivileged_port_start'
+  : >$namespaces/$name
+  unshare --net=$namespaces/$name /bin/sh -c 'echo 0 >/proc/sys/net/ipv4/ip_unprivileged_port_start'
 done
 run_in() {
   name=$1
   shift
-  nsenter --net="/run/netns/$name" "$@"
+  nsenter --net="$namespaces/$name" "$@"
 }
 
 run_in relay "$ip" -batch - <<END
-link add task mtu 65520 type veth peer name relay mtu 65520 netns /run/netns/task
+link add task mtu 65520 type veth peer name relay mtu 65520 netns $namespaces/task
 address add 169.254.77.3 peer 169.254.77.2 dev task
 link set task up
 END
@@ -37,11 +39,11 @@ END
 # pasta detaches when it is ready. With the worker's own address, as by default, the task could not
 # reach the worker's ports.
 "$@" --config-net --ns-ifname=eth0 --address=169.254.77.2 --netmask=24 --gateway=169.254.77.1 \
-  --pid /run/pid --netns /run/netns/relay >/run/log 2>&1 || {
-  grep -v syslog /run/log >&2
+  --pid /tmp/pid --netns $namespaces/relay >/tmp/log 2>&1 || {
+  grep -v syslog /tmp/log >&2
   exit 1
 }
-run_in relay "$ip" link set eth0 netns /run/netns/task
+run_in relay "$ip" link set eth0 netns $namespaces/task
 run_in task "$ip" -batch - <<END
 link set lo up
 address add 169.254.77.2/24 dev eth0
@@ -50,4 +52,4 @@ route add default via 169.254.77.1
 address add 169.254.77.2 peer 169.254.77.3 dev relay
 link set relay up
 END
-exec nsenter --net=/run/netns/task /bin/sh -c 'echo; exec tail --pid="$(cat /run/pid)" -f /dev/null'
+exec nsenter --net=$namespaces/task /bin/sh -c 'echo; exec tail --pid="$(cat /tmp/pid)" -f /dev/null'
