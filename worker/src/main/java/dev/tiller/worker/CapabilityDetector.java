@@ -2,6 +2,7 @@ package dev.tiller.worker;
 
 import dev.tiller.core.model.Capabilities;
 import dev.tiller.worker.exec.ExecDriver;
+import dev.tiller.worker.supervisor.MappedPortAddress;
 import dev.tiller.worker.supervisor.Programs;
 import dev.tiller.worker.supervisor.TaskNetwork;
 import dev.tiller.worker.supervisor.UserIds;
@@ -28,7 +29,8 @@ final class CapabilityDetector {
       capabilities.remove(Capabilities.CONTAINERS);
     }
     if (!hasPrograms(settings, TaskNetwork.PROGRAMS.toArray(String[]::new))
-        || !Files.isWritable(Path.of("/dev/net/tun"))) {
+        || !Files.isWritable(Path.of("/dev/net/tun"))
+        || !MappedPortAddress.canBeIpv4(settings.getWorkerAddress())) {
       capabilities.remove(Capabilities.PORT_MAPPING);
     }
     if (!hasPrograms(settings, "curl", "tar")) {

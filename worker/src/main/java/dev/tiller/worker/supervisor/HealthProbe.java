@@ -97,7 +97,12 @@ final class HealthProbe {
       throw new IOException(
           "nothing listens on port " + task.getListeningPort(index) + " of 0.0.0.0");
     }
-    new Socket(workerAddress.getAddress(), task.launch().getPorts(index)).close();
+    new Socket(findHost(), task.launch().getPorts(index)).close();
+  }
+
+  private String findHost() throws IOException {
+    String host = workerAddress.getAddress();
+    return task.hasOwnNetwork() ? MappedPortAddress.findAddress(host).getHostAddress() : host;
   }
 
   private boolean isListening(int port) throws NotStartedException {
@@ -114,8 +119,7 @@ final class HealthProbe {
     URI uri =
         URI.create(
             "http://"
-                + HostAndPort.fromParts(
-                    workerAddress.getAddress(), task.launch().getPorts(getPortIndex(check)))
+                + HostAndPort.fromParts(findHost(), task.launch().getPorts(getPortIndex(check)))
                 + path);
     var connection =
         (HttpURLConnection) URI.create(uri.toASCIIString()).toURL().openConnection(Proxy.NO_PROXY);

@@ -39,14 +39,18 @@ public final class TaskNetwork {
     var table = new MountTable();
     table.addFileSystem("proc", Path.of("/proc"), "nosuid,nodev,noexec");
     table.addFileSystem("tmpfs", Path.of("/run"), "mode=755");
+    table.addFileSystem("tmpfs", Path.of("/tmp"), "mode=755");
     table.writeFile(directory);
     List<String> command = new ArrayList<>(List.of("/bin/sh", "-c", SCRIPT, "tiller-network"));
     for (String program : PROGRAMS) {
       command.add(Programs.requireProgram(task.settings(), program));
     }
     command.addAll(PASTA_OPTIONS);
+    String address =
+        MappedPortAddress.findAddress(task.settings().getWorkerAddress()).getHostAddress();
     for (int index = 0; index < task.launch().getPortsCount(); index++) {
-      String ports = task.launch().getPorts(index) + ":" + task.getListeningPort(index);
+      String ports =
+          address + "/" + task.launch().getPorts(index) + ":" + task.getListeningPort(index);
       command.add("--tcp-ports=" + ports);
       command.add("--udp-ports=" + ports);
     }

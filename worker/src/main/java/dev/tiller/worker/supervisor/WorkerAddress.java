@@ -46,9 +46,17 @@ final class WorkerAddress {
   }
 
   private static Set<Integer> listBoundPorts(String host) throws IOException {
-    ByteBuffer words =
-        ByteBuffer.wrap(InetAddress.getAllByName(host)[0].getAddress())
-            .order(ByteOrder.nativeOrder());
+    Set<Integer> ports = listBoundPorts(InetAddress.getAllByName(host)[0]);
+    try {
+      ports.addAll(listBoundPorts(MappedPortAddress.findAddress(host)));
+    } catch (IOException e) {
+      logger.debug("address={} serves no mapped port", host, e);
+    }
+    return ports;
+  }
+
+  private static Set<Integer> listBoundPorts(InetAddress localAddress) throws IOException {
+    ByteBuffer words = ByteBuffer.wrap(localAddress.getAddress()).order(ByteOrder.nativeOrder());
     var hexadecimal = new StringBuilder();
     while (words.hasRemaining()) {
       hexadecimal.append("%08X".formatted(words.getInt()));
