@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tiller.protocol.transport.FreePorts;
+import dev.tiller.worker.supervisor.Programs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,13 +15,16 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /** An image registry on loopback, which requires a password. */
-final class TestRegistry {
+public final class TestRegistry {
+  /** "tester:secret" in base 64. */
+  static final String BASIC_CREDENTIALS = "dGVzdGVyOnNlY3JldA==";
+
   private final Path directory;
   private final int port = FreePorts.findBasePort(1);
   private final Process process;
 
   /** Skips the test if a program is missing. test-registry.sh defines the {@code images}. */
-  TestRegistry(Path directory, String... images) throws IOException {
+  public TestRegistry(Path directory, String... images) throws IOException {
     assumeTrue(
         Stream.of("docker-registry", "skopeo", "umoci", "busybox")
             .allMatch(name -> Files.exists(Path.of("/usr/bin", name))),
@@ -43,12 +47,27 @@ final class TestRegistry {
         Map.of("REGISTRY_AUTH_FILE", "" + authFile, "HOME", "" + workerDirectory));
   }
 
-  String getImage(String name) throws IOException {
+  public int getPort() {
+    return port;
+  }
+
+  public String getImage(String name) throws IOException {
     return "127.0.0.1:%d/test/%s:latest@%s"
         .formatted(port, name, Files.readString(directory.resolve(name + ".digest")));
   }
 
-  void stopRegistry() throws IOException, InterruptedException {
+  public String getLayerSha256(String name) throws IOException {
+    String layer =
+        Programs.runProgram(
+            List.of(
+                "skopeo",
+                "inspect",
+                "--format={{index .Layers 0}}",
+                "oci:%s/layers:%s".formatted(directory, name)));
+    return layer.replace("sha256:", "");
+  }
+
+  public void stopRegistry() throws IOException, InterruptedException {
     process.getOutputStream().close();
     process.waitFor();
   }

@@ -11,10 +11,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,14 +29,21 @@ final class DownloadCache {
   static final int MAX_UNUSED_COUNT = 20;
   static final Duration MAX_UNUSED_AGE = Duration.ofDays(3);
 
-  /** Fills an empty directory, and gives up once {@code cancellation} completes. */
+  /**
+   * Fills an empty directory, and gives up once {@code cancellation} completes. It passes the cause
+   * of each repeat to {@code onRetry}.
+   */
   interface Download {
-    void writeContent(Path directory, CompletableFuture<?> cancellation) throws IOException;
+    void writeContent(Path directory, CompletableFuture<?> cancellation, Consumer<String> onRetry)
+        throws IOException;
   }
 
   /** A task's use of an entry, which is not deleted until every use is closed. */
   interface Use extends AutoCloseable {
     CompletableFuture<Path> whenAvailable();
+
+    /** Returns why the download was last repeated. */
+    Optional<String> findRetryCause();
 
     @Override
     void close();
@@ -43,6 +53,7 @@ final class DownloadCache {
     final CompletableFuture<Path> content = new CompletableFuture<>();
     final CompletableFuture<Boolean> unused = new CompletableFuture<>();
     int useCount;
+    volatile @Nullable String retryCause;
   }
 
   private record UnusedEntry(Path directory, Instant usedAt) {}
@@ -80,6 +91,11 @@ final class DownloadCache {
       @Override
       public CompletableFuture<Path> whenAvailable() {
         return entry.content;
+      }
+
+      @Override
+      public Optional<String> findRetryCause() {
+        return Optional.ofNullable(entry.retryCause);
       }
 
       @Override
@@ -149,7 +165,8 @@ final class DownloadCache {
     Path partial = createTemporaryPath();
     try {
       if (!Files.exists(target)) {
-        download.writeContent(Files.createDirectory(partial), entry.unused);
+        download.writeContent(
+            Files.createDirectory(partial), entry.unused, cause -> entry.retryCause = cause);
         // After a power loss, the name must not exist without all of the content.
         Programs.runProgram(List.of("sync", "--file-system", partial.toString()));
         publishEntry(partial, target);

@@ -1,28 +1,31 @@
 package dev.tiller.worker.supervisor;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static dev.tiller.worker.supervisor.TransferRetrier.waitUntilDone;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import dev.tiller.core.model.Artifact;
 import dev.tiller.core.model.ImageReference;
 import dev.tiller.core.model.Namespaces;
+import dev.tiller.worker.supervisor.TransferRetrier.SourceUnavailableException;
+import dev.tiller.worker.supervisor.TransferRetrier.Timeouts;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 
 /** The images and artifacts of one task, which stay in the cache until {@link #close}. */
@@ -31,21 +34,28 @@ final class TaskDownloads implements AutoCloseable {
 
   static final String ARTIFACT_FILE = "file";
   private static final String ZIP_COPY_FILE = "utf8-zip";
-  private static final long MAX_ARTIFACT_BYTES = 16L << 30;
 
   /** Every report is a write to the cluster's log, so none is sent for a cached item. */
-  private static final long REPORT_DELAY_MS = 200;
+  private static final Duration REPORT_DELAY = Duration.ofMillis(200);
+
+  private static final Duration REPORT_INTERVAL = Duration.ofSeconds(1);
 
   private final TaskContext task;
   private final DownloadCache cache;
+  private final DownloadPrograms programs;
   private final Map<String, Item> itemsByKey = new LinkedHashMap<>();
 
   TaskDownloads(TaskContext task, DownloadCache cache) {
     this.task = task;
     this.cache = cache;
+    this.programs = new DownloadPrograms(task.settings(), task.directory().getRunDirectory());
   }
 
-  /** Downloads everything at once, and tells {@code progress} what it waits for. */
+  /**
+   * Downloads everything at once, and tells {@code progress} what it waits for.
+   *
+   * @throws SourceUnavailableException if this worker has stopped retrying an item
+   */
   void waitForDownloads(
       List<TaskCommand> commands, Consumer<String> progress, CompletableFuture<?> cancellation)
       throws IOException {
@@ -56,7 +66,7 @@ final class TaskDownloads implements AutoCloseable {
             getImageKey(command.image()),
             command.image(),
             "pulling image " + image.withSha256(""),
-            (directory, unused) -> pullImage(image, directory, unused));
+            (directory, unused, onRetry) -> pullImage(image, directory, unused, onRetry));
       }
     }
     for (Artifact artifact : task.getTemplate().getArtifactsList()) {
@@ -64,23 +74,57 @@ final class TaskDownloads implements AutoCloseable {
           getArtifactKey(artifact),
           artifact.getUrl(),
           "downloading artifact " + getFileName(artifact),
-          (directory, unused) -> downloadArtifact(artifact, directory, unused));
+          (directory, unused, onRetry) -> downloadArtifact(artifact, directory, unused, onRetry));
+    }
+    CompletableFuture<Object> end = CompletableFuture.anyOf(whenSettled(), cancellation);
+    String reportedActivity = "";
+    for (Duration delay = REPORT_DELAY; !waitUntilDone(end, delay); delay = REPORT_INTERVAL) {
+      String activity = describeActivity().orElse(reportedActivity);
+      if (!activity.equals(reportedActivity)) {
+        progress.accept(activity);
+        reportedActivity = activity;
+      }
+    }
+    if (cancellation.isDone()) {
+      throw new CancellationException();
     }
     for (Item item : itemsByKey.values()) {
-      try {
-        CompletableFuture<Object> end =
-            CompletableFuture.anyOf(item.use().whenAvailable(), cancellation);
-        if (end.copy().completeOnTimeout(null, REPORT_DELAY_MS, MILLISECONDS).join() == null) {
-          progress.accept(item.activity());
+      if (item.use().whenAvailable().isCompletedExceptionally()) {
+        Throwable cause = item.use().whenAvailable().exceptionNow();
+        if (cause instanceof SourceUnavailableException) {
+          throw new SourceUnavailableException(item.activity() + ": " + cause.getMessage());
         }
-        end.join();
-      } catch (CompletionException e) {
-        throw new IOException(item.activity() + " failed: " + TaskExecution.describeError(e), e);
-      }
-      if (cancellation.isDone()) {
-        throw new CancellationException();
+        throw new IOException(
+            item.activity() + " failed: " + TaskExecution.describeError(cause), cause);
       }
     }
+  }
+
+  /** Completes once every item is available, or one has failed. */
+  private CompletableFuture<?> whenSettled() {
+    List<CompletableFuture<Path>> contents =
+        itemsByKey.values().stream().map(item -> item.use().whenAvailable()).toList();
+    CompletableFuture<Void> all =
+        CompletableFuture.allOf(contents.toArray(CompletableFuture[]::new));
+    for (CompletableFuture<Path> content : contents) {
+      var _ = content.handle((_, failure) -> failure != null && all.complete(null));
+    }
+    return all;
+  }
+
+  /** Names the first item that is being retried, or else the first that is missing. */
+  private Optional<String> describeActivity() {
+    List<Item> missing =
+        itemsByKey.values().stream().filter(item -> !item.use().whenAvailable().isDone()).toList();
+    return missing.stream()
+        .flatMap(item ->
+            item
+                .use()
+                .findRetryCause()
+                .map(cause -> item.activity() + "; retrying after " + cause)
+                .stream())
+        .findFirst()
+        .or(() -> missing.stream().map(Item::activity).findFirst());
   }
 
   /** Returns the directory that holds the image's "rootfs" and its runtime "config.json". */
@@ -141,16 +185,14 @@ final class TaskDownloads implements AutoCloseable {
         + task.launch().getNamespaceCreationId();
   }
 
-  /** skopeo verifies the manifest against the digest, and each layer against the manifest. */
-  private void pullImage(ImageReference image, Path directory, CompletableFuture<?> cancellation)
+  private void pullImage(
+      ImageReference image,
+      Path directory,
+      CompletableFuture<?> cancellation,
+      Consumer<String> onRetry)
       throws IOException {
-    List<String> copy = new ArrayList<>(List.of("skopeo", "--command-timeout=1h", "copy"));
-    Collections.addAll(copy, "--quiet", "--retry-times=2", "--remove-signatures");
-    // umoci 0.4 cannot read zstd.
-    copy.add("--dest-compress-format=gzip");
-    copy.addAll(image.listSkopeoArguments("--src-tls-verify"));
-    copy.add("oci:layers:image");
-    runProgram(copy, directory, cancellation);
+    new TransferRetrier(Timeouts.DEFAULT, directory, cancellation)
+        .runTransfer(new ImageTransfer(programs, image, directory), onRetry);
 
     List<String> unpack = new ArrayList<>(List.of("umoci", "--log=error", "raw", "unpack"));
     if (task.settings().getRootless()) {
@@ -186,18 +228,14 @@ final class TaskDownloads implements AutoCloseable {
   }
 
   private void downloadArtifact(
-      Artifact artifact, Path directory, CompletableFuture<?> cancellation) throws IOException {
-    // As an argument, a URL with credentials would appear in process lists.
-    Path options =
-        Files.writeString(
-            directory.resolve("options"), "url = \"%s\"".formatted(artifact.getUrl()));
-    List<String> curl = new ArrayList<>(List.of("curl", "--disable", "--config", "options"));
-    Collections.addAll(curl, "--silent", "--show-error", "--fail", "--globoff", "--location");
-    Collections.addAll(curl, "--proto", "=http,https", "--max-filesize", "" + MAX_ARTIFACT_BYTES);
-    Collections.addAll(curl, "--connect-timeout", "30", "--speed-time", "120", "--retry", "2");
-    Collections.addAll(curl, "--output", ARTIFACT_FILE);
-    runProgram(curl, directory, cancellation);
-    Files.delete(options);
+      Artifact artifact,
+      Path directory,
+      CompletableFuture<?> cancellation,
+      Consumer<String> onRetry)
+      throws IOException {
+    new TransferRetrier(Timeouts.DEFAULT, directory, cancellation)
+        .runTransfer(new ArtifactTransfer(programs, artifact.getUrl(), directory), onRetry);
+    Files.delete(directory.resolve(ArtifactTransfer.OPTIONS_FILE));
     Path file = directory.resolve(ARTIFACT_FILE);
     String sha256 = MoreFiles.asByteSource(file).hash(Hashing.sha256()).toString();
     if (!sha256.equals(artifact.getSha256())) {
@@ -215,13 +253,6 @@ final class TaskDownloads implements AutoCloseable {
 
   private void runProgram(List<String> command, Path directory, CompletableFuture<?> cancellation)
       throws IOException {
-    var builder = new ProcessBuilder(new ArrayList<>(command)).directory(directory.toFile());
-    builder.command().set(0, Programs.requireProgram(task.settings(), command.getFirst()));
-    // skopeo would otherwise read /run/containers, which only the machine's root may.
-    builder.environment().put("XDG_RUNTIME_DIR", task.directory().getRunDirectory().toString());
-    task.settings()
-        .getDownloadEnvList()
-        .forEach(variable -> builder.environment().put(variable.getName(), variable.getValue()));
-    Programs.runProgram(builder, cancellation);
+    Programs.runProgram(programs.createBuilder(command, directory), cancellation);
   }
 }

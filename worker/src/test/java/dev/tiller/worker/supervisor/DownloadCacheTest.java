@@ -40,7 +40,7 @@ final class DownloadCacheTest {
     for (int index = 0; index <= MAX_UNUSED_COUNT + 1; index++) {
       Files.createDirectory(directory.resolve("entry-" + index));
     }
-    var _ = cache.openEntry("entry-0", "source", (_, _) -> {});
+    var _ = cache.openEntry("entry-0", "source", (_, _, _) -> {});
 
     cache.deleteOldEntries(Instant.now(), () -> EMPTY_DISK);
     assertThat(directory.toFile().list()).hasSize(MAX_UNUSED_COUNT + 1);
@@ -53,7 +53,7 @@ final class DownloadCacheTest {
   void entryThatWasInUseSurvivesAKilledSupervisor() throws IOException {
     Path entry = Files.createDirectory(directory.resolve("entry"));
     var cache = new DownloadCache(directory, Runnable::run);
-    var _ = cache.openEntry("entry", "source", (_, _) -> {});
+    var _ = cache.openEntry("entry", "source", (_, _, _) -> {});
     Files.setLastModifiedTime(entry, FileTime.from(Instant.EPOCH));
     cache.deleteOldEntries(Instant.now(), () -> EMPTY_DISK);
 
@@ -70,14 +70,14 @@ final class DownloadCacheTest {
         cache.openEntry(
             "key",
             "source",
-            (partial, _) -> {
+            (partial, _, _) -> {
               Files.createFile(partial.resolve("half"));
               throw new IOException("connection reset");
             });
     assertThat(failed.whenAvailable()).isCompletedExceptionally();
     assertThat(directory).isEmptyDirectory();
 
-    assertThat(cache.openEntry("key", "source", (_, _) -> {}).whenAvailable())
+    assertThat(cache.openEntry("key", "source", (_, _, _) -> {}).whenAvailable())
         .isCompletedWithValue(directory.resolve("key"));
   }
 }

@@ -7,6 +7,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingInputStream;
 import com.google.common.io.ByteStreams;
 import dev.tiller.core.model.ImageReference;
+import dev.tiller.protocol.registry.SkopeoErrors;
 import dev.tiller.server.http.routing.Exchange;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -14,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.regex.Pattern;
 
 /** Asks registries for the digests of tags, with skopeo. */
 final class RegistryLookups {
@@ -30,18 +30,6 @@ final class RegistryLookups {
   private record RunningLookup(long startNanos, CompletableFuture<Lookup> result) {}
 
   private static final int MAX_ERROR_LENGTH = 400;
-
-  /**
-   * skopeo's messages for answers that a repeat would get too. Each has a space, so no image's name
-   * can match.
-   */
-  private static final Pattern REFUSAL =
-      Pattern.compile(
-          "manifest unknown|name unknown|: (unauthorized|denied|unsupported|x509): |: not found"
-              + "|(StatusCode:|status code from registry|HTTP status:) 40[0-4]"
-              + "|access to the resource is denied|authentication required|invalid username"
-              + "|invalid reference format|did not resolve to an alias|is blocked in"
-              + "|server gave HTTP response");
 
   /**
    * Simultaneous requests of a namespace share a lookup. No result is kept, since a tag can move at
@@ -89,7 +77,9 @@ final class RegistryLookups {
       if (process.onExit().join().exitValue() == 0) {
         return new Found(image.withSha256(manifest.hash().toString()).toString());
       }
-      return new Failed(describeError(image, error), !REFUSAL.matcher(error).find());
+      return new Failed(
+          describeError(image, SkopeoErrors.extractMessage(error)),
+          SkopeoErrors.findTransientCause(error).isPresent());
     } catch (IOException e) {
       error = "install skopeo on every server, or write the image with @sha256: " + e.getMessage();
     }

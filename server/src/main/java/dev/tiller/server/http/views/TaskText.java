@@ -18,7 +18,7 @@ public final class TaskText {
           String.join(
               "|",
               "running " + COMMAND,
-              "pulling image [\\w.:/-]+",
+              "pulling image [\\w.:/-]+(?:; retrying after [\\w ]+)?",
               "the lease ran out before the task started",
               "stopped before its start",
               "pasta exited",

@@ -39,6 +39,16 @@ class TaskEntryTest {
   }
 
   @Test
+  void causeOfARepeatedPullIsPublic() {
+    String activity = "pulling image host:5000/app:1; retrying after HTTP status 502";
+    Task task = Task.newBuilder().setActivity(activity).build();
+    var live = new TaskEntry.Live("job", Slot.getDefaultInstance(), task);
+
+    assertThat(live.renderTask(ClusterState.EMPTY, Visibility.REDACTED).toString())
+        .contains(activity);
+  }
+
+  @Test
   void nameOfADownloadedArtifactIsRedacted() {
     Task task = Task.newBuilder().setActivity("downloading artifact KEY").build();
     var live = new TaskEntry.Live("job", Slot.getDefaultInstance(), task);

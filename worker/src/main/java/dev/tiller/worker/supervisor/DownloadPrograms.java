@@ -1,0 +1,22 @@
+package dev.tiller.worker.supervisor;
+
+import dev.tiller.worker.wire.ExecSettings;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Prepares the programs that download and unpack, with the agent's proxies and credentials. */
+record DownloadPrograms(ExecSettings settings, Path runDirectory) {
+  ProcessBuilder createBuilder(List<String> command, Path directory) throws IOException {
+    var builder = new ProcessBuilder(new ArrayList<>(command)).directory(directory.toFile());
+    builder.command().set(0, Programs.requireProgram(settings, command.getFirst()));
+    // skopeo would otherwise read /run/containers, which only the machine's root may.
+    builder.environment().put("XDG_RUNTIME_DIR", runDirectory.toString());
+    settings
+        .getDownloadEnvList()
+        .forEach(variable -> builder.environment().put(variable.getName(), variable.getValue()));
+    return builder.redirectInput(new File("/dev/null")).redirectErrorStream(true);
+  }
+}
