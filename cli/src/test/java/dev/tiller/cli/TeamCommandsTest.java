@@ -52,6 +52,36 @@ class TeamCommandsTest {
     cluster.close();
   }
 
+  /** N725. */
+  @Test
+  void namespacePutChangesOnlyTheGivenLimits() throws Exception {
+    Cli admin = cluster.cli;
+    admin.runSuccessfully(
+        "namespace", "put", "maps", "--cpu=2", "--memory=1GiB", "--max-priority=60");
+
+    admin.runSuccessfully("namespace", "put", "maps", "--weight=5");
+    assertThat(admin.runSuccessfully("namespace", "list"))
+        .containsPattern("maps +0 +0\\S* +2000m +0\\S* +1GiB +60 +5");
+
+    admin.runSuccessfully("namespace", "put", "maps", "--cpu=unlimited");
+    assertThat(admin.runSuccessfully("namespace", "list"))
+        .containsPattern("maps +0 +0\\S* +- +0\\S* +1GiB +60 +5");
+    assertThat(admin.runSuccessfully("audit", "--namespace=maps")).contains("cpu=unlimited");
+  }
+
+  /** N719. */
+  @Test
+  void planEscapesWhatControlsATerminal() throws Exception {
+    Path file =
+        team.writeFile(
+            "escapes.yaml",
+            "{name: escapes, command: [echo], env: {A: \"a\\e[2J\\x9b2J\\u202e\"}}");
+
+    assertThat(team.runSuccessfully("job", "plan", file)).contains("a\\x1b[2J\\x9b2J\\u202e");
+    assertThat(team.runSuccessfully("job", "plan", file, "--json"))
+        .contains("a\\u001B[2J\\u009b2J\\u202e");
+  }
+
   @Test
   void execRunsInTheTaskAndReturnsItsStreamsAndStatus() throws Exception {
     String script =

@@ -428,9 +428,15 @@ public final class Api {
         "DELETE", "/v1/tokens/" + encodeComponent(name), null, Acknowledgement.class);
   }
 
-  /** Creates a namespace, or replaces all its limits. */
+  /** Creates a namespace, or replaces all its limits. An absent one is removed. */
   public static ApiRequest<Acknowledgement> putNamespace(String name, NamespaceDefinition limits) {
     return createWrite("PUT", getNamespacePath(name), limits, Acknowledgement.class);
+  }
+
+  /** Creates a namespace, or changes those of its limits that {@code limits} has. */
+  public static ApiRequest<Acknowledgement> updateNamespace(
+      String name, NamespaceDefinition limits) {
+    return createWrite("PATCH", getNamespacePath(name), limits, Acknowledgement.class);
   }
 
   public static ApiRequest<NamespaceInfo> getNamespace(String name) {

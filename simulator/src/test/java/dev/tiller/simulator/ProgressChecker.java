@@ -1,6 +1,7 @@
 package dev.tiller.simulator;
 
 import com.google.common.collect.Streams;
+import dev.tiller.core.decision.EquivalentRevisions;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobType;
@@ -420,6 +421,7 @@ final class ProgressChecker {
         spec.getType() == JobType.BATCH && slot.getLastEnd().getReason() == StopReason.COMPLETED;
     int maxAttempts = spec.getRestart().getMaxAttempts();
     return (slot.getLastEnd().getRevision() == job.getCurrentVersion().getRevision()
+            || (completed && EquivalentRevisions.isListed(job, slot.getLastEnd().getRevision()))
             || isRolloutHeld(job))
         && (completed || (maxAttempts > 0 && slot.getFailureCount() >= maxAttempts));
   }

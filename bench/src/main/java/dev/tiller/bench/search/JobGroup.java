@@ -279,7 +279,7 @@ final class JobGroup {
         "restart",
         2,
         new JobDefinition.Restart(
-            draws.drawIndex(4),
+            draws.drawElement(List.of(JobDefinition.Restart.UNLIMITED_ATTEMPTS, 1, 2, 3)),
             "10ms",
             draws.drawElement(List.of("10ms", "1s", "1m")),
             1 + draws.drawIndex(3)));

@@ -26,20 +26,23 @@ public final class NamespaceCommands {
 
   @Command(
       name = "put",
-      description = "Create a namespace, or replace its limits. An omitted limit is removed.")
+      description = "Create a namespace, or change the given limits. The others stay.")
   void putNamespace(
       @Parameters(paramLabel = "NAME") String name,
-      @Option(names = "--cpu", paramLabel = "CORES", description = "The CPU quota, such as 64.")
+      @Option(
+              names = "--cpu",
+              paramLabel = "CORES",
+              description = "The CPU quota, such as 64, or unlimited.")
           @Nullable String cpu,
       @Option(
               names = "--memory",
               paramLabel = "SIZE",
-              description = "The memory quota, such as 256GiB.")
+              description = "The memory quota, such as 256GiB, or unlimited.")
           @Nullable String memory,
       @Option(
               names = "--max-priority",
               paramLabel = "N",
-              description = "The highest priority of a job.")
+              description = "The highest priority of a job, up to 1000 (default).")
           @Nullable Integer maxPriority,
       @Option(
               names = "--weight",
@@ -50,7 +53,7 @@ public final class NamespaceCommands {
       @Mixin Output output) {
     Acknowledgement result =
         client.execute(
-            Api.putNamespace(
+            Api.updateNamespace(
                 name, new NamespaceDefinition(new Amounts(cpu, memory), maxPriority, weight)));
     output.printMessage(result, name + ": " + Formats.formatValue(result.outcome()));
   }

@@ -1,6 +1,5 @@
 package dev.tiller.cli.support;
 
-import com.google.common.base.CharMatcher;
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.server.jobspec.Units;
@@ -8,13 +7,18 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.TypeConversionException;
 
 /** Converts between values and the text that users read and type. */
 public final class Formats {
-  private static final CharMatcher CONTROL_CHARACTERS = CharMatcher.javaIsoControl();
+  /** The C0 and C1 controls, and the bidirectional embeddings, overrides and isolates. */
+  private static final Pattern CONTROL_CHARACTER =
+      Pattern.compile("[\\p{Cc}\\x{202a}-\\x{202e}\\x{2066}-\\x{2069}]");
 
   private Formats() {}
 
@@ -38,21 +42,20 @@ public final class Formats {
 
   /** Keeps text from jobs and workers from breaking a line or controlling the terminal. */
   public static String escapeControlCharacters(String text) {
-    if (CONTROL_CHARACTERS.matchesNoneOf(text)) {
-      return text;
-    }
-    var escaped = new StringBuilder();
-    for (int index = 0; index < text.length(); index++) {
-      char character = text.charAt(index);
-      if (character == '\n') {
-        escaped.append("\\n");
-      } else if (CONTROL_CHARACTERS.matches(character)) {
-        escaped.append("\\x%02x".formatted((int) character));
-      } else {
-        escaped.append(character);
-      }
-    }
-    return escaped.toString();
+    return replaceControlCharacters(
+        text,
+        code -> code == '\n' ? "\\n" : (code < 0x100 ? "\\x%02x" : "\\u%04x").formatted(code));
+  }
+
+  /** Returns equivalent JSON that cannot control the terminal. {@code json} is one line. */
+  static String escapeJson(String json) {
+    return replaceControlCharacters(json, "\\u%04x"::formatted);
+  }
+
+  private static String replaceControlCharacters(String text, IntFunction<String> escape) {
+    return CONTROL_CHARACTER
+        .matcher(text)
+        .replaceAll(match -> Matcher.quoteReplacement(escape.apply(match.group().charAt(0))));
   }
 
   /** Parses a duration in the syntax of job files. */

@@ -22,7 +22,8 @@ public final class Output {
   /** Prints {@code result} as one line of JSON, or else the lines that {@code text} returns. */
   public void printResult(Object result, Supplier<String> text) {
     writeBytes(
-        (json ? ApiJson.MAPPER.writeValueAsString(result) + "\n" : text.get()).getBytes(UTF_8));
+        (json ? Formats.escapeJson(ApiJson.MAPPER.writeValueAsString(result)) + "\n" : text.get())
+            .getBytes(UTF_8));
   }
 
   public <T> void printRows(List<T> items, Table<T> table) {

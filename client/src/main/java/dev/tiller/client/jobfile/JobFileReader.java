@@ -15,8 +15,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Reads the jobs of a YAML or JSON file. It checks syntax, field names and types; the server checks
@@ -50,7 +52,8 @@ public final class JobFileReader {
 
   public static List<JobFileEntry> parseJobs(byte[] content, String sourceName) {
     String text = decodeText(content, sourceName);
-    List<SourceDocument> documents = parseDocuments(text, sourceName);
+    List<SourceDocument> documents =
+        parseDocuments(text, sourceName).stream().flatMap(JobFileReader::removeExtensions).toList();
     if (documents.isEmpty()) {
       throw new JobFileException(sourceName, 0, "the file defines no job");
     }
@@ -67,6 +70,19 @@ public final class JobFileReader {
       }
     }
     return List.copyOf(entries.values());
+  }
+
+  /** Drops the top-level "x-" fields, which hold anchors, and a document that has only those. */
+  private static Stream<SourceDocument> removeExtensions(SourceDocument document) {
+    if (!(document.tree() instanceof ObjectNode job) || job.isEmpty()) {
+      return Stream.of(document);
+    }
+    // An alias may share the node.
+    ObjectNode fields = job.objectNode().setAll(job);
+    fields.remove(job.propertyNames().stream().filter(name -> name.startsWith("x-")).toList());
+    return fields.isEmpty()
+        ? Stream.empty()
+        : Stream.of(new SourceDocument(fields, document.fieldLines()));
   }
 
   /** Selects the parser for each document. The YAML ones share a parser, and so their anchors. */

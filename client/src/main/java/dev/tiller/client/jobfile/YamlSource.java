@@ -25,6 +25,7 @@ import org.snakeyaml.engine.v2.events.ScalarEvent;
 import org.snakeyaml.engine.v2.events.SequenceStartEvent;
 import org.snakeyaml.engine.v2.exceptions.Mark;
 import org.snakeyaml.engine.v2.exceptions.MarkedYamlEngineException;
+import org.snakeyaml.engine.v2.exceptions.ReaderException;
 import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -73,10 +74,16 @@ final class YamlSource {
           getLine(failure.getProblemMark()),
           "invalid YAML: "
               + failure.getProblem()
-              + (context.isEmpty()
+              + (context.isEmpty() || failure.getContextMark().isEmpty()
                   ? ""
                   : " (%s on line %d)".formatted(context, getLine(failure.getContextMark())))
               + describeNoBreakSpace(text));
+    } catch (ReaderException failure) {
+      throw new JobFileException(
+          sourceName,
+          (int) text.substring(0, text.indexOf(failure.getCodePoint()) + 1).lines().count(),
+          "invalid YAML: the character U+%04X must be escaped, inside double quotes"
+              .formatted(failure.getCodePoint()));
     } catch (YamlEngineException | IllegalArgumentException failure) {
       throw new JobFileException(sourceName, 0, "invalid YAML: " + failure.getMessage());
     }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.annotation.JsonDeserialize;
 
 /**
  * A job as users write it; docs/job-file.md describes each field. A null field takes its default.
@@ -177,12 +178,28 @@ public record JobDefinition(
     COMMAND
   }
 
-  /** The restart policy of each slot. An {@code attempts} of 0 is unlimited. */
+  /**
+   * The restart policy of each slot.
+   *
+   * @param atMostOnce a batch job's slot is given up even if its task was only interrupted
+   */
   public record Restart(
-      @Nullable Integer attempts,
+      @JsonDeserialize(using = AttemptsDeserializer.class) @Nullable Integer attempts,
       @Nullable String delay,
       @Nullable String maxDelay,
-      @Nullable Integer attemptsPerWorker) {}
+      @Nullable Integer attemptsPerWorker,
+      @Nullable Boolean atMostOnce) {
+    /** The value of {@code attempts} that job files spell "unlimited". */
+    public static final int UNLIMITED_ATTEMPTS = -1;
+
+    public Restart(
+        @Nullable Integer attempts,
+        @Nullable String delay,
+        @Nullable String maxDelay,
+        @Nullable Integer attemptsPerWorker) {
+      this(attempts, delay, maxDelay, attemptsPerWorker, null);
+    }
+  }
 
   /** Launches a child job at each time that {@code cron} matches. */
   public record Schedule(

@@ -3,9 +3,9 @@ package dev.tiller.client.model;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The limits of a namespace. An absent one is unlimited.
+ * The limits of a namespace.
  *
- * @param weight its share of the servers' work, relative to other namespaces; 1 if absent
+ * @param weight its share of the servers' work, relative to other namespaces
  */
 public record NamespaceDefinition(
     @Nullable Amounts quota, @Nullable Integer maxPriority, @Nullable Integer weight) {
@@ -14,5 +14,8 @@ public record NamespaceDefinition(
   }
 
   /** {@code cpu} such as "500m" or "2", {@code memory} such as "4GiB". */
-  public record Amounts(@Nullable String cpu, @Nullable String memory) {}
+  public record Amounts(@Nullable String cpu, @Nullable String memory) {
+    /** The amount that removes a quota. */
+    public static final String UNLIMITED = "unlimited";
+  }
 }

@@ -55,9 +55,24 @@ class JobFileReaderTest {
   private static final String JSON =
       ApiJson.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(EXPECTED);
 
+  /** N719. */
+  @Test
+  void scannerErrorsNameTheirLine() {
+    Map.of(
+            "name: a\n\tcommand: a\n", "for indentation)",
+            "name: a\ncommand: @a\n", "for indentation)",
+            "name: a\ncommand: a\033b\n", "U+001B must be escaped, inside double quotes")
+        .forEach((text, ending) ->
+            assertThatThrownBy(() -> JobFileReader.parseJobs(text.getBytes(UTF_8), "job.yaml"))
+                .hasMessageStartingWith("job.yaml:2: invalid YAML: ")
+                .hasMessageEndingWith(ending));
+  }
+
   static Stream<byte[]> listEquivalentFiles() {
     return Stream.of(
             YAML,
+            "x-count: &count 3\n" + YAML.replace("count: 3", "count: *count"),
+            "x-defaults: &defaults {count: 3}\n---\n" + YAML.replace("count: 3", "<<: *defaults"),
             "---\n" + YAML + "---\n# empty\n",
             JSON,
             JSON.replace("  ", "\t"),

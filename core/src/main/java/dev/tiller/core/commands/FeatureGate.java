@@ -18,7 +18,12 @@ public final class FeatureGate {
   private record Feature(String name, Predicate<Command> isUsedBy) {}
 
   /** What a server of 0.3.0 would mishandle, one feature in each line. */
-  private static final List<Feature> LEVEL_4_FEATURES = List.of();
+  private static final List<Feature> LEVEL_4_FEATURES =
+      List.of(
+          new Feature(
+              "restart.at_most_once",
+              command -> command.getPutJob().getSpec().getRestart().getAtMostOnce()),
+          new Feature("changing single limits of a namespace", Command::hasRetainedLimits));
 
   private FeatureGate() {}
 

@@ -9,6 +9,7 @@ import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.Namespaces;
+import dev.tiller.core.model.RetainedLimits;
 import dev.tiller.core.model.Secret;
 import dev.tiller.core.model.Token;
 import dev.tiller.core.model.Transaction;
@@ -25,14 +26,15 @@ public final class NamespaceCommands {
 
   private NamespaceCommands() {}
 
-  public static CommandResult putNamespace(Tip tip, VolumeCommands volumes, Namespace limits) {
+  public static CommandResult putNamespace(
+      Tip tip, VolumeCommands volumes, Namespace limits, RetainedLimits retained) {
     NamespaceTable table = tip.getState().getNamespaces();
     Namespace old = table.findNamespace(limits.getName());
     ClusterState state = tip.getState();
     boolean hasIdentity = old == null && FeatureLevels.hasLevel3(state);
     Namespace previous = old == null ? Namespace.getDefaultInstance() : old;
     Namespace namespace =
-        limits.toBuilder()
+        retainLimits(limits, previous, retained)
             .setCreationId(hasIdentity ? tip.getSequence() : previous.getCreationId())
             .setPrecedingTaskId(hasIdentity ? state.getLastTaskId() : previous.getPrecedingTaskId())
             .build();
@@ -54,6 +56,21 @@ public final class NamespaceCommands {
             : Transaction.newBuilder();
     tip.commitTransaction(transaction.addPutNamespaces(namespace).build());
     return CommandResult.newBuilder().setCreated(old == null).build();
+  }
+
+  private static Namespace.Builder retainLimits(
+      Namespace limits, Namespace stored, RetainedLimits retained) {
+    Namespace.Builder merged = limits.toBuilder();
+    if (retained.getQuotaCpu() && stored.hasQuotaCpuMillis()) {
+      merged.setQuotaCpuMillis(stored.getQuotaCpuMillis());
+    }
+    if (retained.getQuotaMemory() && stored.hasQuotaMemoryMib()) {
+      merged.setQuotaMemoryMib(stored.getQuotaMemoryMib());
+    }
+    if (retained.getMaxPriority() && stored.hasMaxPriority()) {
+      merged.setMaxPriority(stored.getMaxPriority());
+    }
+    return retained.getWeight() ? merged.setWeight(stored.getWeight()) : merged;
   }
 
   /** It reads the index of jobs, because a stale count must not leave one without a namespace. */

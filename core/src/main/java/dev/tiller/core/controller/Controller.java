@@ -229,7 +229,8 @@ public final class Controller {
       case READ_BARRIER -> Results.UNCHANGED;
       case RECORD_AUDIT -> MembershipRequests.createAuditResult(tip, command.getRecordAudit());
       case PUT_NAMESPACE ->
-          NamespaceCommands.putNamespace(tip, volumeCommands, command.getPutNamespace());
+          NamespaceCommands.putNamespace(
+              tip, volumeCommands, command.getPutNamespace(), command.getRetainedLimits());
       case DELETE_NAMESPACE ->
           NamespaceCommands.deleteNamespace(
               tip, volumeCommands, command.getDeleteNamespace().getName());

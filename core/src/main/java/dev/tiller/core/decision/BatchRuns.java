@@ -7,7 +7,6 @@ import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
-import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Volumes;
 import dev.tiller.core.state.JobState;
 
@@ -32,7 +31,8 @@ public final class BatchRuns {
   public static EndCounts countEnds(JobState job) {
     JobSpec spec = job.getSpec();
     var summary = job.getSummary();
-    if (spec.getType() != JobType.BATCH || summary.completedCount() + summary.failedCount() == 0) {
+    if (spec.getType() != JobType.BATCH
+        || (summary.completedCount() == 0 && !mayHaveFailedSlot(job))) {
       return new EndCounts(summary.completedCount(), summary.failedCount(), 0);
     }
     int indexLimit = JobSpecs.isTemplate(spec) ? 0 : spec.getCount();
@@ -44,15 +44,20 @@ public final class BatchRuns {
       if (slot.hasTask() || slot.getIndex() >= indexLimit) {
         continue;
       }
-      if (TaskEnds.isCompletionOf(slot.getLastEnd(), revision)) {
+      if (EquivalentRevisions.isCompletion(job, slot.getLastEnd())) {
         completedCount++;
       } else if (slot.getLastEnd().getRevision() == revision) {
-        StopReason reason = slot.getLastEnd().getReason();
-        failedCount += Slots.isFailure(reason) ? 1 : 0;
-        abandonedCount += TaskEnds.hasExhaustedAttempts(job, slot) ? 1 : 0;
+        boolean isAbandoned = TaskEnds.hasExhaustedAttempts(job, slot);
+        failedCount += isAbandoned || Slots.isFailure(slot.getLastEnd().getReason()) ? 1 : 0;
+        abandonedCount += isAbandoned ? 1 : 0;
       }
     }
     return new EndCounts(completedCount, failedCount, abandonedCount);
+  }
+
+  /** Returns false only if {@link #countEnds} would count no failure. It visits no slot. */
+  public static boolean mayHaveFailedSlot(JobState job) {
+    return job.getSummary().failedCount() > 0 || TaskEnds.isAtMostOnce(job);
   }
 
   /**
@@ -90,11 +95,10 @@ public final class BatchRuns {
   /** Returns false if the slots from {@code count} up are too many for {@code write}. */
   private static boolean deleteSurplusSlots(JobState job, JobWrite.Builder write) {
     int count = job.getSpec().getCount();
-    long revision = job.getCurrentVersion().getRevision();
     for (Slot slot : job.slots().toList()) {
       if (slot.getIndex() < count
           || Volumes.hasOnlyVolume(slot)
-          || TaskEnds.isCompletionOf(slot.getLastEnd(), revision)) {
+          || EquivalentRevisions.isCompletion(job, slot.getLastEnd())) {
         continue;
       }
       if (write.getPutSlotsCount() + write.getDeletedSlotIndexesCount() == MAX_DELETED_SLOT_COUNT) {

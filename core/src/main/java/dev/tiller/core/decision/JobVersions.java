@@ -96,6 +96,10 @@ public final class JobVersions {
     if (!sameRevision || changesDependencies) {
       job.clearDependenciesMet().clearAwaitedChildren();
     }
+    if (previous != null && !sameRevision && FeatureLevels.hasLevel4(tip.getState())) {
+      job.clearEquivalentRevisions()
+          .addAllEquivalentRevisions(EquivalentRevisions.listAfterChange(old, spec));
+    }
     Rollout.Status status = job.getRollout().getStatus();
     if (spec.getType() == JobType.BATCH) {
       job.clearRollout().clearStableVersion();

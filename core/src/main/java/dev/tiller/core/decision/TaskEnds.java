@@ -28,6 +28,18 @@ public final class TaskEnds {
     return Slots.isFailure(reason) || (reason == StopReason.COMPLETED && type != JobType.BATCH);
   }
 
+  /** Returns whether an interruption, such as a lost worker, uses up an attempt of {@code job}. */
+  public static boolean isAtMostOnce(JobState job) {
+    return job.isVisible() && job.getSpec().getRestart().getAtMostOnce();
+  }
+
+  private static boolean usesAttempt(JobState job, StopReason reason, JobType type) {
+    return switch (reason) {
+      case UPDATED, SCALED_DOWN, JOB_STOPPED, DUPLICATE, COMPLETED -> isFailure(reason, type);
+      default -> isFailure(reason, type) || isAtMostOnce(job);
+    };
+  }
+
   /** Returns the failure count at which {@code slot} is abandoned; 0 is unlimited. */
   public static int getMaxAttempts(JobState job, Slot slot) {
     return hasExtraAttempt(job, slot) ? 2 : job.getSpec().getRestart().getMaxAttempts();
@@ -158,7 +170,8 @@ public final class TaskEnds {
 
   /** Returns whether the exit code 0 of {@code task} takes precedence over its stop or its loss. */
   public static boolean acceptsCompletion(JobState job, Task task) {
-    return task.getStopReason() != StopReason.UPDATED
+    return (task.getStopReason() != StopReason.UPDATED
+            || EquivalentRevisions.isListed(job, task.getRevision()))
         && !(job.isVisible() && isFailure(StopReason.COMPLETED, job.getSpec().getType()));
   }
 
@@ -180,22 +193,22 @@ public final class TaskEnds {
     }
     TaskEnd previous = slot.getLastEnd();
     JobType type = job.isVisible() ? job.getSpec().getType() : JobType.BATCH;
-    long revision = job.isVisible() ? job.getCurrentVersion().getRevision() : end.getRevision();
     // Whichever of a batch slot's tasks completes its work, no other repeats or forgets that.
-    if (type == JobType.BATCH && isCompletionOf(end, revision)) {
+    if (type == JobType.BATCH && isCompletion(job, end, end)) {
       if (builder.hasTask() && !Slots.isStopping(builder.getTask())) {
         builder.getTaskBuilder().setStopReason(StopReason.DUPLICATE);
       }
     } else if (end.getTaskId() != slot.getTask().getId()
         || end.getTaskId() < previous.getTaskId()
-        || (type == JobType.BATCH && isCompletionOf(previous, revision))) {
+        || (type == JobType.BATCH && isCompletion(job, previous, end))) {
       return builder.build();
     }
     boolean ranLong =
         end.getStartedAtMs() != 0
             && end.getEndedAtMs() - end.getStartedAtMs() >= FAILURE_RESET_MILLIS;
     // The extra attempt depends on lastEnd, so an end that is no failure would otherwise revoke it.
-    boolean restoresAttempt = !isFailure(end.getReason(), type) && hasExtraAttempt(job, slot);
+    boolean restoresAttempt =
+        !usesAttempt(job, end.getReason(), type) && hasExtraAttempt(job, slot);
     if (previous.getRevision() != end.getRevision()
         || (ranLong && type != JobType.BATCH)
         || restoresAttempt) {
@@ -203,14 +216,17 @@ public final class TaskEnds {
     } else if (previous.getWorkerId() != end.getWorkerId()) {
       builder.clearWorkerFailureCount();
     }
-    if (isFailure(end.getReason(), type)) {
+    if (usesAttempt(job, end.getReason(), type)) {
       builder.setFailureCount(builder.getFailureCount() + 1);
       builder.setWorkerFailureCount(builder.getWorkerFailureCount() + 1);
     }
     return builder.setLastEnd(end).build();
   }
 
-  static boolean isCompletionOf(TaskEnd end, long revision) {
-    return end.getReason() == StopReason.COMPLETED && end.getRevision() == revision;
+  /** A purged job has no current revision, so that of {@code latestEnd} stands for it. */
+  private static boolean isCompletion(JobState job, TaskEnd end, TaskEnd latestEnd) {
+    return job.isVisible()
+        ? EquivalentRevisions.isCompletion(job, end)
+        : end.getReason() == StopReason.COMPLETED && end.getRevision() == latestEnd.getRevision();
   }
 }

@@ -102,7 +102,7 @@ public final class FaultyWorkers {
     if (task.getId() > succeededTaskIds.get(task.getWorkerId())) {
       suspectIds.add(task.getWorkerId());
     }
-    if (job.getSpec().getType() == JobType.SYSTEM) {
+    if (job.getSpec().getType() == JobType.SYSTEM || TaskEnds.isAtMostOnce(job)) {
       return ended;
     }
     Slot.Builder excused = ended.toBuilder();

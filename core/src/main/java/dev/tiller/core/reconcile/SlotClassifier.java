@@ -48,6 +48,7 @@ import static dev.tiller.core.reconcile.SlotFlag.UPDATE_BLOCKED;
 import static dev.tiller.core.reconcile.SlotFlag.UPDATE_DEFERRED;
 import static dev.tiller.core.reconcile.SlotFlag.VACATED_CANDIDATE;
 
+import dev.tiller.core.decision.EquivalentRevisions;
 import dev.tiller.core.decision.TaskEnds;
 import dev.tiller.core.decision.Work;
 import dev.tiller.core.model.JobSpec;
@@ -71,6 +72,7 @@ import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.IntTrie;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
+import java.util.List;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -108,6 +110,7 @@ final class SlotClassifier {
       boolean purged,
       boolean stopForced,
       long targetRevision,
+      List<Long> equivalentRevisions,
       long fallbackRevision,
       long stableRevision,
       boolean limitedToCanaries,
@@ -149,6 +152,7 @@ final class SlotClassifier {
             job.job().getPurged(),
             job.job().getStopForced(),
             goal.target().getRevision(),
+            job.job().getEquivalentRevisionsList(),
             goal.fallback().getRevision(),
             goal.stable().getRevision(),
             goal.isLimitedToCanaries(),
@@ -440,7 +444,8 @@ final class SlotClassifier {
     boolean replaceable =
         (reason == StopReason.SCALED_DOWN || reason == StopReason.JOB_STOPPED)
             && !goal.isHeld()
-            && !(strategy.runsToCompletion() && task.getRevision() == inputs.targetRevision())
+            && !(strategy.runsToCompletion()
+                && EquivalentRevisions.isEquivalent(job, task.getRevision()))
             && !isCompleted(slot);
     return UNAVAILABLE.mask
         | UPDATE_BEGUN.maskIf(
@@ -575,9 +580,7 @@ final class SlotClassifier {
   }
 
   private boolean isCompleted(Slot slot) {
-    return strategy.runsToCompletion()
-        && slot.getLastEnd().getReason() == StopReason.COMPLETED
-        && slot.getLastEnd().getRevision() == inputs.targetRevision();
+    return strategy.runsToCompletion() && EquivalentRevisions.isCompletion(job, slot.getLastEnd());
   }
 
   private static boolean isReachable(WorkerState worker, Task task) {

@@ -3,6 +3,7 @@ package dev.tiller.core.reconcile;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import dev.tiller.core.decision.EquivalentRevisions;
 import dev.tiller.core.decision.JobQueue;
 import dev.tiller.core.decision.Tip;
 import dev.tiller.core.decision.Work;
@@ -189,7 +190,10 @@ final class SlotDecisions {
         slot -> {
           recordStop(slot, budget);
           budget.recordUpdate();
-          if (moves.contains(slot.getTask().getId()) || !edit.replaceTask(slot, goal.target())) {
+          // A task that may still complete its slot gets no successor before it has ended.
+          if (moves.contains(slot.getTask().getId())
+              || EquivalentRevisions.isListed(goal.job(), slot.getTask().getRevision())
+              || !edit.replaceTask(slot, goal.target())) {
             edit.stopTask(slot, StopReason.UPDATED);
           }
         };

@@ -68,7 +68,7 @@ public final class JobSpecFormatter {
         .stopTimeout(formatDuration(task.getStopTimeoutMs()))
         .healthCheck(task.hasHealthCheck() ? formatHealthCheck(task.getHealthCheck()) : null)
         .timeout(task.getTimeoutMs() == 0 ? null : formatDuration(task.getTimeoutMs()))
-        .restart(formatRestart(spec.getRestart()))
+        .restart(formatRestart(type == JobType.BATCH, spec.getRestart()))
         .maxUnavailable(spec.getMaxUnavailable())
         .surgeAfter(spec.getSurgeAfterMs() == 0 ? null : formatDuration(spec.getSurgeAfterMs()))
         .shutdownDelay(
@@ -172,12 +172,15 @@ public final class JobSpecFormatter {
         check.getFailureThreshold());
   }
 
-  private static JobDefinition.Restart formatRestart(RestartPolicy restart) {
+  private static JobDefinition.Restart formatRestart(boolean isBatch, RestartPolicy restart) {
     return new JobDefinition.Restart(
-        restart.getMaxAttempts(),
+        isBatch && restart.getMaxAttempts() == 0
+            ? JobDefinition.Restart.UNLIMITED_ATTEMPTS
+            : restart.getMaxAttempts(),
         formatDuration(restart.getDelayMs()),
         formatDuration(restart.getMaxDelayMs()),
-        restart.getAttemptsPerWorker());
+        restart.getAttemptsPerWorker(),
+        restart.getAtMostOnce() ? true : null);
   }
 
   private static JobDefinition.Schedule formatSchedule(Schedule schedule) {

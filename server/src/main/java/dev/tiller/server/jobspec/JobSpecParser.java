@@ -132,13 +132,8 @@ public final class JobSpecParser {
   private static RestartPolicy parseRestart(JobType type, JobDefinition.Restart restart) {
     long delayMillis = parseDuration("restart.delay", restart.delay(), SECOND, 10, DAY);
     return RestartPolicy.newBuilder()
-        .setMaxAttempts(
-            parseInteger(
-                "restart.attempts",
-                restart.attempts(),
-                type == JobType.BATCH ? 3 : 0,
-                0,
-                1_000_000))
+        .setMaxAttempts(parseAttempts(type, restart))
+        .setAtMostOnce(Boolean.TRUE.equals(restart.atMostOnce()))
         .setDelayMs(delayMillis)
         .setMaxDelayMs(
             parseDuration(
@@ -151,6 +146,29 @@ public final class JobSpecParser {
             parseInteger(
                 "restart.attempts_per_worker", restart.attemptsPerWorker(), 2, 1, 1_000_000))
         .build();
+  }
+
+  /** Returns 0 for unlimited attempts. */
+  private static int parseAttempts(JobType type, JobDefinition.Restart restart) {
+    Integer attempts = restart.attempts();
+    if (Boolean.TRUE.equals(restart.atMostOnce())) {
+      if (type != JobType.BATCH) {
+        throw new InvalidFieldException("restart.at_most_once", "requires type: batch");
+      } else if (attempts != null && attempts != 1) {
+        throw new InvalidFieldException(
+            "restart.attempts", "must be 1 or omitted with restart.at_most_once");
+      }
+      return 1;
+    } else if (attempts == null) {
+      return type == JobType.BATCH ? 3 : 0;
+    } else if (attempts == 0 && type == JobType.BATCH) {
+      throw new InvalidFieldException(
+          "restart.attempts",
+          "0 is ambiguous for a batch job; write 1 to give up at the first failure, or unlimited");
+    }
+    return attempts == JobDefinition.Restart.UNLIMITED_ATTEMPTS
+        ? 0
+        : Fields.requireRange("restart.attempts", attempts, 0, 1_000_000);
   }
 
   private static void parseAvailabilityFields(JobDefinition job, JobSpec.Builder builder) {

@@ -123,6 +123,7 @@ class OpenApiContractTest {
     callOperation("restartJob", "web", null, 200);
     callOperation(
         "putNamespace", "team", "{\"quota\": {\"cpu\": \"2\"}, \"max_priority\": 60}", 200);
+    callOperation("updateNamespace", "team", "{\"weight\": 5}", 200);
     for (String id :
         List.of("getNamespace", "listNamespaces", "deleteNamespace", "listAuditEntries")) {
       callOperation(id, "team", null, 200);

@@ -3,6 +3,7 @@ package dev.tiller.server.jobspec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tiller.client.jobfile.JobFileEntry;
 import dev.tiller.client.jobfile.JobFileException;
@@ -68,6 +69,34 @@ class JobSpecParserTest {
     assertThat(spec.getMaxUnavailable()).isEqualTo(1);
     assertThat(spec.getRestart().getMaxAttempts()).isZero();
     assertThat(parseFields("type: batch").getRestart().getMaxAttempts()).isEqualTo(3);
+  }
+
+  /** N717. */
+  @Test
+  void batchJobMustSpellOutUnlimitedAttempts() {
+    JobSpec spec = parseFields("type: batch, restart: {attempts: unlimited}");
+
+    assertThat(spec.getRestart().getMaxAttempts()).isZero();
+    assertThat(JobSpecParser.parseJob("job", JobSpecFormatter.formatJob(spec))).isEqualTo(spec);
+    assertThat(parseFields("restart: {attempts: 0}")).isEqualTo(parseFields(""));
+    assertThatThrownBy(() -> parseFields("type: batch, restart: {attempts: 0}"))
+        .hasMessageContainingAll("restart.attempts", "write 1", "unlimited");
+    assertThatThrownBy(() -> parseFields("restart: {attempts: many}"))
+        .hasMessageContaining("restart.attempts: expected an integer, found \"many\"");
+  }
+
+  /** N716. */
+  @Test
+  void atMostOnceGivesABatchJobOneAttempt() {
+    JobSpec spec = parseFields("type: batch, restart: {at_most_once: true}");
+
+    assertThat(spec.getRestart().getAtMostOnce()).isTrue();
+    assertThat(spec.getRestart().getMaxAttempts()).isEqualTo(1);
+    assertThat(JobSpecParser.parseJob("job", JobSpecFormatter.formatJob(spec))).isEqualTo(spec);
+    assertThatThrownBy(() -> parseFields("restart: {at_most_once: true}"))
+        .hasMessage("restart.at_most_once: requires type: batch");
+    assertThatThrownBy(() -> parseFields("type: batch, restart: {at_most_once: true, attempts: 2}"))
+        .hasMessageStartingWith("restart.attempts: must be 1");
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.tiller.client.model.Page;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.DeleteNamespace;
 import dev.tiller.core.model.Namespace;
+import dev.tiller.core.model.RetainedLimits;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.NamespaceUsage;
 import dev.tiller.server.http.routing.Exchange;
@@ -54,6 +55,14 @@ public final class NamespaceEndpoints {
                 "Create a namespace, or replace its limits")
             .withBody(NamespaceDefinition.class)
             .buildJson(Acknowledgement.class, NamespaceEndpoints::putNamespace),
+        Route.defineRoute(
+                "PATCH",
+                "/v1/namespaces/{name}",
+                ADMIN,
+                "updateNamespace",
+                "Create a namespace, or change only the given limits")
+            .withBody(NamespaceDefinition.class)
+            .buildJson(Acknowledgement.class, NamespaceEndpoints::updateNamespace),
         Route.defineRoute(
                 "DELETE",
                 "/v1/namespaces/{name}",
@@ -108,13 +117,30 @@ public final class NamespaceEndpoints {
 
   private static CompletableFuture<Acknowledgement> putNamespace(Exchange exchange) {
     NamespaceDefinition definition = exchange.parseBody(NamespaceDefinition.class);
+    return Results.submitAndAcknowledge(exchange, createCommand(exchange, definition));
+  }
+
+  private static CompletableFuture<Acknowledgement> updateNamespace(Exchange exchange) {
+    NamespaceDefinition definition = exchange.parseBody(NamespaceDefinition.class);
+    Amounts quota = definition.quota();
+    RetainedLimits.Builder retained =
+        RetainedLimits.newBuilder()
+            .setQuotaCpu(quota == null || quota.cpu() == null)
+            .setQuotaMemory(quota == null || quota.memory() == null)
+            .setMaxPriority(definition.maxPriority() == null)
+            .setWeight(definition.weight() == null);
+    return Results.submitAndAcknowledge(
+        exchange, createCommand(exchange, definition).setRetainedLimits(retained));
+  }
+
+  private static Command.Builder createCommand(Exchange exchange, NamespaceDefinition definition) {
     Namespace.Builder namespace =
         Namespace.newBuilder().setName(Fields.parseName("name", exchange.getPathName()));
     Amounts quota = definition.quota();
-    if (quota != null && quota.cpu() != null) {
+    if (quota != null && quota.cpu() != null && !quota.cpu().equals(Amounts.UNLIMITED)) {
       namespace.setQuotaCpuMillis(Units.parseCpu("quota.cpu", quota.cpu(), 0, MAX_QUOTA_CORES));
     }
-    if (quota != null && quota.memory() != null) {
+    if (quota != null && quota.memory() != null && !quota.memory().equals(Amounts.UNLIMITED)) {
       namespace.setQuotaMemoryMib(
           Units.parseMemory("quota.memory", quota.memory(), 0, MAX_QUOTA_TIB));
     }
@@ -126,7 +152,7 @@ public final class NamespaceEndpoints {
     if (weight != null && Fields.requireRange("weight", weight, 1, MAX_WEIGHT) > 1) {
       namespace.setWeight(weight);
     }
-    return Results.submitAndAcknowledge(exchange, Command.newBuilder().setPutNamespace(namespace));
+    return Command.newBuilder().setPutNamespace(namespace);
   }
 
   private static CompletableFuture<Acknowledgement> deleteNamespace(Exchange exchange) {

@@ -6,6 +6,7 @@ import dev.tiller.core.model.AuditRecord;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.Namespaces;
+import dev.tiller.core.model.RetainedLimits;
 import dev.tiller.core.model.Token;
 import dev.tiller.server.jobspec.Units;
 import java.util.StringJoiner;
@@ -58,7 +59,7 @@ final class AuditRecords {
       case DRAIN_WORKER -> "enable=" + command.getDrainWorker().getEnable();
       case REMOVE_WORKER -> command.getRemoveWorker().getForce() ? "force=true" : "";
       case PUT_TOKEN -> describeToken(command.getPutToken());
-      case PUT_NAMESPACE -> describeLimits(command.getPutNamespace());
+      case PUT_NAMESPACE -> describeLimits(command);
       default -> "";
     };
   }
@@ -71,19 +72,26 @@ final class AuditRecords {
             : " namespaces=" + String.join(",", token.getNamespacesList()));
   }
 
-  private static String describeLimits(Namespace namespace) {
+  private static String describeLimits(Command command) {
+    Namespace namespace = command.getPutNamespace();
+    boolean isPartial = command.hasRetainedLimits();
+    RetainedLimits retained = command.getRetainedLimits();
     var limits = new StringJoiner(" ");
     if (namespace.hasQuotaCpuMillis()) {
       limits.add("cpu=" + Units.formatCpu(namespace.getQuotaCpuMillis()));
+    } else if (isPartial && !retained.getQuotaCpu()) {
+      limits.add("cpu=unlimited");
     }
     if (namespace.hasQuotaMemoryMib()) {
       limits.add("memory=" + Units.formatMemory(namespace.getQuotaMemoryMib()));
+    } else if (isPartial && !retained.getQuotaMemory()) {
+      limits.add("memory=unlimited");
     }
     if (namespace.hasMaxPriority()) {
       limits.add("max_priority=" + namespace.getMaxPriority());
     }
-    if (namespace.getWeight() != 0) {
-      limits.add("weight=" + namespace.getWeight());
+    if (namespace.getWeight() != 0 || (isPartial && !retained.getWeight())) {
+      limits.add("weight=" + Math.max(1, namespace.getWeight()));
     }
     return limits.toString();
   }

@@ -51,7 +51,7 @@ public final class JobMetrics {
       runningCount += summary.runningCount();
       healthyCount += summary.healthyCount();
       int failedSlotCount =
-          summary.failedCount() == 0 ? 0 : BatchRuns.countEnds(source).failedCount();
+          BatchRuns.mayHaveFailedSlot(source) ? BatchRuns.countEnds(source).failedCount() : 0;
       failedCount += failedSlotCount;
       hasProblem |=
           switch (JobViews.getStatus(source)) {
