@@ -5,18 +5,19 @@ its correction exited with 4 if the first version fitted nowhere, and with 1 if 
 
 **Cause.** The job's status covers all its slots, and those outside the canaries started the broken version.
 
-**Fix.** A version that never had a task no longer starts ([N450](bug-N450-unstarted-fallback-version.md)), so it cannot block the job.
-The second case is unchanged: docs/cli.md says that a crash-looping job counts as a failure, `JobProgressTest` requires that also
-beside healthy canaries, and the message names `job promote`.
+**First fix.** A version that never had a task no longer starts ([N450](bug-N450-unstarted-fallback-version.md)), so it cannot block the job.
+`CanaryTest.versionThatHasNeverStartedGetsNoSlotBesideTheCanaries` checks that. The crash loop was left as a failure in 0.3.0, because the manual
+said so and a script might rely on it. But a pipeline that stops there never promotes the correction.
 
-**Test.** `CanaryTest.versionThatHasNeverStartedGetsNoSlotBesideTheCanaries` checks that the job is not blocked, and failed without the
-fix.
+**Second fix, in 0.4.0.** A crash loop counts against the revision that fails.
 
-`JobProgressTest.healthyCanarySucceedsWhileThePreviousVersionCrashLoops` shows the open second case, and is expected to fail: the phase
-is `FAILED`. A job's summary does not say which version crash-loops, so a fix must add that to the summary and to this test's input, or
-change docs/cli.md and the row of `phaseFollowsStatusAndGoal` that requires the failure.
+- While a rollout awaits promotion, `job run` succeeds and prints the crash loop beside the command to promote. This file used to say that the summary needs
+  a new field for that. It does not: the API reports `awaiting_promotion` only while the canaries are healthy, so the failing slots are others. `CrashLoopTest` pins that.
+- Once a rollout has succeeded, the failures of earlier revisions no longer count. Reading the code showed this second case: a system job's rollout passes
+  a crash-looping slot whose worker is disconnected, and the job stayed `crash_looping` until that task's lease ended, so `job run` failed after a successful rollout.
 
-No fix keeps the released interface. The manual of 0.2.0 says that a crash-looping job counts as a failure, and that a job is `crash_looping` while any
-slot keeps failing. A script may rely on that exit status, so it stays.
+**Not taken.** Counting only the current revision everywhere would be one rule. It would hide from the status and the alert that the stable version is crashing
+on most slots for as long as nobody promotes.
 
-**Cost.** That of N450.
+**Tests.** `JobProgressTest.healthyCanarySucceedsWhileThePreviousVersionCrashLoops` and `CrashLoopTest.failuresOfAnEarlierRevisionEndWithTheSuccessOfItsCorrection`
+failed before. The row of `phaseFollowsStatusAndGoal` that required the failure now requires the success.

@@ -90,9 +90,9 @@ record JobProgress(Phase phase, String description) {
                   describeTasks(job),
                   describeWait(rollout.waitReason())));
     }
-    if (job.status() == JobStatus.CRASH_LOOPING) {
-      String suffix = awaitsPromotion ? "; " + describePromotion(job) : "";
-      return new JobProgress(Phase.FAILED, "crash-looping: " + job.crashLoopReason() + suffix);
+    // A rollout awaits promotion only while its canaries are healthy, so another revision fails.
+    if (job.status() == JobStatus.CRASH_LOOPING && !awaitsPromotion) {
+      return new JobProgress(Phase.FAILED, "crash-looping: " + job.crashLoopReason());
     }
     if (job.rebalance() != null) {
       return new JobProgress(
@@ -101,7 +101,11 @@ record JobProgress(Phase phase, String description) {
               .formatted(describeTasks(job), describeWait(job.rebalance().waitReason())));
     }
     if (awaitsPromotion) {
-      return new JobProgress(Phase.SUCCEEDED, describePromotion(job));
+      String prefix =
+          job.crashLoopReason() == null
+              ? ""
+              : "outside the canaries, %s; ".formatted(job.crashLoopReason());
+      return new JobProgress(Phase.SUCCEEDED, prefix + describePromotion(job));
     }
     boolean settled = job.status() == JobStatus.RUNNING && job.tasks().stopping() == 0;
     if (settled && startedPhase == Phase.IN_PROGRESS && job.count() == 0) {

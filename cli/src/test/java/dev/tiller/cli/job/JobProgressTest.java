@@ -14,7 +14,6 @@ import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JobProgressTest {
   @ParameterizedTest
@@ -29,7 +28,7 @@ class JobProgressTest {
     "SERVICE, STOPPING, FAILED, STOPPED, IN_PROGRESS",
     "SERVICE, STOPPED, FAILED, STOPPED, SUCCEEDED",
     "SERVICE, PENDING, AWAITING_PROMOTION, DEPLOYED, SUCCEEDED",
-    "SERVICE, CRASH_LOOPING, AWAITING_PROMOTION, DEPLOYED, FAILED",
+    "SERVICE, CRASH_LOOPING, AWAITING_PROMOTION, DEPLOYED, SUCCEEDED",
     "SERVICE, QUARANTINED, RUNNING, DEPLOYED, FAILED",
     "BATCH, RUNNING, , DEPLOYED, SUCCEEDED",
     "BATCH, RUNNING, , FINISHED, IN_PROGRESS",
@@ -74,7 +73,6 @@ class JobProgressTest {
   }
 
   @Test
-  @ExpectedToFail("N454: the previous version's crash loop counts as a failure of the new version")
   void healthyCanarySucceedsWhileThePreviousVersionCrashLoops() {
     var job =
         new JobSummary(

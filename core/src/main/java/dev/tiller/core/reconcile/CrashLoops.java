@@ -1,6 +1,7 @@
 package dev.tiller.core.reconcile;
 
 import dev.tiller.core.decision.TaskEnds;
+import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.state.JobState;
@@ -56,11 +57,18 @@ public final class CrashLoops {
     job.slots()
         .forEach(slot -> {
           if (!slot.getTask().getHealthy()
+              && isInUse(job, slot.getLastEnd().getRevision())
               && (slot.getFailureCount() >= MIN_FAILURE_COUNT || isAbandoned(job, slot))) {
             slots.add(slot);
           }
         });
     return slots;
+  }
+
+  /** Once a rollout has succeeded, no task of an earlier revision starts again. */
+  private static boolean isInUse(JobState job, long revision) {
+    return revision == job.getCurrentVersion().getRevision()
+        || job.job().getRollout().getStatus() != Rollout.Status.SUCCEEDED;
   }
 
   private static boolean isAbandoned(JobState job, Slot slot) {
