@@ -1,6 +1,7 @@
 package dev.tiller.server;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.tiller.core.decision.StepKind;
 import dev.tiller.core.model.Member;
 import dev.tiller.core.state.ListMapper;
@@ -39,6 +40,7 @@ import dev.tiller.server.metrics.StartupPhases;
 import dev.tiller.server.metrics.StartupPhases.Phase;
 import dev.tiller.server.network.LogRunner;
 import dev.tiller.server.network.ServerNetwork;
+import dev.tiller.server.network.WorkerConnectionLimit;
 import dev.tiller.server.replica.NodeStatus;
 import dev.tiller.server.replica.ServerEnvironment;
 import dev.tiller.server.replica.ServerEnvironment.Component;
@@ -373,6 +375,13 @@ public final class TillerServer implements AutoCloseable {
     @Override
     public int getMaxLeaseMillis() {
       return config.maxLeaseMillis();
+    }
+
+    @Override
+    public int getMaxWorkerConnectionCount() {
+      return WorkerConnectionLimit.computeMaxCount(
+          ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
+              .getMaxFileDescriptorCount());
     }
 
     @Override

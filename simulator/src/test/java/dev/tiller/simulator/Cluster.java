@@ -77,6 +77,7 @@ final class Cluster {
 
   // These take effect when a server starts.
   int maxLeaseMillis = Leases.DEFAULT_MAX_LEASE_MILLIS;
+  int maxWorkerConnectionCount = Integer.MAX_VALUE;
   long syncNanos;
   int segmentBytes = 64 << 10;
   CompactionPolicy compaction = CompactionPolicy.DEFAULT;

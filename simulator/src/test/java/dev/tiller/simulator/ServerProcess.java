@@ -10,6 +10,7 @@ import dev.tiller.server.consensus.LogEnvironment;
 import dev.tiller.server.consensus.RaftLogOptions;
 import dev.tiller.server.consensus.model.PeerFrame;
 import dev.tiller.server.consensus.storage.IncompatibleDataException;
+import dev.tiller.server.network.WorkerConnectionLimit;
 import dev.tiller.server.replica.ServerEnvironment;
 import dev.tiller.server.replica.ServerNode;
 import java.util.ArrayList;
@@ -31,6 +32,7 @@ final class ServerProcess implements ServerEnvironment, LogEnvironment {
   final ServerNode node;
   final ServerLog log;
   final ServerInputs inputs;
+  final WorkerConnectionLimit connectionLimit;
 
   private final Cluster cluster;
   private final EventQueue events;
@@ -53,6 +55,7 @@ final class ServerProcess implements ServerEnvironment, LogEnvironment {
     logThreads.put(LogThread.APPLY, threads.get(Component.REPLICA));
     logThreads.get(LogThread.WRITER).setTaskCostNanos(cluster.syncNanos);
     ioThread = logThreads.get(LogThread.CONSENSUS);
+    connectionLimit = new WorkerConnectionLimit(cluster.maxWorkerConnectionCount);
     node = new ServerNode(server.id, this, events.random.nextLong());
     inputs = new ServerInputs(events, server.id, node, threads.get(Component.GATEWAY));
     log = new ServerLog(cluster, server, this, options);
@@ -193,6 +196,11 @@ final class ServerProcess implements ServerEnvironment, LogEnvironment {
   @Override
   public int getMaxLeaseMillis() {
     return cluster.maxLeaseMillis;
+  }
+
+  @Override
+  public int getMaxWorkerConnectionCount() {
+    return cluster.maxWorkerConnectionCount;
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.tiller.protocol.wire.GatewayMessage;
 import dev.tiller.protocol.wire.WorkerMessage;
 import dev.tiller.server.gateway.WorkerConnection;
 import dev.tiller.server.inputs.InputConnection;
+import dev.tiller.server.network.WorkerConnectionLimit.LimitedConnection;
 import dev.tiller.worker.agent.GatewayConnector;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -52,8 +53,22 @@ final class WorkerSocket implements GatewayConnector.Connection {
       resetConnection();
     } else {
       process.sockets.add(this);
-      process.ioThread.deliverTask(() -> sendToAgent(listener::onConnected));
+      process.ioThread.deliverTask(this::finishHandshake);
     }
+  }
+
+  private void finishHandshake() {
+    sendToAgent(listener::onConnected);
+    if (!process.connectionLimit.tryAddConnection(serverEnd)) {
+      serverEnd.closeConnection();
+    }
+  }
+
+  private void closeServerEnd() {
+    process.sockets.remove(this);
+    process.connectionLimit.removeConnection(serverEnd);
+    process.node.getGateway().onClosed(serverEnd);
+    process.inputs.handleClose(serverEnd);
   }
 
   void resetConnection() {
@@ -78,11 +93,7 @@ final class WorkerSocket implements GatewayConnector.Connection {
 
   @Override
   public void close() {
-    sendToGateway(() -> {
-      process.sockets.remove(this);
-      process.node.getGateway().onClosed(serverEnd);
-      process.inputs.handleClose(serverEnd);
-    });
+    sendToGateway(this::closeServerEnd);
   }
 
   private void sendToGateway(Runnable delivery) {
@@ -132,12 +143,17 @@ final class WorkerSocket implements GatewayConnector.Connection {
     toWorker.sendPacket(() -> agentThread.execute(delivery));
   }
 
-  private final class ServerEnd implements WorkerConnection, InputConnection {
+  private final class ServerEnd implements WorkerConnection, InputConnection, LimitedConnection {
     private boolean isStandby;
+    private boolean isClosed;
 
     void receiveMessage(WorkerMessage message) {
+      if (isClosed) {
+        return;
+      }
       if (message.hasStandby() || message.hasRenew()) {
         isStandby = message.hasStandby();
+        process.connectionLimit.recordRole(this, isStandby);
       }
       if (message.hasInputRequest()) {
         process.inputs.handleRequest(this, message.getInputRequest());
@@ -165,6 +181,13 @@ final class WorkerSocket implements GatewayConnector.Connection {
     @Override
     public void closeOnLimit(String reason) {
       throw new Violation("%s closes the connection of %s: %s", server, machine, reason);
+    }
+
+    @Override
+    public void closeConnection() {
+      isClosed = true;
+      resetConnection();
+      process.ioThread.execute(WorkerSocket.this::closeServerEnd);
     }
 
     @Override

@@ -1,6 +1,5 @@
 package dev.tiller.server.network;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import dev.tiller.core.model.Member;
 import dev.tiller.protocol.tls.CertificateAuthority;
 import dev.tiller.protocol.tls.Identity;
@@ -15,7 +14,6 @@ import dev.tiller.server.replica.ServerEnvironment.Component;
 import dev.tiller.server.replica.ServerNode;
 import dev.tiller.server.tracing.Hop;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Executor;
@@ -37,10 +35,8 @@ public final class ServerNetwork implements LogRunner.MessageReceiver, AutoClose
   // Apart from the peers' event loop, so that no amount of worker traffic makes this server silent.
   private final Transport workerTransport;
 
-  private final WorkerConnections workerConnections =
-      new WorkerConnections(
-          ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
-              .getMaxFileDescriptorCount());
+  private final WorkerConnections workerConnections = new WorkerConnections();
+  private final WorkerConnectionLimit connectionLimit;
   private final TaskLogRelay logRelay;
 
   public ServerNetwork(
@@ -56,6 +52,7 @@ public final class ServerNetwork implements LogRunner.MessageReceiver, AutoClose
     this.peerBacklog =
         new BacklogLimit(environment.getExecutor(Component.REPLICA), MAX_PEER_BACKLOG_BYTES);
     this.workerTransport = new Transport("worker", WORKER_THREAD_COUNT, linkFilter);
+    this.connectionLimit = new WorkerConnectionLimit(environment.getMaxWorkerConnectionCount());
     this.logRelay = new TaskLogRelay(workerConnections, environment::sendToPeer, node::getStatus);
   }
 
@@ -70,6 +67,7 @@ public final class ServerNetwork implements LogRunner.MessageReceiver, AutoClose
             gatewayExecutor,
             new CertificateIssuer(authority, node),
             workerConnections,
+            connectionLimit,
             logRelay,
             inputs));
   }

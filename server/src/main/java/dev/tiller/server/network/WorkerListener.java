@@ -13,6 +13,7 @@ import dev.tiller.protocol.wire.WorkerMessage;
 import dev.tiller.server.gateway.WorkerConnection;
 import dev.tiller.server.inputs.InputConnection;
 import dev.tiller.server.inputs.InputService;
+import dev.tiller.server.network.WorkerConnectionLimit.LimitedConnection;
 import dev.tiller.server.replica.ServerNode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -26,6 +27,7 @@ record WorkerListener(
     Executor gatewayExecutor,
     CertificateIssuer issuer,
     WorkerConnections connections,
+    WorkerConnectionLimit limit,
     TaskLogRelay logRelay,
     InputService inputs)
     implements ConnectionHandler.Factory {
@@ -35,14 +37,16 @@ record WorkerListener(
   public @Nullable ConnectionHandler createHandler(Connection connection) {
     return switch (connection.getPeer()) {
       case Identity.Anonymous _ -> issuer.createHandler(connection);
-      case Identity.Worker worker ->
-          connections.checkCapacity() ? new WorkerHandler(worker.name(), connection) : null;
+      case Identity.Worker worker -> {
+        var handler = new WorkerHandler(worker.name(), connection);
+        yield limit.tryAddConnection(handler) ? handler : null;
+      }
       case Identity.Server _ -> null;
     };
   }
 
   private final class WorkerHandler
-      implements ConnectionHandler, WorkerConnection, InputConnection {
+      implements ConnectionHandler, WorkerConnection, InputConnection, LimitedConnection {
     private final Connection connection;
     private final WorkerAuthorization authorization;
     private final BacklogLimit backlog = new BacklogLimit(gatewayExecutor, MAX_BACKLOG_BYTES);
@@ -102,6 +106,11 @@ record WorkerListener(
     }
 
     @Override
+    public void closeConnection() {
+      connection.close();
+    }
+
+    @Override
     public void onFrame(ByteBuffer frame) throws IOException {
       int frameBytes = frame.remaining();
       WorkerMessage message = WorkerMessage.parseFrom(frame);
@@ -122,6 +131,7 @@ record WorkerListener(
       }
       if (message.hasStandby() || message.hasRenew()) {
         standby = message.hasStandby();
+        limit.recordRole(this, standby);
       }
       if (message.hasLogChunk()) {
         logRelay.onChunk(connection.getPeer(), message.getLogChunk());
@@ -134,6 +144,7 @@ record WorkerListener(
 
     @Override
     public void onClosed(@Nullable Throwable cause) {
+      limit.removeConnection(this);
       if (admitted) {
         connections.removeConnection(getWorkerName(), connection);
         logRelay.onWorkerClosed(connection);

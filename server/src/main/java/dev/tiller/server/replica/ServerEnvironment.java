@@ -98,6 +98,9 @@ public interface ServerEnvironment {
   /** Returns this server's {@code max_lease}. */
   int getMaxLeaseMillis();
 
+  /** Returns how many connections of workers this server can hold. It is constant. */
+  int getMaxWorkerConnectionCount();
+
   /**
    * Returns the bytes last passed to {@link #writeTimeline}, in any life of the server, or none.
    */

@@ -19,7 +19,7 @@ class TaskLogRelayTest {
   private long requestId;
   private final TaskLogRelay relay =
       new TaskLogRelay(
-          new WorkerConnections(1000),
+          new WorkerConnections(),
           (_, message) -> requestId = message.getLogRequest().getRequestId(),
           () -> new NodeStatus(1, 1, 1, true, true, "", List.of(createPeer(2), createPeer(3))));
 

@@ -38,7 +38,7 @@ class WorkerListenerTest {
   private static final LogRequest REQUEST = LogRequest.newBuilder().setWorkerName("worker").build();
 
   private final Transport transport = new Transport("test", 1);
-  private final WorkerConnections connections = new WorkerConnections(1000);
+  private final WorkerConnections connections = new WorkerConnections();
   private final int port = TestCluster.createMember(2).getWorkerPort();
   private TestCluster cluster;
   private TlsContext workerTls;
@@ -66,7 +66,7 @@ class WorkerListenerTest {
             node::getStatus);
     peerRelay =
         new TaskLogRelay(
-            new WorkerConnections(1000),
+            new WorkerConnections(),
             (_, message) -> {
               if (!dropsPeerMessages) {
                 relay.onPeerRequest(2, message.getLogRequest());
@@ -78,7 +78,8 @@ class WorkerListenerTest {
             new InetSocketAddress(InetAddress.ofLiteral(HOST), port),
             serverTls,
             Limits.WORKER,
-            new WorkerListener(node, _ -> {}, null, connections, relay, null));
+            new WorkerListener(
+                node, _ -> {}, null, connections, new WorkerConnectionLimit(1000), relay, null));
   }
 
   @AfterEach

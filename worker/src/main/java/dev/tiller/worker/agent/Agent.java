@@ -474,7 +474,7 @@ public final class Agent {
         case VOLUME_MANIFESTS -> volumes.writeManifests(message.getVolumeManifests());
         case LOG_REQUEST -> readLog(link, message.getLogRequest());
         // A newer server may send kinds that this agent does not know.
-        case STATUS, TAKEOVER, KIND_NOT_SET -> {}
+        case STATUS, TAKEOVER, CONNECTION_LIMIT, KIND_NOT_SET -> {}
       }
     }
 

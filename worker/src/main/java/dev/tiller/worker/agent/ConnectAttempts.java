@@ -116,7 +116,7 @@ final class ConnectAttempts {
   /** Connects to a gateway ahead of {@code rank}, if one is unused and has not failed recently. */
   void openPreferredTo(int rank) {
     Gateway preferred = directory.findPreferredTo(rank, this::isInUse);
-    if (preferred != null) {
+    if (preferred != null && pacer.getLimitDelayNanos(loop.readNanos()) == 0) {
       openCandidate(preferred);
     }
   }
@@ -159,6 +159,14 @@ final class ConnectAttempts {
     }
   }
 
+  /** Postpones every attempt that is not urgent, because a server has no room for a standby. */
+  void recordConnectionLimit() {
+    pacer.recordConnectionLimit(loop.readNanos());
+    if (candidate == null && !scheduledNeed.isUrgent()) {
+      cancelTimer();
+    }
+  }
+
   void recordTimelyGrant() {
     pacer.recordTimelyGrant();
     if (owner.findNeed() == Need.NONE) {
@@ -185,6 +193,8 @@ final class ConnectAttempts {
     long delayNanos = Math.max(jitterNanos, gateway.getRetryDelayNanos());
     if (need.isUrgent()) {
       delayNanos = timing.limitWaitNanos(delayNanos, intervalNanos / 8);
+    } else {
+      delayNanos = Math.max(delayNanos, pacer.getLimitDelayNanos(loop.readNanos()));
     }
     timer =
         loop.scheduleAction(

@@ -33,11 +33,19 @@ final class ConnectPacer {
   /** An attempt that fails sooner was refused, and cost no handshake. */
   private static final long MIN_COSTLY_FAILURE_NANOS = MILLISECONDS.toNanos(900);
 
+  private static final long FIRST_LIMIT_DELAY_NANOS = SECONDS.toNanos(32);
+  private static final long MAX_LIMIT_DELAY_NANOS = FIRST_LIMIT_DELAY_NANOS << MAX_DOUBLINGS;
+
   private final RandomGenerator random;
   private int wastedAttemptCount;
   private int workerCount = FULL_DELAY_WORKER_COUNT;
   private long lastAttemptNanos;
   private boolean grantedSinceWastedAttempt = true;
+
+  /** The upper bound of the latest delay after a server's limit of connections, or 0. */
+  private long limitBackoffNanos;
+
+  private long limitEndNanos;
 
   ConnectPacer(RandomGenerator random) {
     this.random = random;
@@ -92,6 +100,21 @@ final class ConnectPacer {
     if (durationNanos >= MIN_COSTLY_FAILURE_NANOS) {
       recordWastedAttempt();
     }
+  }
+
+  /** A full server stays full, so the delay doubles until none has been met for the longest one. */
+  void recordConnectionLimit(long nowNanos) {
+    boolean isRepeated = limitBackoffNanos > 0 && nowNanos - limitEndNanos < MAX_LIMIT_DELAY_NANOS;
+    limitBackoffNanos =
+        isRepeated
+            ? Math.min(2 * limitBackoffNanos, MAX_LIMIT_DELAY_NANOS)
+            : FIRST_LIMIT_DELAY_NANOS;
+    limitEndNanos = nowNanos + random.nextLong(limitBackoffNanos / 2, limitBackoffNanos);
+  }
+
+  /** Returns how long an attempt that is not urgent must wait. */
+  long getLimitDelayNanos(long nowNanos) {
+    return limitBackoffNanos == 0 ? 0 : Math.max(0, limitEndNanos - nowNanos);
   }
 
   void recordWastedAttempt() {

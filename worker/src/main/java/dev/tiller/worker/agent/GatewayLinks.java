@@ -37,7 +37,9 @@ final class GatewayLinks {
     /** The primary gateway needs a new renewal at once. */
     void onRenewalNeeded();
 
-    /** Receives every message but GatewayStatus and Takeover, from any connection. */
+    /**
+     * Receives every message but GatewayStatus, Takeover and ConnectionLimit, from any connection.
+     */
     void onMessage(GatewayLink link, GatewayMessage message);
 
     void onClosed(GatewayLink link);
@@ -433,6 +435,14 @@ final class GatewayLinks {
     updateLinks();
   }
 
+  /** A link that cannot become primary is closed before it replaces a standby. */
+  private void recordConnectionLimit(GatewayLink link) {
+    if (link != primary && (standbys.contains(link) || !findNeed().isUrgent())) {
+      attempts.recordConnectionLimit();
+      link.onClosed("the server is at its limit of connections");
+    }
+  }
+
   private void acceptTakeover(GatewayLink link, int primaryServerId) {
     if (primaryServerId == getPrimaryServerId()) {
       recordFirstAnswer(link);
@@ -445,6 +455,7 @@ final class GatewayLinks {
       switch (message.getKindCase()) {
         case STATUS -> recordStatus(link, message.getStatus());
         case TAKEOVER -> acceptTakeover(link, message.getTakeover().getPrimaryServerId());
+        case CONNECTION_LIMIT -> recordConnectionLimit(link);
         default -> listener.onMessage(link, message);
       }
     }
