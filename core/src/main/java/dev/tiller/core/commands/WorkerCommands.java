@@ -8,6 +8,7 @@ import dev.tiller.core.model.DrainWorker;
 import dev.tiller.core.model.EnrolWorker;
 import dev.tiller.core.model.Incident;
 import dev.tiller.core.model.LostConnection;
+import dev.tiller.core.model.ProbeResult;
 import dev.tiller.core.model.Registration;
 import dev.tiller.core.model.RetiredIncarnation;
 import dev.tiller.core.model.RevokeWorker;
@@ -39,6 +40,7 @@ public final class WorkerCommands {
   private final Int2LongMap requestIdsByWorker = new Int2LongOpenHashMap();
   private final Int2LongMap reportedDuplicatesByWorker = new Int2LongOpenHashMap();
   private final LostConnections lostConnections = new LostConnections();
+  private final ProbeResults probeResults;
 
   // Each search for a free id continues the previous one.
   private int freeIdCursor;
@@ -46,11 +48,15 @@ public final class WorkerCommands {
   public WorkerCommands(Tip tip, TaskReports taskReports) {
     this.tip = tip;
     this.taskReports = taskReports;
+    this.probeResults = new ProbeResults(tip);
   }
 
   /** Returns the record of {@code worker} with a new status, which no earlier message can undo. */
   public static Worker.Builder changeStatus(Tip tip, WorkerState worker, Worker.Status status) {
-    return worker.worker().toBuilder().setStatus(status).setStatusSequence(tip.getSequence());
+    return worker.worker().toBuilder()
+        .setStatus(status)
+        .setStatusSequence(tip.getSequence())
+        .clearUnresponsive();
   }
 
   public CommandResult recordBatch(WorkerBatch batch) {
@@ -76,6 +82,12 @@ public final class WorkerCommands {
       tip.commitTransaction(renewals.build());
     }
     taskReports.recordReports(batch.getReportsList());
+    for (ProbeResult result : batch.getProbeResultsList()) {
+      WorkerState worker = findCurrentWorker(result.getSession());
+      if (worker != null) {
+        probeResults.recordResult(worker, result);
+      }
+    }
     List<WorkerSession> disconnections = new ArrayList<>(batch.getDisconnectionsList());
     for (LostConnection lost : batch.getLostConnectionsList()) {
       WorkerSession session =
@@ -121,6 +133,7 @@ public final class WorkerCommands {
     Worker.Builder worker = old == null ? createWorker() : old.worker().toBuilder();
     if (old != null && worker.getIncarnation() != incarnation) {
       retireIncarnation(old, worker, incarnation);
+      worker.clearUnresponsive();
     }
     worker.setInfo(registration.getInfo()).setIncarnation(incarnation);
     worker.setStatus(Worker.Status.READY).clearLostTasks();

@@ -7,6 +7,7 @@ import static dev.tiller.core.planner.WorkerCapacities.FAULTY;
 import static dev.tiller.core.planner.WorkerCapacities.HELD;
 import static dev.tiller.core.planner.WorkerCapacities.OCCUPIED;
 import static dev.tiller.core.planner.WorkerCapacities.PORT_IN_USE;
+import static dev.tiller.core.planner.WorkerCapacities.UNRESPONSIVE;
 
 import dev.tiller.core.model.Evaluation;
 import dev.tiller.core.model.Occupancy;
@@ -67,7 +68,7 @@ final class Candidates implements AutoCloseable {
     isOnePerWorker =
         evaluation.getKind() == Evaluation.Kind.SYSTEM_TASKS
             || Fit.isOnePerWorker(evaluation.getPlacement(), evaluation.getResources());
-    ignoredFlags = isOnePerWorker ? 0 : OCCUPIED;
+    ignoredFlags = UNRESPONSIVE | (isOnePerWorker ? 0 : OCCUPIED);
   }
 
   /** Call it once, before any search. */
@@ -138,6 +139,10 @@ final class Candidates implements AutoCloseable {
 
   void allowAvoidedWorkers() {
     ignoredFlags |= AVOIDED;
+  }
+
+  void setUnresponsiveWorkersAllowed(boolean isAllowed) {
+    ignoredFlags = isAllowed ? ignoredFlags | UNRESPONSIVE : ignoredFlags & ~UNRESPONSIVE;
   }
 
   void allowFailedWorkers() {

@@ -79,11 +79,17 @@ final class PlanSearch {
     }
   }
 
-  /** Returns whether every task has a worker. */
+  /**
+   * Returns whether every task has a worker. One server can mark any worker as unresponsive, so
+   * such a worker is the last choice, and is never excluded.
+   */
   boolean placeTasks() {
+    candidates.setUnresponsiveWorkersAllowed(false);
     boolean complete = fillGroups();
     candidates.allowAvoidedWorkers();
-    return complete || (evaluation.getAvoidedWorkerIdsCount() > 0 && fillGroups());
+    complete = complete || (evaluation.getAvoidedWorkerIdsCount() > 0 && fillGroups());
+    candidates.setUnresponsiveWorkersAllowed(true);
+    return complete || (candidates.capacities.hasUnresponsiveWorker() && fillGroups());
   }
 
   private boolean fillGroups() {

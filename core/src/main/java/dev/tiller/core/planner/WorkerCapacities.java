@@ -16,6 +16,7 @@ final class WorkerCapacities {
   static final int FAULTY = 1 << 2;
   static final int HELD = 1 << 3;
   static final int AT_SLOT_LIMIT = 1 << 4;
+  static final int UNRESPONSIVE = 1 << 10;
 
   // Flags that one search sets and clears.
   static final int OCCUPIED = 1 << 5;
@@ -39,6 +40,7 @@ final class WorkerCapacities {
   private static final int STRIDE = 8;
 
   private int[] cells = new int[0];
+  private int unresponsiveCount;
   // Sums over the placeable workers.
   private long totalCpuMillis;
   private long totalMemoryMib;
@@ -68,6 +70,7 @@ final class WorkerCapacities {
   private static int computeFlags(WorkerState worker) {
     return (Fit.isPlaceable(worker) ? 0 : UNPLACEABLE)
         | (worker.status() == Worker.Status.DISCONNECTED && !worker.isDraining() ? DISCONNECTED : 0)
+        | (worker.isUnresponsive() ? UNRESPONSIVE : 0)
         | (Fit.isFaulty(worker) ? FAULTY : 0)
         | (worker.worker().hasHold() ? HELD : 0)
         | (worker.getSlotCount() >= Fit.MAX_SLOT_COUNT ? AT_SLOT_LIMIT : 0);
@@ -76,6 +79,7 @@ final class WorkerCapacities {
   private void addWorker(int workerId, WorkerState worker, int sign) {
     WorkerUsage free = Fit.getFreeResources(worker);
     addToWorker(workerId, free, sign);
+    unresponsiveCount += worker.isUnresponsive() ? sign : 0;
     if (Fit.isPlaceable(worker)) {
       addToFreeTotals(free, sign);
       totalCpuMillis += (long) sign * worker.capacity().cpuMillis();
@@ -105,6 +109,10 @@ final class WorkerCapacities {
     cells[offset + CPU] += sign * amounts.cpuMillis();
     cells[offset + MEMORY] += sign * amounts.memoryMib();
     cells[offset + PORTS] += sign * amounts.portCount();
+  }
+
+  boolean hasUnresponsiveWorker() {
+    return unresponsiveCount > 0;
   }
 
   int getFlags(int workerId) {

@@ -83,7 +83,7 @@ public record EntrySummary(
   private static boolean hasWorkerEvents(Transaction transaction) {
     return switch (transaction.getWorkerChange()) {
       case STATUS, FAULT -> transaction.getPutWorkersCount() > 0;
-      case HOLD, LOST_TASKS, VOLUMES, UNRECOGNIZED -> false;
+      case HOLD, LOST_TASKS, RESPONSIVENESS, VOLUMES, UNRECOGNIZED -> false;
     };
   }
 

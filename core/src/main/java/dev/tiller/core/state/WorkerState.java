@@ -48,6 +48,7 @@ public final class WorkerState {
   private final boolean exiting;
   private final boolean hasFault;
   private final boolean hasHold;
+  private final boolean unresponsive;
   private final boolean declaredOff;
   // Interned, so that they stay in the cache. Each attribute's name is followed by its value.
   private final String datacenter;
@@ -82,6 +83,7 @@ public final class WorkerState {
       this.revoked = worker.getKeyRevoked();
       this.hasFault = worker.hasFault();
       this.hasHold = worker.hasHold();
+      this.unresponsive = worker.getUnresponsive();
       this.declaredOff = worker.getDeclaredOff();
       this.info = worker.getInfo();
       this.datacenter = info.getDatacenter().intern();
@@ -104,6 +106,7 @@ public final class WorkerState {
       this.revoked = sameRecord.revoked;
       this.hasFault = sameRecord.hasFault;
       this.hasHold = sameRecord.hasHold;
+      this.unresponsive = sameRecord.unresponsive;
       this.declaredOff = sameRecord.declaredOff;
       this.info = sameRecord.info;
       this.datacenter = sameRecord.datacenter;
@@ -274,6 +277,10 @@ public final class WorkerState {
 
   public boolean hasHold() {
     return hasHold;
+  }
+
+  public boolean isUnresponsive() {
+    return unresponsive;
   }
 
   public boolean isDeclaredOff() {

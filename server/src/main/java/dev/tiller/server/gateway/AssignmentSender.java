@@ -64,6 +64,7 @@ final class AssignmentSender {
   private long launchBytes;
   private boolean launchesOmitted;
   private long sentVersion;
+  private long lastLaunchId;
   private HistoryPosition workerPosition = HistoryPosition.getDefaultInstance();
 
   /** What the last assignment was built from; null if the next must be a full one. */
@@ -112,6 +113,11 @@ final class AssignmentSender {
     } else {
       subscribed = false;
     }
+  }
+
+  /** Returns the highest id of a task that the worker was told to start, or 0. */
+  long getLastLaunchId() {
+    return lastLaunchId;
   }
 
   boolean isSubscribed() {
@@ -395,6 +401,7 @@ final class AssignmentSender {
         break;
       }
       launchBytes += byteCount;
+      lastLaunchId = Math.max(lastLaunchId, launch.getTaskId());
       launchBytesByTask.put(launch.getTaskId(), byteCount);
       count++;
     }

@@ -6,6 +6,7 @@ import static dev.tiller.server.gateway.BatchWeights.REPORT_WEIGHT;
 
 import com.google.common.collect.Iterables;
 import dev.tiller.core.model.LostConnection;
+import dev.tiller.core.model.ProbeResult;
 import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.model.WorkerReports;
 import dev.tiller.core.model.WorkerSession;
@@ -101,7 +102,7 @@ final class BatchSender {
     this.flushedNanos = host.readNanos();
   }
 
-  /** Queues the session's renewal or disconnection. */
+  /** Queues the session's renewal, disconnection or probe result. */
   void queueRenewal(Session session, boolean isUrgent) {
     renewalQueue.add(session);
     if (isUrgent) {
@@ -244,6 +245,13 @@ final class BatchSender {
       addDisconnection(session, worker, batch);
       weight += BatchWeights.STATUS_CHANGE_WEIGHT;
     }
+    ProbeResult result = session.probe.result;
+    if (worker != null && result != null) {
+      batch.addProbeResults(
+          result.toBuilder().mergeSession(session.toMessage(worker).build()).setServerId(serverId));
+      weight += BatchWeights.STATUS_CHANGE_WEIGHT;
+    }
+    session.probe.result = null;
     session.disconnected = false;
     session.lost = false;
     return weight == 0

@@ -57,6 +57,7 @@ public final class Gateway {
   private final BatchSender batches;
   private final HeldRenewals heldRenewals;
   private final Disconnections disconnections;
+  private final WorkerProbes probes;
   private final CoalescedTask pushTask;
   private final CoalescedTask tickTask;
   private final CoalescedTask drainTask;
@@ -84,6 +85,7 @@ public final class Gateway {
     this.host = host;
     this.batches = new BatchSender(serverId, host, executor, () -> latestState, this::sendGrants);
     this.disconnections = new Disconnections(batches);
+    this.probes = new WorkerProbes(host, batches);
     this.heldRenewals = new HeldRenewals(host);
     this.pushTask = new CoalescedTask(executor, this::pushAssignments);
     this.tickTask = new CoalescedTask(executor, this::handleTick);
@@ -169,6 +171,7 @@ public final class Gateway {
       case VOLUME_INVENTORY -> session.volumes.recordInventory(message.getVolumeInventory());
       case STANDBY -> handleStandby(session, message.getStandby());
       case LAUNCH_REQUEST -> handleLaunchRequest(session, message.getLaunchRequest());
+      case PROBE -> probes.recordAnswer(state, session, message.getProbe());
       case LEAVE -> session.standbyCount = 0;
       default -> {}
     }
@@ -260,6 +263,7 @@ public final class Gateway {
             new Acceptance(state.getSequence(), session.heardNanos));
     session.assignments.recordRenewal(renew);
     indexSession(session);
+    probes.recordRenewal(state, session);
     if (session.assignments.isWorkerInHistory(state)) {
       heldRenewals.dropRenewal(session);
       queueRenewal(renewal, promoted);
@@ -408,6 +412,7 @@ public final class Gateway {
               if (session != null && worker != null) {
                 session.assignments.sendIfUrgent(state, worker, previous.findWorker(workerId));
               }
+              probes.recordChange(state, workerId, previous.findWorker(workerId), session);
             });
     host.recordAssignmentLatency(host.readNanos() - publishedNanos);
   }
@@ -448,8 +453,11 @@ public final class Gateway {
 
   private void handleTick() {
     pushAssignments();
+    long tickNanos = host.readNanos();
+    inbox.add(() -> probes.reportTimeouts(view.serving(), tickNanos));
     drainInbox();
     long nowNanos = host.readNanos();
+    probes.handleTick(state, sessions.values(), nowNanos);
     heldRenewals.checkRenewals(state, renewal -> queueRenewal(renewal, true));
     batches.handleTimers(nowNanos);
     primaryWorkerCount = index.getPrimaryCount();
@@ -472,6 +480,7 @@ public final class Gateway {
         disconnections.reportIfSilent(session, latestState.getSequence(), nowNanos);
       }
     }
+    probes.scanSessions(state, sessions.values(), nowNanos);
   }
 
   /** A standby may have subscribed before this server knew its worker, and does not repeat that. */

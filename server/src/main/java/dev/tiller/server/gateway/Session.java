@@ -18,6 +18,7 @@ final class Session {
   final Registration registration;
   final AssignmentSender assignments;
   final VolumeSync volumes;
+  final ProbeState probe = new ProbeState();
 
   /** The latest report of each task that is not in a batch yet. */
   final Long2ObjectMap<TaskReport> reports = new Long2ObjectLinkedOpenHashMap<>(0);

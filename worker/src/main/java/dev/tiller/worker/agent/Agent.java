@@ -473,6 +473,8 @@ public final class Agent {
         case TASK_INPUTS -> recordInputs(link, message.getTaskInputs());
         case VOLUME_MANIFESTS -> volumes.writeManifests(message.getVolumeManifests());
         case LOG_REQUEST -> readLog(link, message.getLogRequest());
+        case PROBE ->
+            link.sendMessage(WorkerMessage.newBuilder().setProbe(message.getProbe()).build());
         // A newer server may send kinds that this agent does not know.
         case STATUS, TAKEOVER, CONNECTION_LIMIT, KIND_NOT_SET -> {}
       }

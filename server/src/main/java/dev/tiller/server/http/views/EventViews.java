@@ -86,7 +86,7 @@ public final class EventViews {
       switch (transaction.getWorkerChange()) {
         case STATUS -> addWorker(worker);
         case FAULT -> addFault(worker);
-        case HOLD, VOLUMES, LOST_TASKS, UNRECOGNIZED -> {}
+        case HOLD, VOLUMES, LOST_TASKS, RESPONSIVENESS, UNRECOGNIZED -> {}
       }
     }
     transaction.getJobWritesList().forEach(this::addJobWrite);
