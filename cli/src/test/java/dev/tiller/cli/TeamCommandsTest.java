@@ -66,7 +66,7 @@ class TeamCommandsTest {
     admin.runSuccessfully("namespace", "put", "maps", "--cpu=unlimited");
     assertThat(admin.runSuccessfully("namespace", "list"))
         .containsPattern("maps +0 +0\\S* +- +0\\S* +1GiB +60 +5");
-    assertThat(admin.runSuccessfully("audit", "--namespace=maps")).contains("cpu=unlimited");
+    assertThat(admin.runSuccessfully("audit")).contains("cpu=unlimited");
   }
 
   /** N719. */
