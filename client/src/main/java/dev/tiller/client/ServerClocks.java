@@ -38,7 +38,7 @@ final class ServerClocks {
 
   private final Map<String, Reading> readingsByClockId = new HashMap<>();
 
-  /** {@code header} is a response's Tiller-Clock, which a server of version 0.2.0 omits. */
+  /** {@code header} is a response's Tiller-Clock, which an error page of a proxy lacks. */
   void recordReading(@Nullable CharSequence header, long nowNanos) {
     String text = header == null ? "" : header.toString();
     int separatorIndex = text.indexOf(':');

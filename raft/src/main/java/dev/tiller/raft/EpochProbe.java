@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * campaigns while it waits for their answers, or once one has answered from a later epoch that has
  * begun or can begin.
  *
- * <p>The query is a recovery query without an epoch, which servers of version 0.2.0 answer too.
- * docs/storage.md has the rules, and EpochProbeModel checks them.
+ * <p>The query is a recovery query without an epoch. docs/storage.md has the rules, and
+ * EpochProbeModel checks them.
  */
 final class EpochProbe {
   /** Unlike a real boot id, it does not make a leader discard this server's acknowledgements. */

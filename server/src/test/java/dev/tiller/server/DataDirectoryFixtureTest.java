@@ -13,6 +13,7 @@ import dev.tiller.client.model.TaskInfo;
 import dev.tiller.client.model.TaskState;
 import dev.tiller.client.model.TokenInfo;
 import dev.tiller.core.model.Member;
+import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.server.admin.ClusterFiles;
 import dev.tiller.server.admin.ClusterInitializer;
 import dev.tiller.server.config.ServerConfig;
@@ -31,17 +32,28 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Opens the files that version 0.1.0 wrote: the configuration and data directory of a one-server
- * cluster, with a snapshot and later log entries, and a backup. Never regenerate this fixture; add
- * another when a format changes.
+ * Opens the files that each release wrote: the configuration and data directory of a one-server
+ * cluster, with a snapshot and later log entries, and a backup. Never regenerate these fixtures;
+ * add another for each release.
  */
+@ParameterizedClass
+@CsvSource({
+  "0.1.0, 2027-01-07T22:00:00Z",
+  "0.2.0, 2027-01-10T05:00:00Z",
+  "0.3.0, 2027-01-10T05:00:00Z"
+})
 class DataDirectoryFixtureTest {
-  private static final Path FIXTURE = Path.of("src/test/resources/fixtures/server-0.1.0.zip");
+  @Parameter(0)
+  String version;
 
   /** Shortly after the files were written. A day later, their finished jobs are deleted. */
-  private static final Instant FIXTURE_TIME = Instant.parse("2027-01-07T22:00:00Z");
+  @Parameter(1)
+  Instant fixtureTime;
 
   @TempDir Path directory;
   private Path fixtureDirectory;
@@ -49,7 +61,9 @@ class DataDirectoryFixtureTest {
   @BeforeEach
   void extractFixture() throws IOException {
     fixtureDirectory = directory.resolve("fixture");
-    try (FileSystem archive = FileSystems.newFileSystem(FIXTURE);
+    try (FileSystem archive =
+            FileSystems.newFileSystem(
+                Path.of("src/test/resources/fixtures/server-%s.zip".formatted(version)));
         Stream<Path> entries = Files.walk(archive.getPath("/"))) {
       for (Path entry : entries.toList()) {
         Files.copy(entry, Path.of(fixtureDirectory + entry.toString()));
@@ -75,7 +89,7 @@ class DataDirectoryFixtureTest {
         new DataDirectory.Options(new LocalDisk(config.getRaftDirectory(), directory, 1), 1),
         members);
 
-    try (var cluster = new TestCluster(files, members, FIXTURE_TIME)) {
+    try (var cluster = new TestCluster(files, members, fixtureTime)) {
       assertFixtureJobs(cluster);
       assertThat(cluster.execute(Api.listJobTasks("routes", TaskState.RUNNING)).items())
           .extracting(TaskInfo::slot, TaskInfo::worker)
@@ -89,11 +103,14 @@ class DataDirectoryFixtureTest {
 
       cluster.execute(Api.putJob(JobDefinition.builder("new").command(List.of("true")).build()));
       assertThat(cluster.execute(Api.listJobs("new", null, null)).items()).hasSize(1);
+      assertThat(cluster.getServer(1).getNode().getLocalState().getClusterInfo().getFeatureLevel())
+          .isGreaterThanOrEqualTo(FeatureLevels.MIN_WRITTEN);
 
       // Version 0.1.0 hashed requests differently, so a different hash may belong to a repeat.
       cluster.execute(Api.scaleJob("new", 2).withIdempotencyKey("key"));
       assertThatThrownBy(() -> cluster.execute(Api.scaleJob("new", 3).withIdempotencyKey("key")))
-          .hasMessageContaining("outcome unknown");
+          .matches(failure ->
+              failure.getMessage().contains("outcome unknown") == version.equals("0.1.0"));
     }
   }
 
@@ -104,7 +121,7 @@ class DataDirectoryFixtureTest {
         ClusterInitializer.restoreCluster(
             directory.resolve("cluster"), members, fixtureDirectory.resolve("backup"));
 
-    try (var cluster = new TestCluster(files, members, FIXTURE_TIME)) {
+    try (var cluster = new TestCluster(files, members, fixtureTime)) {
       assertFixtureJobs(cluster);
     }
   }

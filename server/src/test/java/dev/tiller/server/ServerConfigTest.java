@@ -3,10 +3,13 @@ package dev.tiller.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tiller.core.model.Member;
 import dev.tiller.server.config.ServerConfig;
+import dev.tiller.server.config.ServerConfigFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +37,19 @@ class ServerConfigTest {
     assertThat(config.members())
         .extracting(member -> member.getVoter())
         .containsExactly(true, false);
+  }
+
+  /** The port is part of the server's stored address, so an unusual one must be kept. */
+  @Test
+  void raftPortIsWrittenOnlyIfItIsNotTheDefault() throws IOException {
+    List<Member> members = loadConfig(CONFIG.replace("raft_port: 1, ", "")).members();
+    Path file = directory.resolve("written.yaml");
+
+    ServerConfigFile.writeConfig(file, 2, members, 300_000);
+
+    assertThat(members).extracting(Member::getRaftPort).containsExactly(7, 5);
+    assertThat(file).content().containsOnlyOnce("raft_port");
+    assertThat(ServerConfig.loadConfig(file).members()).isEqualTo(members);
   }
 
   @Test
@@ -69,9 +85,9 @@ class ServerConfigTest {
           server_id: 2 | server_id: two   | server.yaml:2
           server_id: 2 | version: 1       | Duplicate
           {id: 1,      | {id: 2,          | id=2 must be positive and unique
-          raft_port: 1 | raft_port: 2     | port=2 is used twice
-          raft_port: 1 | raft_port: 70000 | port=70000 is not between
-          raft_port: 1,| ''               | raft_port is required
+          peer_port: 2 | peer_port: 3     | port=3 is used twice
+          peer_port: 2 | peer_port: 70000 | port=70000 is not between
+          peer_port: 2,| ''               | peer_port is required
           a.example    | 0.0.0.0          | host="0.0.0.0"
           a.example    | localhost        | mixes a loopback host
           """)

@@ -6,7 +6,6 @@ import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -60,7 +59,7 @@ final class FallbackModel {
       promotedRevisionsByVersion.remove(new VersionKey(job, job.job().getVersion()));
       return null;
     } else if (old.job().getVersion() != job.job().getVersion()) {
-      followSubmission(old, job, FeatureLevels.hasLevel3(before));
+      followSubmission(old, job);
       return null;
     }
     if (job.job().getStableVersion() != 0 || listCandidates(job).isEmpty()) {
@@ -86,7 +85,7 @@ final class FallbackModel {
     return null;
   }
 
-  private void followSubmission(JobState old, JobState job, boolean hasFallbackVersions) {
+  private void followSubmission(JobState old, JobState job) {
     Set<Long> promoted =
         new HashSet<>(
             promotedRevisionsByVersion.getOrDefault(
@@ -99,8 +98,7 @@ final class FallbackModel {
     promoted.removeIf(revision -> old.findRevision(revision) == null);
     promotedRevisionsByVersion.put(new VersionKey(job, job.job().getVersion()), promoted);
     if (job.job().getRollout().getVersion() == job.job().getVersion()) {
-      candidatesByRollout.put(
-          getRolloutKey(job), hasFallbackVersions ? selectCandidates(old, promoted) : List.of());
+      candidatesByRollout.put(getRolloutKey(job), selectCandidates(old, promoted));
     }
   }
 

@@ -6,7 +6,9 @@ import static dev.tiller.server.gateway.BatchWeights.REPORT_WEIGHT;
 
 import dev.tiller.core.model.Capabilities;
 import dev.tiller.core.model.Command;
+import dev.tiller.core.model.HostVolumes;
 import dev.tiller.core.model.LostConnection;
+import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Registration;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
@@ -94,7 +96,7 @@ final class WorkerModel {
     return nodes;
   }
 
-  /** One worker in ten is of the previous release, and has no capabilities. */
+  /** One worker in ten has no capabilities. */
   void addWorker(WorkerInfo info) {
     WorkerInfo.Builder capable = info.toBuilder().clearAttributes();
     if (nodes.size() % 10 != 9) {
@@ -103,6 +105,10 @@ final class WorkerModel {
           .map(Capabilities::createAttribute)
           .forEach(capable::addAttributes);
       capable.addAttributes(Capabilities.createAttribute(Capabilities.HOST_VOLUME + ".data"));
+      capable
+          .addAttributesBuilder()
+          .setName(HostVolumes.getAttributeName("data"))
+          .setValue(Namespaces.ALL);
     }
     renewingNodes.add(addNode(capable.addAllAttributes(info.getAttributesList()).build(), 1));
   }

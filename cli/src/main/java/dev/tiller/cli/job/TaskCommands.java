@@ -188,7 +188,7 @@ public final class TaskCommands {
 
   /**
    * A task that ended by itself can lack a start time: if its setup or an init command failed, or
-   * if it exited at once under a server of version 0.2.0.
+   * if it exited at once and version 0.2.0 recorded it.
    */
   private static boolean mayHaveOutput(TaskInfo task) {
     return task.startedAt() != null || SELF_TERMINATION_REASONS.contains(task.stopReason());

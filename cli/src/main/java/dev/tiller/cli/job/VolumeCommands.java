@@ -98,14 +98,14 @@ public final class VolumeCommands {
     Acknowledgement result = client.execute(Api.adoptVolume(id, worker, slot));
     String outcome =
         result.outcome() == ChangeOutcome.UNCHANGED
-            ? "unchanged, because its slot already has it; --worker selects another copy"
+            ? "unchanged, because its slot already has it"
             : "adopted";
     output.printMessage(result, "volume %d: %s".formatted(id, outcome));
   }
 
   /** Returns the lines that follow the removal of a worker, or an empty string. */
   public static String describeRemovedVolumes(WorkerRemoval removal) {
-    if (removal.volumes() == null || removal.volumes().isEmpty()) {
+    if (removal.volumes().isEmpty()) {
       return "";
     }
     var text = new StringBuilder("It held these volumes:");

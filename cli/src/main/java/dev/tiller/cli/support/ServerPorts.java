@@ -2,8 +2,9 @@ package dev.tiller.cli.support;
 
 import com.google.common.net.HostAndPort;
 import dev.tiller.core.model.Member;
+import dev.tiller.core.model.Members;
 
-/** Lays out a server's ports consecutively: HTTP, workers, peers and Raft. */
+/** Lays out a server's ports consecutively: HTTP, workers and peers. */
 public final class ServerPorts {
   public static final int DEFAULT_HTTP_PORT = 7400;
   public static final int DEFAULT_WORKER_PORT = DEFAULT_HTTP_PORT + 1;
@@ -18,7 +19,7 @@ public final class ServerPorts {
         .setHttpPort(httpPort)
         .setWorkerPort(httpPort + 1)
         .setPeerPort(httpPort + 2)
-        .setRaftPort(httpPort + 3)
+        .setRaftPort(Members.getDefaultRaftPort(httpPort))
         .setVoter(true)
         .build();
   }

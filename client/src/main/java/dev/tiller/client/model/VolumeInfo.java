@@ -1,13 +1,10 @@
 package dev.tiller.client.model;
 
-import org.jspecify.annotations.Nullable;
-
 /**
  * The volumes of one slot, in the directory {@code volumes/JOB.ID} of a worker. They are {@code
  * inUse} while the slot has a live task.
  *
  * @param slot for an unclaimed volume, the slot that it came from, or -1 if that is unknown
- * @param status null from a server of version 0.2.0
  */
 public record VolumeInfo(
     long id,
@@ -16,4 +13,4 @@ public record VolumeInfo(
     int slot,
     String worker,
     boolean inUse,
-    @Nullable VolumeStatus status) {}
+    VolumeStatus status) {}

@@ -9,7 +9,6 @@ import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.state.AuditLog;
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.FeatureLevels;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -46,7 +45,6 @@ public final class AuditPolicy {
     record.setNamespaceCreationId(namespace == null ? 0 : namespace.getCreationId());
     AuditWrite.Builder write = AuditWrite.newBuilder().addRecords(record);
     AuditLog log = state.getAuditLog();
-    boolean hasOwners = FeatureLevels.hasLevel3(state);
     if (log.openBytes() >= CHUNK_BYTES) {
       AuditChunk.Builder chunk =
           AuditChunk.newBuilder()
@@ -54,7 +52,7 @@ public final class AuditPolicy {
               .setRecordCount((int) log.openRecords().size())
               .setLastRecordedAtMs(log.openRecords().last().getRecordedAtMs())
               .setData(AuditLog.compressRecords(log.openRecords()));
-      write.setSealedChunk(hasOwners ? chunk.setOwner(findOwner(log.openRecords())) : chunk);
+      write.setSealedChunk(chunk.setOwner(findOwner(log.openRecords())));
     }
     // The last chunk stays, because the numbers of the open records continue from it.
     if (log.chunks().size() <= 1) {
@@ -64,7 +62,7 @@ public final class AuditPolicy {
       return write.setDropOldestChunk(true).build();
     }
     if (log.chunkBytes() + log.chunks().size() * CHUNK_OVERHEAD_BYTES > getMaxBytes(state)) {
-      AuditChunk rewritten = hasOwners ? evictRecords(log) : null;
+      AuditChunk rewritten = evictRecords(log);
       if (rewritten == null) {
         write.setDropOldestChunk(true);
       } else {

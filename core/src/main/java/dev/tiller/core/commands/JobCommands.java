@@ -41,7 +41,6 @@ import dev.tiller.core.reconcile.JobRepair;
 import dev.tiller.core.reconcile.JobStrategy;
 import dev.tiller.core.reconcile.Templates;
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
 import java.util.List;
 import java.util.function.Function;
@@ -85,7 +84,7 @@ public final class JobCommands {
     JobWrite.Builder write =
         JobVersions.writeSpec(tip, tip.getState().findJob(spec.getName()), spec)
             .addAllPutContents(tip.getState().getContents().selectMissing(contents, stored));
-    boolean inheritsCount = command.getKeepCount() && FeatureLevels.hasLevel3(tip.getState());
+    boolean inheritsCount = command.getKeepCount();
     write
         .getPutVersionsBuilder(0)
         .setCountOrigin(inheritsCount ? CountOrigin.INHERITED : CountOrigin.DEFINITION);
@@ -307,7 +306,7 @@ public final class JobCommands {
             ? slot
             : TaskEnds.orderStop(job, slot, StopReason.STOPPED_BY_USER, tip.getWallMillis());
     if (command.getForce()) {
-      stopping = ExpeditedStops.expediteStops(state, job, stopping);
+      stopping = ExpeditedStops.expediteStops(job, stopping);
     }
     if (stopping.equals(slot)) {
       return Results.UNCHANGED;

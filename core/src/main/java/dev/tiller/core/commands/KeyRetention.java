@@ -90,8 +90,7 @@ public final class KeyRetention {
         getLargeGenerationBytes(state)
             / PROTECTED_DIVISOR
             / (state.getNamespaces().getRecordCount() + 2);
-    if (FeatureLevels.hasLevel3(state)
-        && protectedBytesByNamespace.count(namespace) < allowanceBytes) {
+    if (protectedBytesByNamespace.count(namespace) < allowanceBytes) {
       protectedBytesByNamespace.add(namespace, (int) StateBudget.chargeIdempotencyRecord(record));
       record.setKeepUntilMs(tip.getWallMillis() + Leases.addMaxSlew(RETENTION_MILLIS));
     }

@@ -14,7 +14,6 @@ import dev.tiller.core.model.Secret;
 import dev.tiller.core.model.Token;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.NamespaceTable;
 import java.util.function.Function;
@@ -31,12 +30,11 @@ public final class NamespaceCommands {
     NamespaceTable table = tip.getState().getNamespaces();
     Namespace old = table.findNamespace(limits.getName());
     ClusterState state = tip.getState();
-    boolean hasIdentity = old == null && FeatureLevels.hasLevel3(state);
     Namespace previous = old == null ? Namespace.getDefaultInstance() : old;
     Namespace namespace =
         retainLimits(limits, previous, retained)
-            .setCreationId(hasIdentity ? tip.getSequence() : previous.getCreationId())
-            .setPrecedingTaskId(hasIdentity ? state.getLastTaskId() : previous.getPrecedingTaskId())
+            .setCreationId(old == null ? tip.getSequence() : previous.getCreationId())
+            .setPrecedingTaskId(old == null ? state.getLastTaskId() : previous.getPrecedingTaskId())
             .build();
     if (namespace.equals(old)) {
       return Results.UNCHANGED;
@@ -51,7 +49,7 @@ public final class NamespaceCommands {
     }
     // It also left the name in its tokens.
     Transaction.Builder transaction =
-        hasIdentity
+        old == null
             ? TokenCommands.removeFromLegacyTokens(tip.getState(), namespace.getName())
             : Transaction.newBuilder();
     tip.commitTransaction(transaction.addPutNamespaces(namespace).build());

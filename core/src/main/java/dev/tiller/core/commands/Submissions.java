@@ -18,23 +18,8 @@ public final class Submissions {
     }
     int count = command.getKeepCount() ? job.getSpec().getCount() : spec.getCount();
     long restartId = job.getSpec().getRestartId();
-    if (spec.getOverridesImageStopSignal() && hasLegacyStopSignal(job.getSpec(), spec)) {
-      spec = spec.toBuilder().clearOverridesImageStopSignal().build();
-    }
     return count == spec.getCount() && restartId == spec.getRestartId()
         ? spec
         : spec.toBuilder().setCount(count).setRestartId(restartId).build();
-  }
-
-  /**
-   * Returns whether {@code current} gives the image of {@code spec} the same signal without either
-   * flag, as below feature level 3. An unchanged submission must not replace such tasks.
-   */
-  private static boolean hasLegacyStopSignal(JobSpec current, JobSpec spec) {
-    return !current.getUsesImageStopSignal()
-        && !current.getOverridesImageStopSignal()
-        && current.getTask().getCommandCount() == 0
-        && current.getTask().getImage().equals(spec.getTask().getImage())
-        && current.getTask().getStopSignal().equals(spec.getTask().getStopSignal());
   }
 }

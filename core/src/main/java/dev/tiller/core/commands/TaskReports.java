@@ -23,7 +23,6 @@ import dev.tiller.core.model.WorkerSession;
 import dev.tiller.core.placement.FaultyWorkers;
 import dev.tiller.core.reconcile.TrackedJobs;
 import dev.tiller.core.state.AssignedSlot;
-import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.ReportPrefetcher;
 import dev.tiller.core.state.StateBudget;
@@ -192,7 +191,7 @@ public final class TaskReports {
         end.setStartedAtMs(end.getEndedAtMs());
       }
       Slot ended = TaskEnds.endTask(changes.job, slot, end.build(), changes.write);
-      if (isVolumeMissing(report) && ended.hasVolume()) {
+      if (report.getVolumeMissing() && ended.hasVolume()) {
         ended = ended.toBuilder().setVolume(ended.getVolume().toBuilder().setMissing(true)).build();
       } else if (ended.getVolume().getCreationPending()
           && hasMountedVolumes(report)
@@ -224,7 +223,7 @@ public final class TaskReports {
               .setReportNumber(report.getReportNumber())
               .setStartedAtMs(
                   Slots.isStarted(task) ? task.getStartedAtMs() : Math.max(1, tip.getWallMillis()));
-      if (report.getCompleted() && FeatureLevels.hasLevel3(tip.getState())) {
+      if (report.getCompleted()) {
         started.setCompleted(true);
       }
       Slot.Builder updated = slot.toBuilder().setTask(started);
@@ -253,17 +252,12 @@ public final class TaskReports {
     return version != null && Volumes.hasSlotVolume(version.getSpec());
   }
 
-  /** Below feature level 3, the task counts as one that failed to start. */
-  private boolean isVolumeMissing(TaskReport report) {
-    return report.getVolumeMissing() && FeatureLevels.hasLevel3(tip.getState());
-  }
-
   private StopReason getEndReason(JobState job, Task task, TaskReport report) {
     StopReason reported = report.getStopReason();
     if (Slots.isStopping(task)) {
       boolean completed = reported == StopReason.COMPLETED && TaskEnds.acceptsCompletion(job, task);
       return completed ? reported : task.getStopReason();
-    } else if (isVolumeMissing(report)) {
+    } else if (report.getVolumeMissing()) {
       return StopReason.WORKER_INELIGIBLE;
     }
     return Slots.isFailure(reported)

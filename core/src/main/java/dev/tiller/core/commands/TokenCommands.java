@@ -11,7 +11,6 @@ import dev.tiller.core.model.RevokeToken;
 import dev.tiller.core.model.Token;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.NamespaceRemovals;
 import java.util.List;
 
@@ -53,10 +52,7 @@ public final class TokenCommands {
     transaction.addPutTokens(
         token.toBuilder()
             .setCreatedAtMs(tip.getWallMillis())
-            .setGeneration(
-                FeatureLevels.hasLevel3(state)
-                    ? state.getClusterInfo().getTokenGeneration() + 1
-                    : 0));
+            .setGeneration(state.getClusterInfo().getTokenGeneration() + 1));
     tip.commitTransaction(transaction.build());
     return Results.APPLIED;
   }
@@ -86,13 +82,7 @@ public final class TokenCommands {
         NamespaceRemovals.addRemoval(state.getClusterInfo(), namespace, generation)
             .setTokenGeneration(generation)
             .build();
-    Transaction.Builder transaction = Transaction.newBuilder();
-    if (FeatureLevels.hasLevel3(state)) {
-      return transaction.setClusterInfo(info);
-    }
-    // A server of version 0.2.0 would ignore the removal's record.
-    state.getStoredTokens().forEach(stored -> writeRemovals(info, stored, transaction));
-    return transaction;
+    return Transaction.newBuilder().setClusterInfo(info);
   }
 
   /** Like {@link #removeNamespace}, for the tokens that were created below feature level 3. */

@@ -13,7 +13,6 @@ import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.SlotVolume;
 import dev.tiller.core.model.VolumeManifest;
 import dev.tiller.core.model.Volumes;
-import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
 import java.util.ArrayList;
@@ -100,9 +99,6 @@ public final class VolumeCommands {
 
   /** Another machine may take the name, so each volume is missing until a worker reports it. */
   public void recordRemoval(RemoveWorker command) {
-    if (!FeatureLevels.hasLevel3(tip.getState())) {
-      return;
-    }
     var edit = new VolumeEdit(tip, queue);
     for (VolumeManifest volume : command.getVolumesList()) {
       Slot slot = edit.findSlot(volume.getJobName(), volume.getSlotIndex());
@@ -129,18 +125,15 @@ public final class VolumeCommands {
       owners.add(remainingOwners.next());
       volumeCount += owners.getLast().volumes().size();
     }
-    boolean hasLevel3 = FeatureLevels.hasLevel3(tip.getState());
-    if (volumeCount > (hasLevel3 ? MAX_RELEASED_COUNT : 0)) {
+    if (volumeCount > MAX_RELEASED_COUNT) {
       return Results.createError(
           Code.CONFLICT,
-          "purged jobs of namespace=%s have %s%d volumes, such as job=%s; %s",
+          "purged jobs of namespace=%s have %s%d volumes, such as job=%s; delete all but %d first",
           namespace,
           remainingOwners.hasNext() ? "more than " : "",
           volumeCount,
           Namespaces.getLocalName(owners.getFirst().name()),
-          hasLevel3
-              ? "delete all but %d first".formatted(MAX_RELEASED_COUNT)
-              : "delete them first, or upgrade every server to 0.3.0");
+          MAX_RELEASED_COUNT);
     }
     for (JobState job : owners) {
       for (int index : job.volumes().streamSlotIndexes().toArray()) {

@@ -11,7 +11,6 @@ import dev.tiller.core.model.VolumeManifest;
 import dev.tiller.core.model.Volumes;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.state.DeferredDeletions;
-import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.ForgottenVolumes;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.SlotVolumes;
@@ -190,8 +189,7 @@ final class VolumeEdit {
     ClusterInfo info = tip.getState().getClusterInfo();
     for (Map.Entry<String, Set<Long>> entry : deferredIdsByWorker.entrySet()) {
       List<Long> ids = List.copyOf(entry.getValue());
-      if (FeatureLevels.hasLevel3(tip.getState())
-          && !ids.equals(DeferredDeletions.listIds(info, entry.getKey()))) {
+      if (!ids.equals(DeferredDeletions.listIds(info, entry.getKey()))) {
         info = DeferredDeletions.replaceIds(info, entry.getKey(), ids);
         transaction.setClusterInfo(info);
       }

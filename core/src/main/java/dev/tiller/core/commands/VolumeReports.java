@@ -10,7 +10,6 @@ import dev.tiller.core.model.VolumeManifest;
 import dev.tiller.core.model.VolumeReport;
 import dev.tiller.core.model.Volumes;
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.ForgottenVolumes;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.SlotVolumes;
@@ -34,10 +33,7 @@ public final class VolumeReports {
 
   public static void recordReport(Tip tip, JobQueue queue, VolumeReport report) {
     WorkerState worker = tip.getState().findWorker(report.getWorkerName());
-    if (worker == null
-        || worker.incarnation() != report.getIncarnation()
-        || worker.isRevoked()
-        || !FeatureLevels.hasLevel3(tip.getState())) {
+    if (worker == null || worker.incarnation() != report.getIncarnation() || worker.isRevoked()) {
       return;
     }
     var reports = new VolumeReports(tip, queue, worker);

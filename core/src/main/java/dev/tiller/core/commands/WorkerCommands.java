@@ -279,8 +279,7 @@ public final class WorkerCommands {
   private Worker.Builder setKey(Worker.Builder worker, EnrolWorker command) {
     worker.setKeyHash(command.getKeyHash()).clearKeyReplacement();
     if (!command.getPreviousKeyHash().isEmpty()
-        && tip.getState().getClusterInfo().getHoldMs() > 0
-        && FeatureLevels.hasLevel3(tip.getState())) {
+        && tip.getState().getClusterInfo().getHoldMs() > 0) {
       worker
           .getKeyReplacementBuilder()
           .setPreviousKeyHash(command.getPreviousKeyHash())

@@ -8,7 +8,6 @@ import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.UpdatePolicy;
 import dev.tiller.core.model.Volumes;
-import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
 import java.util.function.Consumer;
 
@@ -62,7 +61,7 @@ public final class AutomaticReverts {
     }
     JobWrite.Builder write =
         createRevert(tip, job, withSlotCounts(spec.build(), count, maxSurge), stable, cause);
-    if (isLimited && FeatureLevels.hasLevel3(tip.getState())) {
+    if (isLimited) {
       write
           .getJobBuilder()
           .setDeferredCount(spec.getCount())

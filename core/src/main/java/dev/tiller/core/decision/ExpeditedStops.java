@@ -4,7 +4,6 @@ import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.planner.LongStops;
-import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import java.util.List;
 
@@ -16,14 +15,14 @@ public final class ExpeditedStops {
 
   private ExpeditedStops() {}
 
-  public static Slot expediteStops(ClusterState state, JobState job, Slot slot) {
+  public static Slot expediteStops(JobState job, Slot slot) {
     List<Task> tasks =
         Slots.getLiveTasks(slot).stream()
             .map(task ->
                 task.toBuilder()
                     .setShutdownDelayMs(
                         Math.min(task.getShutdownDelayMs(), LongStops.MAX_SHUTDOWN_DELAY_MILLIS))
-                    .setExpedited(task.getExpedited() || LongStops.hasLongTimeout(state, job, task))
+                    .setExpedited(task.getExpedited() || LongStops.hasLongTimeout(job, task))
                     .build())
             .toList();
     return Slots.replaceLiveTasks(slot, tasks).build();

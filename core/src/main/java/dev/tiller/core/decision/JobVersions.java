@@ -65,8 +65,7 @@ public final class JobVersions {
                 .setRunId(tip.getSequence() + tip.getState().getLastTaskId())
                 .setLastChild(old.job().getLastChild())
             : old.job().toBuilder().clearFinishedAtMs().clearFailed().clearQuarantineReason();
-    boolean hasLevel3 = FeatureLevels.hasLevel3(tip.getState());
-    if (newRun && hasLevel3 && old.getSummary().getLiveSlotCount() > 0) {
+    if (newRun && old.getSummary().getLiveSlotCount() > 0) {
       job.setLastStopVersion(old.job().getVersion());
     }
     // Versions outlast a job record that damage has removed.
@@ -76,7 +75,7 @@ public final class JobVersions {
     JobVersion previous = newRun ? null : old.findVersion(old.job().getVersion());
     boolean changesDependencies =
         previous != null && !previous.getSpec().getDependsOnList().equals(spec.getDependsOnList());
-    if (changesDependencies && revision == old.getCurrentVersion().getRevision() && hasLevel3) {
+    if (changesDependencies && revision == old.getCurrentVersion().getRevision()) {
       // The current revision dates from before depends_on counted.
       revision = HashCommon.mix(revision + job.getVersion());
     }
@@ -118,10 +117,9 @@ public final class JobVersions {
       job.setRollout(
           Rollout.newBuilder()
               .setVersion(job.getVersion())
-              .setStartSequence(
-                  hasLevel3 && spec.getType() == JobType.SYSTEM ? tip.getSequence() : 0)
+              .setStartSequence(spec.getType() == JobType.SYSTEM ? tip.getSequence() : 0)
               .setPromoted(spec.getUpdate().getCanary() == 0 || previous == null));
-      if (hasLevel3 && previous != null) {
+      if (previous != null) {
         Rollout.Builder rollout = job.getRolloutBuilder();
         rollout.setStableBlocked(isStableBlocked(tip.getState(), old, revision));
         if (!rollout.getPromoted() && job.getStableVersion() == 0) {
@@ -138,10 +136,10 @@ public final class JobVersions {
         }
       }
     }
-    if (hasLevel3 && sameRevision) {
+    if (sameRevision) {
       job.clearTagChanges().addAllTagChanges(TagChanges.mergeChanges(old, spec));
     }
-    if (hasLevel3 && old.isVisible() && !sameRevision) {
+    if (old.isVisible() && !sameRevision) {
       job.clearUnpromotedRevisions().addAllUnpromotedRevisions(listUnpromotedRevisions(old));
     }
     return appendVersion(tip, old, write.setJob(job), spec, revision);
@@ -241,8 +239,7 @@ public final class JobVersions {
    */
   private static long findRevision(ClusterState state, JobState job, JobSpec spec, long runId) {
     long taskRevision = JobSpecs.computeRevision(spec, runId);
-    boolean hasLevel3 = FeatureLevels.hasLevel3(state);
-    long revision = taskRevision + (hasLevel3 ? JobSpecs.hashDependencies(spec) : 0);
+    long revision = taskRevision + JobSpecs.hashDependencies(spec);
     ByteString contentIds = spec.getTask().getContentIds();
     if ((contentIds.isEmpty() && spec.getType() != JobType.BATCH)
         || job.job().getRunId() != runId) {
@@ -250,7 +247,7 @@ public final class JobVersions {
     }
     for (JobVersion version : job.versions().reversed()) {
       if (version.getSpec().getTask().getContentIds().equals(contentIds)
-          && (!hasLevel3 || version.getSpec().getDependsOnList().equals(spec.getDependsOnList()))
+          && version.getSpec().getDependsOnList().equals(spec.getDependsOnList())
           && JobSpecs.computeRevision(version.getSpec(), runId) == taskRevision
           && (version.getRevision() == revision
               || version.getRevision() == taskRevision

@@ -25,7 +25,6 @@ import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.Worker;
 import dev.tiller.core.state.AssignedSlot;
-import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.IntTrie;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.SlewedClocks;
@@ -322,9 +321,7 @@ public final class LeaseMonitor {
   /** A slot forgets its lost task once it has a successor, so the silent worker's record has it. */
   private void recordLostTasks(WorkerState worker, Transaction.Builder transaction) {
     boolean hasPut = transaction.getPutWorkersCount() > 0;
-    if (!FeatureLevels.hasLevel3(tip.getState())
-        || worker.isDeclaredOff()
-        || (!hasPut && worker.status() == Worker.Status.READY)) {
+    if (worker.isDeclaredOff() || (!hasPut && worker.status() == Worker.Status.READY)) {
       return;
     }
     List<LostTask> lostTasks =

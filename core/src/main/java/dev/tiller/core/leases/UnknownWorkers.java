@@ -117,7 +117,7 @@ public final class UnknownWorkers {
   /**
    * Returns whether the reported incarnation has renewed in this epoch, or the key that replaced
    * the reported one has. Only the latter identifies a machine that has a new supervisor, and only
-   * the former a worker of 0.2.0.
+   * the former one that has kept its key.
    */
   private static boolean hasRejoined(ClusterState state, Report report) {
     WorkerState worker = state.findWorker(report.workerName());

@@ -18,19 +18,6 @@ public final class Capabilities {
   /** The attribute of a worker that takes no tasks because it is stopping them all to exit. */
   public static final String EXITING_ATTRIBUTE = "exiting";
 
-  public static final String SUPERVISOR_VERSION_ATTRIBUTE = "supervisor_version";
-
-  /** The version of a supervisor that reports none. */
-  public static final String UNREPORTED_SUPERVISOR_VERSION = "0.1.0";
-
-  /** That supervisor would give a task its job's qualified name, and no namespace. */
-  static final Constraint NAMESPACE_CONSTRAINT =
-      Constraint.newBuilder()
-          .setAttribute(SUPERVISOR_VERSION_ATTRIBUTE)
-          .setOperator(Constraint.Operator.NOT_EQUAL)
-          .addValues(UNREPORTED_SUPERVISOR_VERSION)
-          .build();
-
   public static final String ARTIFACTS = "artifacts";
   public static final String AUXILIARY_COMMANDS = "init_and_sidecars";
   public static final String CONTAINERS = "containers";

@@ -4,10 +4,7 @@ import com.google.common.base.Splitter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The namespaces to which a worker offers a host volume. The worker lists them in an attribute. One
- * of release 0.2.0 lacks that attribute, and offers its volumes to all.
- */
+/** The namespaces to which a worker offers a host volume. The worker lists them in an attribute. */
 public final class HostVolumes {
   private static final String ATTRIBUTE_PREFIX = "host_volume_namespaces.";
   private static final String CAPABILITY_PREFIX =

@@ -39,9 +39,6 @@ public final class JobSpecs {
    */
   public static Placement getEffectivePlacement(JobSpec spec) {
     Placement placement = spec.getPlacement();
-    if (!Namespaces.getNamespace(spec.getName()).equals(Namespaces.DEFAULT)) {
-      placement = placement.toBuilder().addConstraints(Capabilities.NAMESPACE_CONSTRAINT).build();
-    }
     for (int index = 0; index < spec.getTask().getVolumesCount(); index++) {
       if (spec.getTask().getVolumes(index).hasHostVolume()) {
         return placement.toBuilder()

@@ -8,6 +8,11 @@ import java.util.function.IntPredicate;
 public final class Members {
   private Members() {}
 
+  /** Nothing listens on this port, but it is part of the address that identifies a server. */
+  public static int getDefaultRaftPort(int httpPort) {
+    return httpPort + 3;
+  }
+
   /** Throws {@link IllegalArgumentException} unless the ids are unique and one member votes. */
   public static void validateIds(List<Member> members) {
     if (members.stream().noneMatch(Member::getVoter)) {

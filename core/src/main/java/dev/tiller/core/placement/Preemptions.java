@@ -213,8 +213,7 @@ final class Preemptions {
 
   private boolean mayEnqueueHold(WaitingJob job, int workerId, List<Hold> earlierHolds) {
     return !job.isSystemJob
-        && HoldQueues.mayEnqueue(
-            tip.getState(), earlierHolds, job.request.spec().getTask().getResources())
+        && HoldQueues.mayEnqueue(earlierHolds, job.request.spec().getTask().getResources())
         && !hasUnfinishedTarget(workerId);
   }
 
@@ -312,7 +311,7 @@ final class Preemptions {
       tip.commitTransaction(
           JobWrite.newBuilder()
               .setName(owner.name())
-              .addPutSlots(ExpeditedStops.expediteStops(state, owner, assigned.slot()))
+              .addPutSlots(ExpeditedStops.expediteStops(owner, assigned.slot()))
               .addUnreportedSlotIndexes(assigned.slot().getIndex()));
       onVictimStopped.accept(owner.name());
     }

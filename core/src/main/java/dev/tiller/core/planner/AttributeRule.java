@@ -1,7 +1,6 @@
 package dev.tiller.core.planner;
 
 import com.google.common.base.Ascii;
-import dev.tiller.core.model.Capabilities;
 import dev.tiller.core.model.Constraint;
 import dev.tiller.core.model.HostVolumes;
 import dev.tiller.core.model.Placement;
@@ -77,17 +76,13 @@ record AttributeRule(String attribute, Kind kind, List<String> values) {
         return variable.getValue();
       }
     }
-    return attribute.equals(Capabilities.SUPERVISOR_VERSION_ATTRIBUTE)
-            && "exec".equals(getAttribute(worker, "driver"))
-        ? Capabilities.UNREPORTED_SUPERVISOR_VERSION
-        : null;
+    return null;
   }
 
   static @Nullable String getAttribute(WorkerState worker, String attribute) {
     return switch (attribute) {
       case NAME_ATTRIBUTE -> worker.info().getName();
       case DATACENTER_ATTRIBUTE -> worker.datacenter();
-      case Capabilities.SUPERVISOR_VERSION_ATTRIBUTE -> getAttribute(worker.info(), attribute);
       default -> worker.findAttribute(attribute);
     };
   }
@@ -95,10 +90,6 @@ record AttributeRule(String attribute, Kind kind, List<String> values) {
   static List<String> listAttributeNames(WorkerInfo worker) {
     List<String> names = new ArrayList<>(List.of(NAME_ATTRIBUTE, DATACENTER_ATTRIBUTE));
     worker.getAttributesList().forEach(variable -> names.add(variable.getName()));
-    String derivedName = Capabilities.SUPERVISOR_VERSION_ATTRIBUTE;
-    if (!names.contains(derivedName) && getAttribute(worker, derivedName) != null) {
-      names.add(derivedName);
-    }
     return names;
   }
 
@@ -119,7 +110,7 @@ record AttributeRule(String attribute, Kind kind, List<String> values) {
   /** A null {@code value} is an attribute that the worker lacks. */
   boolean acceptsValue(@Nullable String value) {
     if (value == null) {
-      return kind == Kind.NOT_EQUAL || kind == Kind.OFFERED_TO;
+      return kind == Kind.NOT_EQUAL;
     }
     return switch (kind) {
       case EQUAL, IN -> values.contains(value);

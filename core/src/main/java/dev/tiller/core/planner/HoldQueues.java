@@ -3,8 +3,6 @@ package dev.tiller.core.planner;
 import dev.tiller.core.model.Hold;
 import dev.tiller.core.model.Resources;
 import dev.tiller.core.state.AssignedSlot;
-import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.WorkerState;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,10 +66,8 @@ public final class HoldQueues {
    * Returns whether a job may preempt behind {@code earlierHolds}. A task with a static port may
    * not, because an earlier job could take that port after the victims have been stopped.
    */
-  public static boolean mayEnqueue(
-      ClusterState state, List<Hold> earlierHolds, Resources resources) {
-    return FeatureLevels.hasLevel3(state)
-        && !earlierHolds.isEmpty()
+  public static boolean mayEnqueue(List<Hold> earlierHolds, Resources resources) {
+    return !earlierHolds.isEmpty()
         && earlierHolds.size() < MAX_HOLD_COUNT
         && earlierHolds.getFirst().getAwaitedTaskCount() > 0
         && resources.getStaticPortsList().stream().allMatch(port -> port == 0);

@@ -6,7 +6,6 @@ import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.state.AssignedSlot;
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.core.state.WorkerUsage;
@@ -32,7 +31,7 @@ public final class LongStops {
     }
     JobState job = slot.getPredecessorsCount() == 0 ? null : state.findJob(assigned.jobName());
     return job == null
-            || (hasLongStop(state, job, slot) && getPriority(state, assigned) >= priority)
+            || (hasLongStop(job, slot) && getPriority(state, assigned) >= priority)
             || awaitsLongLease(worker, slot)
         ? WorkerUsage.ofSlot(slot)
         : WorkerUsage.ofTask(slot.getTask());
@@ -57,7 +56,7 @@ public final class LongStops {
     JobState job = state.findJob(assigned.jobName());
     return job == null
         || getPriority(state, assigned) < priority
-        || !hasLongStop(state, job, assigned.slot());
+        || !hasLongStop(job, assigned.slot());
   }
 
   /** A purged job keeps its priority. */
@@ -68,16 +67,15 @@ public final class LongStops {
   }
 
   /** Returns whether expediting its stops would change {@code slot}. */
-  public static boolean hasLongStop(ClusterState state, JobState job, Slot slot) {
+  public static boolean hasLongStop(JobState job, Slot slot) {
     return Slots.getLiveTasks(slot).stream()
         .anyMatch(task ->
-            task.getShutdownDelayMs() > MAX_SHUTDOWN_DELAY_MILLIS
-                || hasLongTimeout(state, job, task));
+            task.getShutdownDelayMs() > MAX_SHUTDOWN_DELAY_MILLIS || hasLongTimeout(job, task));
   }
 
   /** The version of a task is gone if a new job has replaced its purged one. */
-  public static boolean hasLongTimeout(ClusterState state, JobState job, Task task) {
-    if (!Slots.isStopping(task) || task.getExpedited() || !FeatureLevels.hasLevel3(state)) {
+  public static boolean hasLongTimeout(JobState job, Task task) {
+    if (!Slots.isStopping(task) || task.getExpedited()) {
       return false;
     }
     JobVersion version = job.findRevision(task.getRevision());

@@ -198,8 +198,7 @@ final class VictimSearch {
   }
 
   private boolean mayEnqueueHold(int workerId) {
-    return HoldQueues.mayEnqueue(
-        candidates.state, listEarlierHolds(workerId), candidates.evaluation.getResources());
+    return HoldQueues.mayEnqueue(listEarlierHolds(workerId), candidates.evaluation.getResources());
   }
 
   /** A slot with a volume cannot use another worker's capacity. */

@@ -34,7 +34,7 @@ final class ClockSteps {
   }
 
   /** Returns the record of {@code template} after any step of the clock up to {@code nowMillis}. */
-  static Job adjustRecord(JobState template, long nowMillis, boolean recordsMissedTimes) {
+  static Job adjustRecord(JobState template, long nowMillis) {
     Job record = template.job();
     Schedule schedule = template.getSpec().getSchedule();
     Job.Builder adjusted = record.toBuilder();
@@ -56,7 +56,7 @@ final class ClockSteps {
     } else if (CronSchedule.findNextLaunchMillis(schedule, nowMillis + MIN_STEP_MILLIS)
         <= lastMillis) {
       adjusted.setBlockedReason(SUSPENSION_REASON + Instant.ofEpochMilli(lastMillis));
-    } else if (recordsMissedTimes) {
+    } else {
       long dueMillis = CronSchedule.findLatestLaunchMillis(schedule, lastMillis, nowMillis);
       if (dueMillis > CronSchedule.findNextLaunchMillis(schedule, lastMillis)
           && replacesMissedTimes(record, lastMillis, dueMillis)) {

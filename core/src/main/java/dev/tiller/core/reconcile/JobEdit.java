@@ -19,7 +19,6 @@ import dev.tiller.core.model.Volumes;
 import dev.tiller.core.placement.NewTask;
 import dev.tiller.core.placement.PlacementQueue;
 import dev.tiller.core.planner.Fit;
-import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.StateBudget;
 import dev.tiller.core.state.WorkerState;
@@ -104,9 +103,7 @@ final class JobEdit {
   }
 
   private Slot expediteIfForced(Slot slot) {
-    return job.job().getStopForced()
-        ? ExpeditedStops.expediteStops(tip.getState(), job, slot)
-        : slot;
+    return job.job().getStopForced() ? ExpeditedStops.expediteStops(job, slot) : slot;
   }
 
   /** Lets the worker learn of each stop whose {@code shutdown_delay} is over. */
@@ -250,7 +247,7 @@ final class JobEdit {
           SlotVolume.newBuilder()
               .setId(lastTaskId)
               .setWorkerName(worker.info().getName())
-              .setCreationPending(FeatureLevels.hasLevel3(tip.getState())));
+              .setCreationPending(true));
     }
     if (slot.getFailureCount() == 0 || slot.getLastEnd().getRevision() != version.getRevision()) {
       slot.clearLastEnd().clearFailureCount().clearWorkerFailureCount();

@@ -24,7 +24,6 @@ final class MoveDestinations {
 
   private final Int2IntMap plannedCounts = new Int2IntLinkedOpenHashMap();
   private final long precedingTaskId;
-  private final boolean isUnknown;
 
   /** A task counts as moved if its id is above {@code precedingTaskId}. */
   MoveDestinations(Moves moves, long precedingTaskId) {
@@ -32,7 +31,6 @@ final class MoveDestinations {
         .workerIds()
         .forEach(workerId -> plannedCounts.mergeInt((int) workerId, 1, Math::addExact));
     this.precedingTaskId = precedingTaskId;
-    this.isUnknown = moves.workerIds().isEmpty();
   }
 
   /** Returns how many of the remaining moves could be placed now, at most {@code limit}. */
@@ -70,7 +68,7 @@ final class MoveDestinations {
         return limit;
       }
     }
-    return isUnknown ? limit : placeableCount;
+    return placeableCount;
   }
 
   /**
@@ -87,7 +85,7 @@ final class MoveDestinations {
 
   /** Returns whether a destination has fewer moved tasks than were planned for it. */
   boolean hasRemainingMoves(Tip tip, JobGoal goal) {
-    return !isUnknown && (countPlaceableMoves(tip, goal, 1) > 0 || !plannedCounts.isEmpty());
+    return countPlaceableMoves(tip, goal, 1) > 0 || !plannedCounts.isEmpty();
   }
 
   boolean containsWorker(int workerId) {

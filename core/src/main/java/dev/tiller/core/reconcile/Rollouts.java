@@ -17,7 +17,6 @@ import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.model.UpdatePolicy;
 import dev.tiller.core.placement.FaultyWorkers;
 import dev.tiller.core.planner.Fit;
-import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
 import java.util.Objects;
@@ -323,8 +322,7 @@ final class Rollouts {
   private boolean restoreSlot(JobGoal goal, Slot slot) {
     if (slot.hasTask()
         || goal.wasRestored(slot)
-        || goal.stable().getRevision() == goal.target().getRevision()
-        || !FeatureLevels.hasLevel3(tip.getState())) {
+        || goal.stable().getRevision() == goal.target().getRevision()) {
       return false;
     }
     commitSlot(

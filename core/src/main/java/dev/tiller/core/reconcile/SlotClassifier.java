@@ -303,7 +303,7 @@ final class SlotClassifier {
   }
 
   private long classifyShutdown(Slot slot) {
-    long flags = SIGNAL_DUE.maskIf(inputs.stopForced() && LongStops.hasLongStop(state, job, slot));
+    long flags = SIGNAL_DUE.maskIf(inputs.stopForced() && LongStops.hasLongStop(job, slot));
     for (int index = 0; index <= slot.getPredecessorsCount(); index++) {
       Task task = index == 0 ? slot.getTask() : slot.getPredecessors(index - 1);
       if (task.getShutdownDelayMs() > 0) {

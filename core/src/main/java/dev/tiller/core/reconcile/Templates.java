@@ -15,7 +15,6 @@ import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.Variable;
 import dev.tiller.core.planner.CronSchedule;
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobLinks.Relation;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.StateBudget;
@@ -49,8 +48,7 @@ public final class Templates {
   /** Launches or skips the oldest scheduled time that is due, or records that it waits. */
   static void launchDueChild(Tip tip, JobQueue queue, JobState template) {
     long nowMillis = tip.getWallMillis();
-    Job adjusted =
-        ClockSteps.adjustRecord(template, nowMillis, FeatureLevels.hasLevel3(tip.getState()));
+    Job adjusted = ClockSteps.adjustRecord(template, nowMillis);
     if (!adjusted.equals(template.job())) {
       commitTemplate(tip, queue, template, adjusted.toBuilder());
       queue.markDirty(template.name(), Lane.TIMERS);
@@ -109,11 +107,9 @@ public final class Templates {
     return times;
   }
 
-  /** Below feature level 3 nothing is recorded, so only the latest time launches. */
   private static void recordWaitingLaunches(
       Tip tip, JobQueue queue, JobState template, List<Long> dueTimes) {
-    if (dueTimes.size() == template.job().getWaitingLaunchesAtMsCount()
-        || !FeatureLevels.hasLevel3(tip.getState())) {
+    if (dueTimes.size() == template.job().getWaitingLaunchesAtMsCount()) {
       return;
     }
     Job.Builder job = template.job().toBuilder();

@@ -9,19 +9,14 @@ public final class FeatureLevels {
   public static final int SUPPORTED = 4;
 
   /**
-   * Level 1 is only read. A leader raises the level at once, since no older server can follow it.
+   * Levels 1 and 2 are only read. A leader raises them at once, since their servers are refused.
    */
-  public static final int MIN_WRITTEN = 2;
+  public static final int MIN_WRITTEN = 3;
 
   private FeatureLevels() {}
 
   public static int getLevel(ClusterState state) {
     return Math.max(1, state.clusterInfo.getFeatureLevel());
-  }
-
-  /** Returns false while a server of version 0.2.0 may be a member. */
-  public static boolean hasLevel3(ClusterState state) {
-    return getLevel(state) >= 3;
   }
 
   /** Returns false while a server of version 0.3.0 may be a member. */

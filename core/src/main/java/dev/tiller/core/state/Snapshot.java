@@ -23,12 +23,10 @@ public record Snapshot(ClusterState state, long appliedIndex) {
   /** "TILLERSN" in little-endian order. */
   static final long MAGIC = 0x4e5352454c4c4954L;
 
-  private static final int FORMAT_VERSION = 2;
-
-  /** Has its content before its header, as a sequence of changes. Needs feature level 3. */
+  /** Has its content before its header, as a sequence of changes. */
   static final int INCREMENTAL_VERSION = 3;
 
-  /** The layout of version 2 for a state of feature level 3, which 0.2.0 must not restore. */
+  /** Has the layout of version 2, whose readers know no record of feature level 3. */
   private static final int LEVEL_3_VERSION = 4;
 
   /** The same for a state of feature level 4, which 0.3.0 must not restore. */
@@ -57,7 +55,8 @@ public record Snapshot(ClusterState state, long appliedIndex) {
   public void writeTo(OutputStream stream, ListMapper mapper) throws IOException {
     var output = new MessageWriter(stream);
     output.writeMagic();
-    output.writeMessage(createHeader(getFormatVersion()));
+    output.writeMessage(
+        createHeader(FeatureLevels.hasLevel4(state) ? LEVEL_4_VERSION : LEVEL_3_VERSION));
     var _ = ContentCheckpoint.NONE.writeChanges(state, output);
     output.writeMessage(ContentList.getDefaultInstance());
     writeTransactions(output, mapper);
@@ -69,14 +68,6 @@ public record Snapshot(ClusterState state, long appliedIndex) {
     output.writeMessage(ContentList.getDefaultInstance());
     output.writeMessage(createHeader(INCREMENTAL_VERSION));
     writeTransactions(output, mapper);
-  }
-
-  private int getFormatVersion() {
-    return switch (FeatureLevels.getLevel(state)) {
-      case 1, 2 -> FORMAT_VERSION;
-      case 3 -> LEVEL_3_VERSION;
-      default -> LEVEL_4_VERSION;
-    };
   }
 
   private SnapshotHeader createHeader(int formatVersion) {

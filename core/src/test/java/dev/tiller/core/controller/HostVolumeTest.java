@@ -37,7 +37,7 @@ class HostVolumeTest {
     offerVolume(0, "default");
     offerVolume(1, "audit,ops");
     offerVolume(2, "*");
-    // A worker of release 0.2.0.
+    // The capability alone offers the volume to no namespace.
     fleet.submitRegistration(
         fleet.getWorker(3).info().toBuilder()
             .addAttributes(Capabilities.createAttribute("host_volume.logs")));
@@ -46,9 +46,9 @@ class HostVolumeTest {
       fleet.runJob(createShipper(name).setType(JobType.SYSTEM).setCount(0));
     }
 
-    assertThat(listWorkerIds("shipper")).containsExactly(0, 2, 3);
-    assertThat(listWorkerIds("ops/shipper")).containsExactly(1, 2, 3);
-    assertThat(listWorkerIds("op/shipper")).containsExactly(2, 3);
+    assertThat(listWorkerIds("shipper")).containsExactly(0, 2);
+    assertThat(listWorkerIds("ops/shipper")).containsExactly(1, 2);
+    assertThat(listWorkerIds("op/shipper")).containsExactly(2);
   }
 
   @Test

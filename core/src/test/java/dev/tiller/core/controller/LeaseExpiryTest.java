@@ -120,10 +120,9 @@ class LeaseExpiryTest {
 
   /** N580. */
   @ParameterizedTest
-  @CsvSource({"3, true, false, 0", "3, false, false, 1", "3, true, true, 1", "2, true, false, 1"})
+  @CsvSource({"true, false, 0", "false, false, 1", "true, true, 1"})
   void lostBatchTaskRunsAgainUnlessItsCompletionIsRecorded(
-      int featureLevel, boolean isCompleted, boolean isUpdated, int expectedTaskCount) {
-    fixture = new ControllerFixture(featureLevel);
+      boolean isCompleted, boolean isUpdated, int expectedTaskCount) {
     fixture.registerWorker("a", 1000, 1);
     JobSpec.Builder spec = createSpec("batch", 1, 100).setType(JobType.BATCH);
     fixture.putJob(spec);

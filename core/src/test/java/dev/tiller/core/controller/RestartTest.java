@@ -20,7 +20,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A user's restart of a job, and stop of a task. */
 class RestartTest {
@@ -62,7 +61,7 @@ class RestartTest {
     assertThat(
             Stream.of(putLegacy, putExplicit, putImplicit, putExplicit, putExplicit)
                 .map(this::countTasksCreatedBy))
-        .containsExactly(1L, 0L, 0L, 1L, 0L);
+        .containsExactly(1L, 1L, 1L, 1L, 0L);
   }
 
   @Test
@@ -88,7 +87,6 @@ class RestartTest {
   }
 
   @Test
-  @ExpectedToFail("N384: a job stored by 0.2.0 does not record that its SIGTERM is explicit")
   void removalOfTheExplicitDefaultStopSignalReplacesTheTasksOfALegacyJob() {
     // Version 0.2.0 stores neither flag. The unchanged submission shows that the field is set.
     fixture.putJob(createImageSpec());

@@ -18,6 +18,11 @@ import dev.tiller.core.model.Schedule;
 import dev.tiller.core.model.Schedule.Overlap;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.reconcile.FinishedJobs;
+import dev.tiller.core.state.Snapshot;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -157,15 +162,12 @@ class ScheduleTest {
   }
 
   @Test
-  void completionFromFeatureLevel2SurvivesAScalingButNotTheRemovalOfADependency() {
-    var old = new ControllerFixture(2);
-    old.registerWorker("a", 1000, 1);
-    old.putJob(createBatchSpec("setup"));
-    old.putJob(createBatchSpec("plan").addDependsOn("setup"));
-    for (String name : List.of("setup", "plan")) {
-      old.reportTask(old.getTasks(name).getFirst(), StopReason.COMPLETED);
-    }
-    var upgraded = new ControllerFixture(old.getState());
+  void completionFromFeatureLevel2SurvivesAScalingButNotTheRemovalOfADependency()
+      throws IOException {
+    // It has the worker "a" and the completed jobs "setup" and "plan", which depends on "setup".
+    byte[] snapshot = Files.readAllBytes(Path.of("src/test/resources/fixtures/level-2.snapshot"));
+    var upgraded =
+        new ControllerFixture(Snapshot.readFrom(new ByteArrayInputStream(snapshot)).state());
 
     upgraded.putJob(createBatchSpec("plan").addDependsOn("setup").setCount(2));
     assertThat(upgraded.getTasks("plan")).hasSize(1);

@@ -157,21 +157,10 @@ class TokenRemovalTest {
   }
 
   @Test
-  void featureLevel2RewritesTheTokensAtOnce() {
-    setFeatureLevel(2);
-
-    deleteNamespace("team");
-
-    assertThat(fixture.getState().getClusterInfo().getTokenGeneration()).isZero();
-    assertThat(hasRemovals()).isFalse();
-    assertOnlyWideTokensRemain(fixture.getState().getStoredTokens());
-  }
-
-  @Test
   void creationRemovesTheNameOnlyFromTokensOfFeatureLevel2() {
-    setFeatureLevel(2);
-    putToken("legacy", "future");
-    setFeatureLevel(3);
+    // Such a token has no generation.
+    var legacy = Token.newBuilder().setName("legacy").setHash("legacy").addNamespaces("future");
+    fixture.tip.commitTransaction(Transaction.newBuilder().addPutTokens(legacy).build());
     putToken("current", "future");
 
     putNamespace("future");
@@ -195,12 +184,6 @@ class TokenRemovalTest {
       fixture.advanceBy(1);
     }
     assertThat(hasRemovals()).isFalse();
-  }
-
-  private void setFeatureLevel(int level) {
-    var info = fixture.getState().getClusterInfo().toBuilder().setFeatureLevel(level);
-    fixture.tip.commitTransaction(Transaction.newBuilder().setClusterInfo(info).build());
-    fixture.runUntilSettled();
   }
 
   private Code putToken(String name, String... namespaces) {

@@ -503,29 +503,6 @@ class VolumeIdentityTest {
     assertThat(SlotVolumes.isInCurrentNamespace(fixture.getState(), unclaimed)).isFalse();
   }
 
-  @Test
-  void featureLevel2RecordsNothingNewAndKeepsANamespaceThatHasVolumes() {
-    fixture.tip.commitTransaction(
-        Transaction.newBuilder()
-            .setClusterInfo(fixture.getState().getClusterInfo().toBuilder().setFeatureLevel(2))
-            .build());
-    purgeJobOfNamespace();
-    fixture.putJob(spec.setName("db"));
-    reportMissingVolume(fleet.getTask("db", 0));
-    reportVolumes("w0", createManifest(77));
-    assertThat(getWorker("w0").getUnclaimedVolumesList()).isEmpty();
-    removeWorker("w0", getManifest(0));
-
-    assertThat(getVolume().getCreationPending() || getVolume().getMissing()).isFalse();
-    assertThat(
-            fixture
-                .decideCommand(
-                    Command.newBuilder()
-                        .setDeleteNamespace(DeleteNamespace.newBuilder().setName("team")))
-                .getMessage())
-        .contains("have 1 volumes", "upgrade every server");
-  }
-
   private void purgeJobOfNamespace() {
     putNamespace();
     fleet.runJob(spec.setName("team/db"));

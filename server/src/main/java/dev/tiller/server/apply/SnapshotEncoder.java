@@ -1,7 +1,6 @@
 package dev.tiller.server.apply;
 
 import dev.tiller.core.state.ContentCheckpoint;
-import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.ListMapper;
 import dev.tiller.core.state.Snapshot;
 import dev.tiller.server.consensus.model.SnapshotPart;
@@ -30,7 +29,7 @@ final class SnapshotEncoder {
   void writeSnapshot(Snapshot snapshot, SnapshotOutput output, ListMapper mapper)
       throws IOException {
     long sectionBytes = ContentCheckpoint.estimateSectionBytes(snapshot.state());
-    if (sectionBytes == 0 || !FeatureLevels.hasLevel3(snapshot.state())) {
+    if (sectionBytes == 0) {
       lastWritten.clear();
       snapshot.writeTo(output, mapper);
       return;

@@ -90,12 +90,7 @@ public record ServerConfig(
             "servers mixes a loopback host with another: %s and %s"
                 .formatted(members.getFirst().getHost(), host));
       }
-      for (int port :
-          List.of(
-              member.getRaftPort(),
-              member.getPeerPort(),
-              member.getWorkerPort(),
-              member.getHttpPort())) {
+      for (int port : List.of(member.getPeerPort(), member.getWorkerPort(), member.getHttpPort())) {
         if (port < 1 || port > 65_535) {
           throw new IllegalArgumentException(
               "server id=%d: port=%d is not between 1 and 65535".formatted(id, port));

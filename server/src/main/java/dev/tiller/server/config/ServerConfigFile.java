@@ -6,6 +6,7 @@ import dev.tiller.client.jobfile.TextFiles;
 import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.core.model.Leases;
 import dev.tiller.core.model.Member;
+import dev.tiller.core.model.Members;
 import dev.tiller.protocol.tls.PrivateFiles;
 import dev.tiller.protocol.transport.ServerAddresses;
 import dev.tiller.server.jobspec.Units;
@@ -51,6 +52,7 @@ public final class ServerConfigFile {
       @Nullable String maxLease,
       @Nullable List<@Nullable Server> servers) {}
 
+  @JsonInclude(JsonInclude.Include.NON_NULL)
   record Server(
       @Nullable Integer id,
       @Nullable String host,
@@ -136,13 +138,15 @@ public final class ServerConfigFile {
   }
 
   private static Member toMember(Server server) {
+    int httpPort = requireField(server.httpPort(), "servers[].http_port");
     return Member.newBuilder()
         .setId(requireField(server.id(), "servers[].id"))
         .setHost(requireField(server.host(), "servers[].host"))
-        .setRaftPort(requireField(server.raftPort(), "servers[].raft_port"))
+        .setRaftPort(
+            Objects.requireNonNullElse(server.raftPort(), Members.getDefaultRaftPort(httpPort)))
         .setPeerPort(requireField(server.peerPort(), "servers[].peer_port"))
         .setWorkerPort(requireField(server.workerPort(), "servers[].worker_port"))
-        .setHttpPort(requireField(server.httpPort(), "servers[].http_port"))
+        .setHttpPort(httpPort)
         .setVoter(Objects.requireNonNullElse(server.voter(), true))
         .build();
   }
@@ -151,7 +155,9 @@ public final class ServerConfigFile {
     return new Server(
         member.getId(),
         member.getHost(),
-        member.getRaftPort(),
+        member.getRaftPort() == Members.getDefaultRaftPort(member.getHttpPort())
+            ? null
+            : member.getRaftPort(),
         member.getPeerPort(),
         member.getWorkerPort(),
         member.getHttpPort(),

@@ -14,7 +14,6 @@ import dev.tiller.core.model.Worker;
 import dev.tiller.core.model.WorkerBatch;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.DeferredDeletions;
-import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.ForgottenVolumes;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.SlotVolumes;
@@ -43,7 +42,7 @@ public final class VolumeSync {
   private final long incarnation;
   private final Consumer<GatewayMessage> sendToWorker;
 
-  /** Null for a worker that reports no volumes, as those of version 0.2.0. */
+  /** Null until the worker has reported its volumes. */
   private @Nullable List<HeldVolume> heldVolumes;
 
   /** Of the held volumes. One from another cluster may repeat an id. */
@@ -91,7 +90,7 @@ public final class VolumeSync {
       addAbsentIds(state, worker.worker(), report);
     }
     int differenceCount = report.getHeldVolumesCount() + report.getAbsentIdsCount();
-    if (differenceCount == 0 || !FeatureLevels.hasLevel3(state)) {
+    if (differenceCount == 0) {
       return 0;
     }
     batch.addVolumeReports(report.setWorkerName(workerName).setIncarnation(incarnation));

@@ -43,8 +43,6 @@ public final class InputService {
   /** A request stays here until this server's state has reached its position and its task. */
   private final Map<InputConnection, Request> pendingRequests = new ConcurrentHashMap<>();
 
-  private final Set<InputConnection> deltaConnections = ConcurrentHashMap.newKeySet();
-
   public InputService(Executor executor, ServerNode node, SecretsKeyFile keyFile) {
     this.executor = executor;
     this.node = node;
@@ -52,19 +50,12 @@ public final class InputService {
     this.sendTask = new CoalescedTask(executor, this::sendInputs);
     this.subscriptions =
         new InputSubscriptions(
-            this::executeAndSend,
-            node.getShares(),
-            deltaConnections::contains,
-            keyFile,
-            node.getShares().clock().getAsLong());
+            this::executeAndSend, node.getShares(), keyFile, node.getShares().clock().getAsLong());
     this.requestTask = new CoalescedTask(executor, this::answerRequests);
     this.timerTask = new CoalescedTask(executor, this::queueChanges);
   }
 
   public void onRequest(InputConnection connection, InputRequest request) {
-    if (request.getAcceptsDeltas()) {
-      deltaConnections.add(connection);
-    }
     pendingRequests.compute(
         connection,
         (_, pending) -> {
@@ -82,7 +73,6 @@ public final class InputService {
 
   public void onClosed(InputConnection connection) {
     pendingRequests.remove(connection);
-    deltaConnections.remove(connection);
     executeAndSend(() -> subscriptions.removeConnection(connection));
   }
 

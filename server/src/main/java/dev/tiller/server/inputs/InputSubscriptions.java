@@ -14,7 +14,6 @@ import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.SecretStore;
 import dev.tiller.core.state.WorkerState;
-import dev.tiller.protocol.wire.FileVariance;
 import dev.tiller.protocol.wire.GatewayMessage;
 import dev.tiller.protocol.wire.TaskInputs;
 import dev.tiller.server.admission.ShareContext;
@@ -34,7 +33,6 @@ import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,8 +95,8 @@ final class InputSubscriptions {
     @Nullable HashCode sentDigest;
     // Of the inputs that the worker had at its request, until that is answered.
     @Nullable HashCode baseDigest;
+
     // By path, the hash codes of the contents that the last message omitted.
-    Map<String, Integer> omittedHashes = Map.of();
 
     Subscription(Group group, InputConnection connection) {
       this.group = group;
@@ -108,7 +106,6 @@ final class InputSubscriptions {
 
   private final ServiceCache services = new ServiceCache();
   private final DeltaEncoder deltaEncoder = new DeltaEncoder();
-  private final Predicate<InputConnection> acceptsDeltas;
   private final SecretCache secrets;
   private final InputRenderer renderer;
   private final SendQueue<Subscription> smallQueue;
@@ -128,12 +125,7 @@ final class InputSubscriptions {
 
   /** After each task that it gives to {@code executor}, {@link #sendInputs} may have work. */
   InputSubscriptions(
-      Executor executor,
-      ShareContext shares,
-      Predicate<InputConnection> acceptsDeltas,
-      SecretsKeyFile keyFile,
-      long nowNanos) {
-    this.acceptsDeltas = acceptsDeltas;
+      Executor executor, ShareContext shares, SecretsKeyFile keyFile, long nowNanos) {
     this.secrets = new SecretCache(keyFile);
     this.renderer = new InputRenderer(secrets, services);
     this.smallQueue = new SendQueue<>(executor, shares, MAX_UNWRITTEN_SMALL_BYTES, nowNanos);
@@ -253,16 +245,13 @@ final class InputSubscriptions {
       queueSubscription(largeQueue, subscription);
     } else if (!rendering.digest().equals(subscription.sentDigest)) {
       TaskInputs.Builder inputs =
-          group.byteCount > InputRenderer.SMALL_BYTES && acceptsDeltas.test(subscription.connection)
+          group.byteCount > InputRenderer.SMALL_BYTES
               ? deltaEncoder.encodeInputs(
                   rendering,
                   subscription.sentDigest == null
                       ? subscription.baseDigest
                       : subscription.sentDigest)
               : rendering.inputs().toBuilder();
-      if (!acceptsDeltas.test(subscription.connection)) {
-        omitUncertainFiles(subscription, rendering, inputs);
-      }
       GatewayMessage message =
           GatewayMessage.newBuilder()
               .setTaskInputs(
@@ -276,40 +265,6 @@ final class InputSubscriptions {
       queue.sendMessage(subscription.connection, group.namespace, message);
     }
     return true;
-  }
-
-  /**
-   * A worker of release 0.2.0 ignores {@code lacks_address}, and would restart the job. So its
-   * running tasks get such a file only once that has changed on this connection, or a secret has.
-   */
-  private void omitUncertainFiles(
-      Subscription subscription, Rendering rendering, TaskInputs.Builder inputs) {
-    Map<String, Integer> previousHashes = subscription.omittedHashes;
-    subscription.omittedHashes = Map.of();
-    if (inputs.getVariancesCount() == 0) {
-      return;
-    }
-    for (long taskId : subscription.taskIds) {
-      AssignedSlot assigned = findSlot(subscription.connection, taskId);
-      Task task = assigned == null ? null : Slots.findTask(assigned.slot(), taskId);
-      if (task == null
-          || !Slots.isStarted(task)
-          || (inputs.getSecretDigestsCount() > 0
-              && task.getRequestedAtMs() <= rendering.secretsUpdatedAtMs())) {
-        return;
-      }
-    }
-    Map<String, Integer> omittedHashes = new HashMap<>();
-    for (int index = inputs.getFilesCount() - 1; index >= 0; index--) {
-      String path = inputs.getFiles(index).getPath();
-      Integer hash = inputs.getFiles(index).getContentBytes().hashCode();
-      if (inputs.getVariancesOrDefault(path, FileVariance.getDefaultInstance()).getLacksAddress()
-          && (subscription.sentDigest == null || hash.equals(previousHashes.get(path)))) {
-        omittedHashes.put(path, hash);
-        inputs.removeFiles(index);
-      }
-    }
-    subscription.omittedHashes = omittedHashes;
   }
 
   private @Nullable Rendering getRendering(Group group, JobVersion version, boolean small) {

@@ -17,7 +17,7 @@ final class LatenessCheck {
 
   /**
    * Returns whether the origin accepted the command too long ago. The sequence stands still while
-   * the log does, but it is all that a server of version 0.2.0 sends.
+   * the log does, so the timestamp is checked too.
    */
   boolean isLate(ForwardedCommand message, long nowNanos) {
     return message.getAcceptedSequence() < oldestAcceptedSequence

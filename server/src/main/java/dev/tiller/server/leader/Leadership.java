@@ -99,6 +99,11 @@ public final class Leadership {
             new StepTimer(context.environment()));
     controller.limitBulkOrders(MAX_BULK_ORDER_COUNT);
     recordHistory();
+    // No decision may see a state below FeatureLevels.MIN_WRITTEN.
+    if (FeatureLevels.getLevel(applied) < FeatureLevels.MIN_WRITTEN) {
+      controller.recordClusterInfo(
+          applied.getClusterInfo().getMembersList(), FeatureLevels.MIN_WRITTEN);
+    }
     this.commandRounds =
         new CommandRounds(tip, controller, lateness, context.counters().shares, this::addDecision);
     this.transferAnnouncer = new LargeTransferAnnouncer(context, peers);

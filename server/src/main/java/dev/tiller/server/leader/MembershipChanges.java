@@ -212,11 +212,7 @@ public final class MembershipChanges {
   }
 
   private static List<Integer> listPorts(Member member) {
-    return Stream.of(
-            member.getRaftPort(),
-            member.getPeerPort(),
-            member.getWorkerPort(),
-            member.getHttpPort())
+    return Stream.of(member.getPeerPort(), member.getWorkerPort(), member.getHttpPort())
         .filter(port -> port != 0)
         .toList();
   }
@@ -224,11 +220,11 @@ public final class MembershipChanges {
   private Operation toOperation(Command command) {
     if (command.hasAddServer()) {
       Member member = command.getAddServer().getMember();
-      // Version 0.2.0 reports no level.
-      int minFeatureLevel =
-          FeatureLevels.hasLevel3(tip.getState()) ? FeatureLevels.getLevel(tip.getState()) : 0;
       return new Operation.AddServer(
-          member.getId(), Peers.formatAddress(member), member.getVoter(), minFeatureLevel);
+          member.getId(),
+          Peers.formatAddress(member),
+          member.getVoter(),
+          FeatureLevels.getLevel(tip.getState()));
     }
     if (command.hasRemoveServer()) {
       return new Operation.RemoveServer(command.getRemoveServer().getServerId());

@@ -79,6 +79,7 @@ public final class PeerMesh implements AutoCloseable {
   private final Map<Endpoint, Link> links = new ConcurrentHashMap<>();
   private final long startNanos = System.nanoTime();
   private final FrameCounter frameCounter;
+  private final Set<Identity> reportedOldPeers = new HashSet<>();
 
   private boolean isMemoryRestored;
   private @Nullable Receiver receiver;
@@ -354,7 +355,7 @@ public final class PeerMesh implements AutoCloseable {
       } else if (link == null) {
         // Since 0.3.0, a server answers a hello with its count.
         if (!frame.hasSenderCount()) {
-          refuseConnection(OLD_PEER_REFUSAL);
+          refuseOldPeer();
           return;
         }
         link = links.computeIfAbsent(new Endpoint(peer), Link::new);
@@ -386,9 +387,17 @@ public final class PeerMesh implements AutoCloseable {
       connection.close();
     }
 
+    /** Either end may be the first to notice, so this logs also an inbound connection, once. */
+    private void refuseOldPeer() {
+      if (reportedOldPeers.add(connection.getPeer())) {
+        logger.error("refused {}: {}", connection.getPeer(), OLD_PEER_REFUSAL);
+      }
+      refuseConnection(OLD_PEER_REFUSAL);
+    }
+
     private void acceptHello(PeerFrame frame) {
       if (!frame.hasHello()) {
-        refuseConnection(OLD_PEER_REFUSAL);
+        refuseOldPeer();
         return;
       }
       Peer sender = frame.getHello();

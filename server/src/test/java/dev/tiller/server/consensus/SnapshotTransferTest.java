@@ -35,7 +35,7 @@ class SnapshotTransferTest {
       follower.diskHook = NO_SPACE_FOR_SNAPSHOTS;
       cluster.commitValue();
 
-      // A server of version 0.2.0 retries at this rate.
+      // The leader must not rely on the follower's backoff.
       for (int attempt = 0; attempt < 20; attempt++) {
         var _ = follower.log.fetchSnapshot(1, 1);
         cluster.runFor(Duration.ofMillis(250));

@@ -2,6 +2,7 @@ package dev.tiller.server.http;
 
 import static dev.tiller.server.http.ApiFixture.parseBody;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tiller.client.Api;
 import dev.tiller.client.model.ChangeOutcome;
@@ -23,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class VolumeApiTest {
   private static final String JOB =
@@ -141,8 +141,8 @@ class VolumeApiTest {
     for (String worker : List.of("down-6", "down-7")) {
       assertThat(api.cluster.execute(Api.adoptVolume(volumeId, worker, null)).outcome())
           .isEqualTo(ChangeOutcome.UPDATED);
-      assertThat(api.cluster.execute(Api.adoptVolume(volumeId, null, null)).outcome())
-          .isEqualTo(ChangeOutcome.UNCHANGED);
+      assertThatThrownBy(() -> api.cluster.execute(Api.adoptVolume(volumeId, null, null)))
+          .hasMessageContainingAll("down-6", "down-7", "select one");
       assertThat(listVolumes("moved"))
           .filteredOn(volume -> volume.status() != VolumeStatus.UNCLAIMED)
           .map(VolumeInfo::worker)
@@ -151,25 +151,31 @@ class VolumeApiTest {
   }
 
   @Test
-  @ExpectedToFail("N608: an adoption without a worker ignores a copy that has appeared since")
-  void secondMoveOfAVolumeIsAdopted() {
+  void secondMoveOfAVolumeNeedsItsWorkerButARetryOfTheFirstDoesNot() {
     long volumeId = 3_000_000;
-    for (int workerId : List.of(8, 9)) {
-      Transaction.Builder transaction = Transaction.newBuilder().setRepair(true);
-      Worker.Builder worker =
-          transaction.addPutWorkersBuilder().setId(workerId).setStatus(Worker.Status.DOWN);
-      worker.getInfoBuilder().setName("down-" + workerId);
-      worker.addUnclaimedVolumesBuilder().setId(volumeId).setJobName("moved-twice").setSlotIndex(0);
-      api.cluster.getServer(1).getNode().commitTransaction(_ -> transaction.build());
-      ApiFixture.awaitValue(
-          () -> listVolumes("moved-twice"),
-          volumes ->
-              volumes.stream().anyMatch(volume -> volume.status() == VolumeStatus.UNCLAIMED));
+    var firstAdoption = Api.adoptVolume(volumeId, null, null).withIdempotencyKey("first-move");
+    addUnclaimedCopy(volumeId, "moved-twice", 8);
+    assertThat(api.cluster.execute(firstAdoption).outcome()).isEqualTo(ChangeOutcome.UPDATED);
 
-      assertThat(api.cluster.execute(Api.adoptVolume(volumeId, null, null)).outcome())
-          .as("adoption on worker %d", workerId)
-          .isEqualTo(ChangeOutcome.UPDATED);
-    }
+    addUnclaimedCopy(volumeId, "moved-twice", 9);
+
+    assertThatThrownBy(() -> api.cluster.execute(Api.adoptVolume(volumeId, null, null)))
+        .hasMessageContainingAll("down-8", "down-9", "select one");
+    assertThat(api.cluster.execute(firstAdoption).outcome()).isEqualTo(ChangeOutcome.UPDATED);
+    assertThat(api.cluster.execute(Api.adoptVolume(volumeId, "down-9", null)).outcome())
+        .isEqualTo(ChangeOutcome.UPDATED);
+  }
+
+  private static void addUnclaimedCopy(long volumeId, String jobName, int workerId) {
+    Transaction.Builder transaction = Transaction.newBuilder().setRepair(true);
+    Worker.Builder worker =
+        transaction.addPutWorkersBuilder().setId(workerId).setStatus(Worker.Status.DOWN);
+    worker.getInfoBuilder().setName("down-" + workerId);
+    worker.addUnclaimedVolumesBuilder().setId(volumeId).setJobName(jobName).setSlotIndex(0);
+    api.cluster.getServer(1).getNode().commitTransaction(_ -> transaction.build());
+    ApiFixture.awaitValue(
+        () -> listVolumes(jobName),
+        volumes -> volumes.stream().anyMatch(volume -> volume.status() == VolumeStatus.UNCLAIMED));
   }
 
   private static List<VolumeInfo> listVolumes(String job) {

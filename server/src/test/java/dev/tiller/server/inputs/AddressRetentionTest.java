@@ -10,7 +10,6 @@ import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.StopTask;
 import dev.tiller.core.model.Task;
 import dev.tiller.protocol.wire.FileVariance;
-import dev.tiller.protocol.wire.TaskInputs;
 import dev.tiller.server.inputs.InputFixture.Connection;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,7 +20,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the clients of a job {@code db} are sent while its tasks are replaced. */
 class AddressRetentionTest {
@@ -179,52 +177,6 @@ class AddressRetentionTest {
     assertThat(client.messages.getFirst().getVariancesMap().values())
         .extracting(FileVariance::getLacksAddress)
         .containsExactly(true);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"false, 0", "true, 1"})
-  void runningTaskOfAnOldWorkerGetsAFileThatLacksAnAddressOnlyForANewSecret(
-      boolean changesSecret, int expectedFileCount) {
-    fixture.putSecret("password", "old");
-    runDatabase(DYNAMIC_PORT);
-    fixture.putJob(
-        "client",
-        "'files':[{'path':'a','template':'{{secrets.password}} {{#services.db}}up{{/services.db}}'}]");
-    fixture.finishRollout("client");
-    fixture.reportTask(fixture.getTasks("db").getFirst(), false, StopReason.FAILED);
-    if (changesSecret) {
-      fixture.putSecret("password", "new");
-    }
-
-    fixture.replaceServer();
-    Connection client = fixture.subscribeToJob("client");
-    fixture.sendAllInputs();
-    fixture.advanceBy(120_000);
-    fixture.finishRollout("db");
-
-    assertThat(client.messages)
-        .extracting(TaskInputs::getFilesCount)
-        .containsExactly(expectedFileCount, 1);
-  }
-
-  /** Such a worker compares whole files. */
-  @Test
-  @ExpectedToFail("N12: a server does not know which earlier task ids a file on the worker has")
-  void oldWorkerGetsTheSameTaskIdsFromAnotherServer() {
-    String template =
-        "'files':[{'path':'a','template':'{{#services.%s}}t{{task_id}};{{/services.%1$s}}'}]";
-    fixture.putJob("client", template.formatted("db"));
-    runDatabase(template.formatted("client"));
-    Connection before = fixture.subscribeToJob("client");
-    fixture.sendAllInputs();
-    fixture.restartJob("db");
-    fixture.finishRollout("db");
-
-    fixture.replaceServer();
-    Connection after = fixture.subscribeToJob("client");
-    fixture.sendAllInputs();
-
-    assertThat(after.getContents()).containsExactly(before.getContents().getLast());
   }
 
   @Test

@@ -178,6 +178,8 @@ class InputBoundsTest {
     fixture.sendAllInputs();
 
     for (int index = 0; index < 10; index++) {
+      // Each delta then holds the whole file.
+      fixture.putSecret("large", LARGE_VALUE.replace('x', (char) ('A' + index)));
       fixture.putSecret("small", "value-" + index);
       fixture.advanceClock(100);
       fixture.subscriptions.sendInputs();
@@ -192,12 +194,11 @@ class InputBoundsTest {
     }
 
     assertThat(proxies).allMatch(proxy -> proxy.messages.size() <= 3);
-    assertThat(proxies).allMatch(proxy -> proxy.getContents().getLast().endsWith("value-9"));
+    assertThat(proxies).allMatch(proxy -> proxy.messages.getLast().getDeltas(0).getParts(0).getLiteral().toStringUtf8().endsWith("JJvalue-9"));
   }
 
   @Test
   void largeFanOutGetsDeltasWithinTwoSecondsAndNeverAllAtOnce() {
-    fixture.acceptsDeltas = true;
     String servers =
         IntStream.range(0, 2000)
             .mapToObj("server 10.0.0.1:%d check,"::formatted)
@@ -230,7 +231,6 @@ class InputBoundsTest {
 
   @Test
   void anotherServerSendsNoFileThatTheWorkerHas() {
-    fixture.acceptsDeltas = true;
     putJob("large", "x".repeat(100_000) + "{{secrets.small}}");
     Connection connection = fixture.subscribeToJob("large");
     fixture.sendAllInputs();

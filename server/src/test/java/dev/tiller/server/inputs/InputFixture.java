@@ -105,7 +105,6 @@ final class InputFixture {
   final SecretsKey key = SecretsKey.generateKey();
   final Map<String, Integer> weightsByNamespace = new HashMap<>();
   InputSubscriptions subscriptions;
-  boolean acceptsDeltas;
   private final Tip tip = new Tip(ClusterState.EMPTY, 1, 1);
   private final Controller controller;
   private final List<Evaluation> evaluations = new ArrayList<>();
@@ -149,7 +148,6 @@ final class InputFixture {
                 name -> weightsByNamespace.getOrDefault(name, 1),
                 new ShareMeters(),
                 this::getNowNanos),
-            _ -> acceptsDeltas,
             new SecretsKeyFile(1, keyPath),
             getNowNanos());
   }

@@ -41,7 +41,7 @@ final class InputTable {
     /** The files that the task has, by path; null until it has started. */
     @Nullable Map<String, InlineFile> writtenFiles;
 
-    /** Those with which the task started; empty if a server of release 0.2.0 rendered its files. */
+    /** Those with which the task started. */
     Map<String, ByteString> secretDigests = Map.of();
 
     boolean stale;

@@ -15,14 +15,13 @@ import java.util.Map;
 public final class AttachedTasks {
   private AttachedTasks() {}
 
-  /** {@code useTables} is false for an agent of release 0.2.0 or earlier. */
-  static Attached.Builder encodeTasks(List<RetainedTask> tasks, boolean useTables) {
+  static Attached.Builder encodeTasks(List<RetainedTask> tasks) {
     Attached.Builder attached = Attached.newBuilder();
     Map<TaskTemplate, Integer> templateIndexes = new LinkedHashMap<>();
     for (RetainedTask task : tasks) {
       AttachedTask.Builder encoded =
           attached.addTasksBuilder().setLaunch(task.launch()).setReport(task.report());
-      if (useTables && task.launch().hasTemplate()) {
+      if (task.launch().hasTemplate()) {
         encoded.setTemplateIndex(assignIndex(templateIndexes, task.launch().getTemplate()));
         encoded.getLaunchBuilder().clearTemplate();
       }

@@ -283,7 +283,7 @@ public final class SupervisorProcess implements TaskRuntime {
     List<RetainedTask> retainedTasks =
         tasks.attachListener(report -> sendEvent(SupervisorEvent.newBuilder().setReport(report)));
     Attached.Builder attached =
-        AttachedTasks.encodeTasks(retainedTasks, newSettings.getAcceptsContentTables())
+        AttachedTasks.encodeTasks(retainedTasks)
             .setProtocolVersion(PROTOCOL_VERSION)
             .setIncarnation(incarnation)
             .setVersion(VERSION)

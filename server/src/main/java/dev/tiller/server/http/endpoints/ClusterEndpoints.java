@@ -17,6 +17,7 @@ import dev.tiller.core.model.AuditRecord;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.Incident;
 import dev.tiller.core.model.Member;
+import dev.tiller.core.model.Members;
 import dev.tiller.core.model.ReleaseHold;
 import dev.tiller.core.model.RemoveServer;
 import dev.tiller.core.model.TransferLeader;
@@ -32,6 +33,7 @@ import dev.tiller.server.jobspec.Fields;
 import dev.tiller.server.replica.ServerNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
@@ -159,7 +161,9 @@ public final class ClusterEndpoints {
             .setId(checkServerId("id", request.id()))
             .setHost(
                 Fields.requireMatch("host", request.host(), HOST, "a host name or an IP address"))
-            .setRaftPort(checkPort("raft_port", request.raftPort()))
+            .setRaftPort(
+                Objects.requireNonNullElse(
+                    request.raftPort(), Members.getDefaultRaftPort(request.httpPort())))
             .setPeerPort(checkPort("peer_port", request.peerPort()))
             .setWorkerPort(checkPort("worker_port", request.workerPort()))
             .setHttpPort(checkPort("http_port", request.httpPort()))

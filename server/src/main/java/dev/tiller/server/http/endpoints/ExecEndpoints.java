@@ -127,9 +127,7 @@ public final class ExecEndpoints {
     if (!reply.getError().isEmpty()) {
       throw new ProblemException(502, reply.getError(), TaskLogSource.isTimeout(reply));
     } else if (!reply.hasExec()) {
-      throw new ProblemException(
-          502,
-          "the task's worker cannot run commands: it is simulated, or its supervisor is of an older release");
+      throw new ProblemException(502, "the task's worker is simulated, and cannot run commands");
     }
     ExecOutput output = reply.getExec();
     return new ExecResponse(

@@ -104,9 +104,6 @@ final class JobSubmissions {
     JobSpec.Builder qualified =
         spec.toBuilder()
             .setName(Namespaces.qualifyName(namespace, spec.getName()))
-            .setUsesImageStopSignal(spec.getUsesImageStopSignal() && exchange.hasFeatureLevel3())
-            .setOverridesImageStopSignal(
-                spec.getOverridesImageStopSignal() && exchange.hasFeatureLevel3())
             .clearDependsOn();
     spec.getDependsOnList()
         .forEach(

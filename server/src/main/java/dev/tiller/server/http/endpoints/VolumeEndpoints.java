@@ -124,7 +124,7 @@ public final class VolumeEndpoints {
         exchange,
         state -> {
           var command = AdoptVolume.newBuilder().setVolumeId(exchange.getPathId());
-          VolumeEntry entry = selectEntryToAdopt(listEntries(exchange, state), slotIndex);
+          VolumeEntry entry = selectEntryToAdopt(listEntries(exchange, state));
           if (entry != null) {
             command
                 .setJobName(entry.manifest().getJobName())
@@ -135,23 +135,15 @@ public final class VolumeEndpoints {
         });
   }
 
-  /** Prefers a copy that is adopted already, so that a repeated request does not undo the first. */
-  private static @Nullable VolumeEntry selectEntryToAdopt(
-      List<VolumeEntry> entries, @Nullable Long slotIndex) {
-    List<VolumeEntry> adopted =
-        entries.stream().filter(entry -> hasAdoptedVolume(entry.slot(), slotIndex)).toList();
-    if (adopted.size() == 1) {
-      return adopted.getFirst();
-    }
-    List<VolumeEntry> unclaimed = entries.stream().filter(entry -> entry.slot() == null).toList();
-    return selectEntry(unclaimed.isEmpty() ? entries : unclaimed);
+  /** Only the user knows which of several existing copies is current. */
+  private static @Nullable VolumeEntry selectEntryToAdopt(List<VolumeEntry> entries) {
+    List<VolumeEntry> existing =
+        entries.stream().filter(entry -> !isMissing(entry.slot())).toList();
+    return selectEntry(existing.isEmpty() ? entries : existing);
   }
 
-  private static boolean hasAdoptedVolume(@Nullable Slot slot, @Nullable Long slotIndex) {
-    return slot != null
-        && (slotIndex == null || slotIndex == slot.getIndex())
-        && slot.getVolume().getAdoptionSequence() != 0
-        && !slot.getVolume().getMissing();
+  private static boolean isMissing(@Nullable Slot slot) {
+    return slot != null && slot.getVolume().getMissing();
   }
 
   private static int selectSlotIndex(
@@ -179,14 +171,18 @@ public final class VolumeEndpoints {
   }
 
   /**
-   * A command for a volume that is gone is submitted too, since it may repeat one that the leader
-   * has a result for.
+   * A repeat gets the result of its first attempt, also if that has removed the volume or made its
+   * id ambiguous.
    */
   private static CompletableFuture<Acknowledgement> submitAfterScan(
       Exchange exchange, Function<ClusterState, Command.Builder> createCommand) {
-    return exchange
-        .prepareWrite(createCommand)
-        .thenCompose(command -> Results.submitAndAcknowledge(exchange, command));
+    CompletableFuture<Command.Builder> prepared = exchange.prepareWrite(createCommand);
+    return prepared
+        .thenCompose(command -> Results.submitAndAcknowledge(exchange, command))
+        .exceptionallyCompose(failure ->
+            prepared.isCompletedExceptionally()
+                ? Results.acknowledgeRepeat(exchange, failure)
+                : CompletableFuture.failedFuture(failure));
   }
 
   /** Returns the volumes with the path's id, in any namespace unless the request selects one. */

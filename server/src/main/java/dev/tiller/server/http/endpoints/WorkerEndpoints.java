@@ -231,7 +231,7 @@ public final class WorkerEndpoints {
   private static CompletableFuture<WorkerRemoval> submitRemoval(
       Exchange exchange, RemoveWorker.Builder command, List<VolumeInfo> volumes) {
     byte[] reply = ApiJson.MAPPER.writeValueAsBytes(volumes);
-    if (exchange.hasFeatureLevel3() && reply.length <= MAX_RECORDED_REPLY_BYTES) {
+    if (reply.length <= MAX_RECORDED_REPLY_BYTES) {
       command.setReply(ByteString.copyFrom(reply));
     }
     return exchange

@@ -5,7 +5,6 @@ import dev.tiller.core.commands.CommandConditions;
 import dev.tiller.core.model.Job;
 import dev.tiller.core.model.Precondition;
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.FeatureLevels;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.commons.lang3.StringUtils;
@@ -17,11 +16,8 @@ public final class EntityTags {
 
   private EntityTags() {}
 
-  /** Omits the run while the cluster may have a server that compares only versions. */
   public static String formatTag(ClusterState state, Job job) {
-    return FeatureLevels.hasLevel3(state)
-        ? "\"" + job.getVersion() + '-' + CommandConditions.computeTagId(state, job) + '"'
-        : "\"" + job.getVersion() + '"';
+    return "\"" + job.getVersion() + '-' + CommandConditions.computeTagId(state, job) + '"';
   }
 
   /** A tag of another form matches nothing. */

@@ -18,7 +18,6 @@ import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.RecordAudit;
 import dev.tiller.core.model.Token;
 import dev.tiller.core.state.ClusterState;
-import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.http.views.Visibility;
 import dev.tiller.server.replica.ServerNode;
@@ -162,10 +161,6 @@ public final class Exchange {
   /** See {@link ServerNode#readWallMillis}. */
   public long readWallMillis() {
     return node.readWallMillis();
-  }
-
-  public boolean hasFeatureLevel3() {
-    return FeatureLevels.hasLevel3(node.getLocalState());
   }
 
   public Token getToken() {
@@ -541,7 +536,7 @@ public final class Exchange {
    */
   public CompletableFuture<CommandResult> submitMembershipCommand(
       AuditRecord.Builder audit, Command.Builder command) {
-    return recordAudit(audit, RecordAudit.newBuilder().setReturnsPosition(hasFeatureLevel3()))
+    return recordAudit(audit, RecordAudit.newBuilder().setReturnsPosition(true))
         .thenCompose(recorded -> {
           if (recorded.hasPosition()) {
             command.setPosition(recorded.getPosition());
