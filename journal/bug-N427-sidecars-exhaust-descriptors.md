@@ -9,3 +9,5 @@
 **Test.** `ExitOrderTest.programReplacesItsRuntimeUnlessItHasExited` failed without the fix.
 
 **Cost.** None measured; such a task holds four descriptors fewer.
+
+**Since then.** [W21's third fix](bug-W21-sidecar-exit-order.md#the-third-fix-exit-codes-within-a-grace-period) deleted these descriptors, and the test.

@@ -10,3 +10,5 @@
 
 **Cost.** A virtual thread and up to four `poll` calls a second for each command of a task with sidecars, and a few more at its start. The order can still be wrong if both commands exit
 within 250 ms of such an `exec`: `ExitOrderTest.execByASecondThreadIsNoExitBeforeTheNextPoll` is expected to fail. If the kernel refuses a new event, or a poll falls between the exits of a process's threads, the pidfd decides, as before that fix.
+
+**Since then.** [W21's third fix](bug-W21-sidecar-exit-order.md#the-third-fix-exit-codes-within-a-grace-period) deleted the events, and with them this bug and its tests.

@@ -478,45 +478,6 @@ record ContainerTest(User user) {
   @Test
   void sidecarWhoseFailureEndsTheMainCommandsInputFailsTheTask() throws Exception {
     assumeTrue(user == User.ROOT);
-    assumeTrue(
-        Files.exists(Path.of("/proc/sys/kernel/perf_event_paranoid"))
-            && !System.getProperty("os.version").matches("([0-5]|6\\.(\\d|1[0-5]))\\..*"),
-        "the kernel may report no exit before it closes the process's pipes");
-
-    assertThat(runTaskWhoseSidecarEndsItsInput()).isEqualTo("sidecar source: exit code 1");
-  }
-
-  @Test
-  @ExpectedToFail("W21: without performance events, an exit is known only after its pipes close")
-  void sidecarsFailureComesFirstWithoutPerformanceEvents(@TempDir Path directory) throws Exception {
-    assumeTrue(user == User.ROOT && System.getProperty("os.arch").equals("amd64"));
-    // seccomp (317) installs a filter that answers perf_event_open (298) with EACCES.
-    String filterScript =
-        """
-        $filter = pack "(SCCL)*", 0x20, 0, 0, 0, 0x15, 0, 1, 298, 6, 0, 0, 0x5000d, 6, 0, 0, 0x7fff0000;
-        $program = pack "Sx6P", 4, $filter;
-        syscall(317, 1, 0, $program) == 0 or die "seccomp: $!";
-        exec @ARGV
-        """;
-    TestWorker sharedWorker = worker;
-    try (TestWorker filteredWorker = registry.startWorker(user, directory)) {
-      worker = filteredWorker;
-      gateway = worker.gateway;
-      worker.getAgent().destroyForcibly().waitFor();
-      worker.killSupervisor();
-      worker.agentWrapper.addAll(List.of("perl", "-e", filterScript));
-      worker.startAgent(true);
-      worker.recordSupervisor();
-
-      assertThat(runTaskWhoseSidecarEndsItsInput()).isEqualTo("sidecar source: exit code 1");
-    } finally {
-      worker = sharedWorker;
-      gateway = worker.gateway;
-    }
-  }
-
-  /** Returns the detail of the task's result. */
-  private static String runTaskWhoseSidecarEndsItsInput() throws Exception {
     String script = "exec 3>/task/pipe; read _ </task/trigger; exit 1";
     TaskLaunch.Builder launch = createLaunch(++lastTaskId, "cat", "pipe");
     launch
@@ -551,7 +512,7 @@ record ContainerTest(User user) {
       Files.writeString(getTaskDirectory().resolve("work/trigger"), "\n");
       gateway.waitForReport(lastTaskId, report -> !report.getHealthy());
     }
-    return gateway.waitForEnd(lastTaskId).getDetail();
+    assertThat(gateway.waitForEnd(lastTaskId).getDetail()).isEqualTo("sidecar source: exit code 1");
   }
 
   @Test

@@ -5,6 +5,7 @@ import static dev.tiller.worker.Launches.createLaunch;
 import static dev.tiller.worker.TestGateway.waitUntil;
 import static dev.tiller.worker.TestWorker.sendSignal;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.tiller.core.model.HealthCheck;
@@ -22,9 +23,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.AfterParameterizedClassInvocation;
 import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Sidecars, health checks and exec commands neither change nor withhold the result of a task. */
+/** How sidecars, health checks and exec commands affect the result of a task. */
 @ParameterizedClass
 @EnumSource(User.class)
 record TaskEndTest(User user) {
@@ -82,21 +86,31 @@ record TaskEndTest(User user) {
         .containsOnly(StopReason.COMPLETED);
   }
 
-  @Test
-  void orderOfExitsDecidesAlthoughTheSupervisorSeesThemTogether() throws Exception {
+  @ParameterizedTest
+  @CsvSource({
+    "0, 0, COMPLETED, 0, ''",
+    "0, 141, COMPLETED, 0, ''",
+    "0, 3, FAILED, 3, 'sidecar proxy: exit code 3'",
+    "2, 0, FAILED, 2, ''",
+    "2, 3, FAILED, 2, 'sidecar proxy: exit code 3'"
+  })
+  void exitCodesDecideInEitherOrder(
+      int mainCode, int sidecarCode, StopReason reason, int exitCode, String detail)
+      throws Exception {
     List<Long> taskIds = new ArrayList<>();
-    for (int count = 0; count < 8; count++) {
-      TaskLaunch.Builder launch = createTask("read _ <main");
+    for (int count = 0; count < 4; count++) {
+      TaskLaunch.Builder launch = createTask("read _ <main; exit " + mainCode);
       launch
           .getTemplateBuilder()
           .setLeaseMs(300_000)
           .addInitCommands(createAuxiliaryCommand("create", "mkfifo main sidecar"))
-          .addSidecars(createAuxiliaryCommand("proxy", "read _ <sidecar; exit 3"));
+          .addSidecars(createAuxiliaryCommand("proxy", "read _ <sidecar; exit " + sidecarCode));
       gateway.launchTask(launch);
       taskIds.add(lastTaskId);
     }
     taskIds.forEach(taskId -> gateway.waitForReport(taskId, TaskReport::getHealthy));
 
+    // While the supervisor is paused, a slow machine cannot outlast the grace period.
     long initialCount = countSupervisorChildren();
     sendSignal("STOP", worker.getSupervisor());
     try {
@@ -112,10 +126,46 @@ record TaskEndTest(User user) {
       sendSignal("CONT", worker.getSupervisor());
     }
 
-    for (int index = 0; index < taskIds.size(); index++) {
-      assertThat(gateway.waitForEnd(taskIds.get(index)).getDetail())
-          .isEqualTo(index % 2 == 0 ? "" : "sidecar proxy: exit code 3");
-    }
+    assertThat(taskIds)
+        .map(gateway::waitForEnd)
+        .extracting(TaskReport::getStopReason, TaskReport::getExitCode, TaskReport::getDetail)
+        .containsOnly(tuple(reason, exitCode, detail));
+  }
+
+  @Test
+  void sidecarThatFailsShortlyAfterItEndsTheMainCommandsInputFailsTheTask() {
+    TaskLaunch.Builder launch =
+        createPipeline("exec cat pipe", createEarlyCloseScript(1));
+
+    assertThat(gateway.runTask(launch).getDetail()).isEqualTo("sidecar shipper: exit code 1");
+  }
+
+  @Test
+  void mainCommandThatExitsShortlyAfterItEndsASidecarsInputCompletesTheTask() {
+    TaskLaunch.Builder launch =
+        createPipeline(createEarlyCloseScript(0), "exec cat pipe");
+
+    assertThat(gateway.runTask(launch).getStopReason()).isEqualTo(StopReason.COMPLETED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10_000})
+  void signalOfTheWorkerIsNoFailureOfASidecar(int stopTimeoutMs) throws Exception {
+    TaskLaunch.Builder launch = createTask("echo waiting; " + WAIT_FOR_END_FILE);
+    launch
+        .getTemplateBuilder()
+        .setStopTimeoutMs(stopTimeoutMs)
+        .addSidecars(createAuxiliaryCommand("proxy", "exec sleep 1000"));
+    gateway.launchTask(launch);
+    gateway.waitForReport(lastTaskId, TaskReport::getHealthy);
+    waitUntil("the main command", () -> !gateway.readStdout(lastTaskId).isEmpty());
+    List<ProcessHandle> mainProcesses = listCommands("echo waiting");
+    createEndFile(lastTaskId);
+    waitUntil("its exit", () -> mainProcesses.stream().noneMatch(ProcessHandle::isAlive));
+
+    gateway.stopTask(lastTaskId);
+
+    assertThat(gateway.waitForEnd(lastTaskId).getStopReason()).isEqualTo(StopReason.COMPLETED);
   }
 
   @Test
@@ -230,6 +280,12 @@ record TaskEndTest(User user) {
         .addInitCommands(createAuxiliaryCommand("create", "mkfifo pipe"))
         .addSidecars(createAuxiliaryCommand("shipper", sidecarScript));
     return launch;
+  }
+
+  /** Returns a script that closes the pipe 100 ms before it exits with {@code exitCode}. */
+  private static String createEarlyCloseScript(int exitCode) {
+    return "exec perl -e 'open F, q(>pipe); close F; select undef, undef, undef, .1; exit %d'"
+        .formatted(exitCode);
   }
 
   private static long startWaitingTask() {

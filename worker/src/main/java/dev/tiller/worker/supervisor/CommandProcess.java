@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -73,6 +74,7 @@ final class CommandProcess {
   private final CompletableFuture<Integer> exited = new CompletableFuture<>();
   private volatile long programPid;
   private volatile boolean startAllowed;
+  private volatile boolean killed;
   private volatile String startError = "";
 
   private CommandProcess(Process process, long initPid, long mainPid, @Nullable Path startFile)
@@ -155,6 +157,14 @@ final class CommandProcess {
     }
   }
 
+  /** Returns once all of {@code processes} have exited, or after {@code timeout}. */
+  static void waitForExits(List<CommandProcess> processes, Duration timeout) {
+    CompletableFuture.allOf(
+            processes.stream().map(CommandProcess::whenExited).toArray(CompletableFuture[]::new))
+        .completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+  }
+
   long getInitPid() {
     return initPid;
   }
@@ -230,7 +240,13 @@ final class CommandProcess {
     }
   }
 
+  /** Returns whether {@code exitCode} results from {@link #killProcesses}. */
+  boolean isEndedByKill(int exitCode) {
+    return killed && exitCode == TaskExit.SIGKILL_EXIT_CODE;
+  }
+
   void killProcesses() {
+    killed = true;
     signalIfRunning(initPid, "SIGKILL");
   }
 

@@ -204,20 +204,13 @@ public final class Linux {
 
   /** Links a function that returns an int. */
   static MethodHandle linkFunction(String name, MemoryLayout... parameters) {
-    return linkFunction(name, FunctionDescriptor.of(JAVA_INT, parameters));
-  }
-
-  static MethodHandle linkFunction(String name, FunctionDescriptor descriptor) {
-    return Linker.nativeLinker().downcallHandle(LIBRT.findOrThrow(name), descriptor);
+    return Linker.nativeLinker()
+        .downcallHandle(LIBRT.findOrThrow(name), FunctionDescriptor.of(JAVA_INT, parameters));
   }
 
   static int callFunction(MethodHandle function, Object... arguments) {
-    return (int) invokeFunction(function, arguments);
-  }
-
-  static Object invokeFunction(MethodHandle function, Object... arguments) {
     try {
-      return function.invokeWithArguments(arguments);
+      return (int) function.invokeWithArguments(arguments);
     } catch (Throwable e) {
       throw new IllegalStateException("native call failed", e);
     }

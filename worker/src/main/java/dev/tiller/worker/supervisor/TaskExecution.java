@@ -62,7 +62,8 @@ final class TaskExecution implements TaskProcess {
   /** Replaces the job's stop signal for the main command. */
   private volatile @Nullable String imageStopSignal;
 
-  private volatile boolean killedBySupervisor;
+  /** Whether a stop signal preceded the exit of {@link #signalTarget}. */
+  private volatile boolean interrupted;
 
   /** Creates the sandboxes. It may still block after the task's end has been reported. */
   private volatile @Nullable CompletableFuture<Prepared> setup;
@@ -101,6 +102,7 @@ final class TaskExecution implements TaskProcess {
   public synchronized void sendStopSignal(StopReason reason) {
     cancellation.complete(true);
     if (signalTarget != null && !signalTarget.process().hasProgramExited()) {
+      interrupted = true;
       signalStep(signalTarget);
     }
   }
@@ -118,7 +120,6 @@ final class TaskExecution implements TaskProcess {
 
   @Override
   public synchronized void killProcess(StopReason reason) {
-    killedBySupervisor = true;
     processes.killProcesses();
     cancellation.complete(true);
   }
@@ -181,13 +182,8 @@ final class TaskExecution implements TaskProcess {
   private TaskExit runCommands() {
     try {
       Prepared prepared = prepareSteps();
-      try (var sidecars =
-          new TaskSidecars(
-              prepared.steps().getLast(),
-              task.getTemplate().getSidecarsCount() > 0,
-              this::recordSidecarFailure)) {
-        return runSteps(prepared, sidecars);
-      }
+      CommandProcess main = prepared.steps().getLast().process();
+      return runSteps(prepared, new TaskSidecars(main, classifier, failure::complete));
     } catch (CancellationException e) {
       return new TaskExit(StopReason.NONE, 0, "");
     } catch (TransferRetrier.SourceUnavailableException e) {
@@ -280,7 +276,7 @@ final class TaskExecution implements TaskProcess {
       }
       if (step.command().role() != Role.SIDECAR) {
         allowStart(step);
-      } else if (startProgram(step, sidecars)) {
+      } else if (startProgram(step)) {
         sidecars.addSidecar(step);
         continue;
       }
@@ -292,7 +288,7 @@ final class TaskExecution implements TaskProcess {
     }
     Step main = prepared.steps().getLast();
     fileUpdates.applyEarlyUpdates(prepared.files());
-    if (startProgram(main, sidecars)) {
+    if (startProgram(main)) {
       fileUpdates.recordStart(main.process());
       services.execSessions().addTask(task.getId(), prepared.entrance());
       runOnLoop(listener::onStarted);
@@ -306,14 +302,9 @@ final class TaskExecution implements TaskProcess {
   }
 
   /** Returns false if the command ends before its program starts. */
-  private boolean startProgram(Step step, TaskSidecars sidecars) {
-    sidecars.trackProgram(step);
+  private boolean startProgram(Step step) {
     allowStart(step);
-    boolean started = step.process().whenStarted().join();
-    if (!step.command().image().isEmpty()) {
-      sidecars.trackProgram(step);
-    }
-    return started;
+    return step.process().whenStarted().join();
   }
 
   /** A stop that comes first wins, so no command starts after its lease has run out. */
@@ -329,11 +320,13 @@ final class TaskExecution implements TaskProcess {
   /** Returns early if another part of the task fails first. */
   private TaskExit waitForExit(Step step, TaskSidecars sidecars) {
     CompletableFuture.anyOf(step.process().whenExited(), failure).join();
-    sidecars.checkEarlierExits();
     if (!failure.isDone() && !diskLimit.whenExceeded().isDone()) {
       TaskExit exit = classifier.classifyExit(step);
-      if (killedBySupervisor && exit.exitCode() == TaskExit.SIGKILL_EXIT_CODE) {
+      if (step.process().isEndedByKill(exit.exitCode())) {
         return new TaskExit(StopReason.NONE, exit.exitCode(), "");
+      }
+      if (step.command().role() == Role.MAIN && !interrupted) {
+        exit = sidecars.decideResult(exit);
       }
       diskLimit.checkUsage();
       if (!diskLimit.whenExceeded().isDone()) {
@@ -341,15 +334,6 @@ final class TaskExecution implements TaskProcess {
       }
     }
     return failure.join();
-  }
-
-  private void recordSidecarFailure(Step sidecar, int exitCode) {
-    TaskExit exit = classifier.classifyExit(sidecar, exitCode);
-    if (exit.reason() == StopReason.COMPLETED) {
-      recordFailure(0, sidecar.command().getMessagePrefix() + "exited before the task");
-    } else {
-      failure.complete(exit);
-    }
   }
 
   private void recordFailure(int exitCode, String detail) {
@@ -363,10 +347,7 @@ final class TaskExecution implements TaskProcess {
 
   /** Waits for at most the stop timeout. */
   private void waitForStops(List<CommandProcess> stopping) {
-    CompletableFuture.allOf(
-            stopping.stream().map(CommandProcess::whenExited).toArray(CompletableFuture[]::new))
-        .completeOnTimeout(null, task.getTemplate().getStopTimeoutMs(), TimeUnit.MILLISECONDS)
-        .join();
+    CommandProcess.waitForExits(stopping, Duration.ofMillis(task.getTemplate().getStopTimeoutMs()));
   }
 
   /** Blocks on the disk. */

@@ -18,6 +18,10 @@ record TaskExit(StopReason reason, int exitCode, String detail) {
     return signal == 0 ? waitStatus >> 8 : SIGNAL_EXIT_CODE_BASE + signal;
   }
 
+  TaskExit appendDetail(String text) {
+    return new TaskExit(reason, exitCode, detail.isEmpty() ? text : detail + "; " + text);
+  }
+
   /** Explains the exits of one task's commands. */
   record Classifier(TaskContext task, TaskCgroup cgroup, TaskLogs logs, TaskSecrets secrets) {
     /** Waits for the exit. */

@@ -1,69 +1,81 @@
 package dev.tiller.worker.supervisor;
 
+import dev.tiller.core.model.StopReason;
 import dev.tiller.worker.supervisor.TaskProcesses.Step;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.ObjIntConsumer;
+import java.util.function.Consumer;
 
-/** Finds the sidecars of one task that exit before its main command. Thread-safe. */
-final class TaskSidecars implements AutoCloseable {
-  private final Step main;
-  private final boolean hasSidecars;
-  private final ObjIntConsumer<Step> earlyExitListener;
+/**
+ * Decides how the exits of one task's sidecars affect its result. One exit often causes another, as
+ * through a pipe, and the cause can end last. So exits within a grace period are judged by their
+ * codes, in either order. Thread-safe.
+ */
+final class TaskSidecars {
+  private static final Duration GRACE_PERIOD = Duration.ofSeconds(1);
+
+  private final CommandProcess main;
+  private final TaskExit.Classifier classifier;
+  private final Consumer<TaskExit> failureListener;
   private final List<Step> sidecars = new CopyOnWriteArrayList<>();
-  private final ExitOrder<CommandProcess> exitOrder = new ExitOrder<>();
 
-  /** {@code earlyExitListener} gets a sidecar and its exit code, possibly twice. */
-  TaskSidecars(Step main, boolean hasSidecars, ObjIntConsumer<Step> earlyExitListener) {
+  /** {@code failureListener} is called if {@code main} outlives a sidecar by the grace period. */
+  TaskSidecars(
+      CommandProcess main, TaskExit.Classifier classifier, Consumer<TaskExit> failureListener) {
     this.main = main;
-    this.hasSidecars = hasSidecars;
-    this.earlyExitListener = earlyExitListener;
-  }
-
-  /**
-   * Call it for each sidecar and the main command before the start, and for a container after it
-   * too.
-   */
-  void trackProgram(Step step) {
-    if (hasSidecars) {
-      exitOrder.addProcess(step.process(), step.process().getProgramPid());
-    }
+    this.classifier = classifier;
+    this.failureListener = failureListener;
   }
 
   void addSidecar(Step sidecar) {
     sidecars.add(sidecar);
-    Thread.startVirtualThread(() -> checkExit(sidecar, sidecar.process().whenExited().join()));
+    Thread.startVirtualThread(() -> watchSidecar(sidecar));
   }
 
   List<CommandProcess> listProcesses() {
     return sidecars.stream().map(Step::process).toList();
   }
 
-  /** Call it at the main command's exit, which can be noticed before an earlier one. */
-  void checkEarlierExits() {
-    sidecars.stream()
-        .filter(sidecar -> hasExitedBefore(sidecar, main))
-        .forEach(sidecar -> checkExit(sidecar, sidecar.process().getProgramExitCode()));
-  }
-
-  @Override
-  public void close() {
-    exitOrder.close();
-  }
-
-  private void checkExit(Step sidecar, int exitCode) {
-    // Without an ExitEvent, a sidecar at the other end of a pipe can overtake the main program.
-    boolean mayHaveOvertaken =
-        (exitCode == 0 || exitCode == TaskExit.SIGPIPE_EXIT_CODE)
-            && main.process().hasProgramBegunExit();
-    if (!mayHaveOvertaken && !hasExitedBefore(main, sidecar)) {
-      earlyExitListener.accept(sidecar, exitCode);
+  /**
+   * Returns the task's result after {@code mainExit}. Call it before any sidecar gets its stop
+   * signal. If the main command has succeeded, waits for the sidecars during the grace period.
+   */
+  TaskExit decideResult(TaskExit mainExit) {
+    if (mainExit.reason() == StopReason.COMPLETED) {
+      CommandProcess.waitForExits(listProcesses(), GRACE_PERIOD);
+      return findFailure().orElse(mainExit);
+    } else if (mainExit.reason() == StopReason.FAILED) {
+      return findFailure().map(failure -> mainExit.appendDetail(failure.detail())).orElse(mainExit);
     }
+    return mainExit;
   }
 
-  /** A program can outlive its first thread, whose exit the order records. */
-  private boolean hasExitedBefore(Step first, Step second) {
-    return exitOrder.hasExitedBefore(first.process(), second.process())
-        && first.process().hasProgramBegunExit();
+  private void watchSidecar(Step sidecar) {
+    int exitCode = sidecar.process().whenExited().join();
+    CommandProcess.waitForExits(List.of(main), GRACE_PERIOD);
+    if (main.hasProgramBegunExit()) {
+      return;
+    }
+    String detail = sidecar.command().getMessagePrefix() + "exited before the task";
+    failureListener.accept(
+        exitCode == 0
+            ? new TaskExit(StopReason.FAILED, 0, detail)
+            : classifier.classifyExit(sidecar, exitCode));
+  }
+
+  /** SIGPIPE is the normal end of a sidecar that writes to the main command. */
+  private Optional<TaskExit> findFailure() {
+    for (Step sidecar : sidecars) {
+      CommandProcess process = sidecar.process();
+      int exitCode = process.hasProgramBegunExit() ? process.getProgramExitCode() : 0;
+      if (exitCode != 0
+          && exitCode != TaskExit.SIGPIPE_EXIT_CODE
+          && !process.isEndedByKill(exitCode)) {
+        return Optional.of(classifier.classifyExit(sidecar, exitCode));
+      }
+    }
+    return Optional.empty();
   }
 }
