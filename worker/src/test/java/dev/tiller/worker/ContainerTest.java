@@ -52,6 +52,7 @@ import org.junit.jupiter.params.AfterParameterizedClassInvocation;
 import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -515,17 +516,50 @@ record ContainerTest(User user) {
     assertThat(gateway.waitForEnd(lastTaskId).getDetail()).isEqualTo("sidecar source: exit code 1");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "'#!/absent\\n', no such file or directory",
+    "'#!/bin/sh\\r\\n', no such file or directory",
+    "'#!/etc/image\\n', permission denied",
+    "'no program\\n', exec format error"
+  })
+  void scriptWithAMissingInterpreterFailsToStart(String content, String error) throws Exception {
+    TaskReport report = runScript(content);
+
+    assertThat(report.getStopReason()).isEqualTo(StopReason.START_FAILED);
+    assertThat(report.getDetail())
+        .isEqualTo("exec /task/script: %s; check its interpreter and format".formatted(error));
+  }
+
   @Test
-  @ExpectedToFail("N296: runc reports the start before it executes the program")
-  void scriptWithAMissingInterpreterFailsToStart() throws Exception {
-    TaskLaunch.Builder launch = createLaunch(++lastTaskId, "/task/script");
+  void scriptThatReportsTheFailedExecOfAnotherProgramHasStarted() throws Exception {
+    String message = "exec /absent: no such file or directory\n";
+
+    TaskReport report = runScript("#!/bin/sh\nprintf \"%s\" >&2; exit 1".formatted(message));
+
+    assertThat(report.getStopReason()).isEqualTo(StopReason.FAILED);
+    assertThat(gateway.readLog(lastTaskId, true).getData().toStringUtf8()).isEqualTo(message);
+  }
+
+  @Test
+  void programThatExitsAtOnceKeepsAllOfItsStandardError() throws Exception {
+    runSuccessfully(createTask("tools", "sh", "-c", "printf %120000s >&2"));
+
+    assertThat(worker.dataDirectory.resolve("tasks/logs"))
+        .isDirectoryRecursivelyContaining(file ->
+            file.toString().matches(".*\\.%d/stderr\\.0".formatted(lastTaskId))
+                && file.toFile().length() == 120_000);
+  }
+
+  /** {@code content} is a format of printf. */
+  private static TaskReport runScript(String content) throws IOException {
+    TaskLaunch.Builder launch = createTask("tools", "/task/script");
     launch
         .getTemplateBuilder()
-        .setImage(getImage("tools"))
         .addInitCommands(
-            createAuxiliaryCommand("create", "echo '#!/absent' >script; chmod 755 script"));
-
-    assertThat(gateway.runTask(launch).getStopReason()).isEqualTo(StopReason.START_FAILED);
+            createAuxiliaryCommand(
+                "create", "printf '%s' >script; chmod 755 script".formatted(content)));
+    return gateway.runTask(launch);
   }
 
   /** A full disk would fail a check that did. */

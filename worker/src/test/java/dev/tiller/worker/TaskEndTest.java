@@ -134,16 +134,14 @@ record TaskEndTest(User user) {
 
   @Test
   void sidecarThatFailsShortlyAfterItEndsTheMainCommandsInputFailsTheTask() {
-    TaskLaunch.Builder launch =
-        createPipeline("exec cat pipe", createEarlyCloseScript(1));
+    TaskLaunch.Builder launch = createPipeline("exec cat pipe", createEarlyCloseScript(1));
 
     assertThat(gateway.runTask(launch).getDetail()).isEqualTo("sidecar shipper: exit code 1");
   }
 
   @Test
   void mainCommandThatExitsShortlyAfterItEndsASidecarsInputCompletesTheTask() {
-    TaskLaunch.Builder launch =
-        createPipeline(createEarlyCloseScript(0), "exec cat pipe");
+    TaskLaunch.Builder launch = createPipeline(createEarlyCloseScript(0), "exec cat pipe");
 
     assertThat(gateway.runTask(launch).getStopReason()).isEqualTo(StopReason.COMPLETED);
   }

@@ -22,6 +22,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -69,7 +70,8 @@ final class CommandProcess {
   private final long mainPid;
   private final OutputPipe stdoutPipe;
   private final OutputPipe stderrPipe;
-  private final @Nullable Path startFile;
+  private final @Nullable ContainerStart containerStart;
+  private final StderrGate stderr;
   private final CompletableFuture<Boolean> started = new CompletableFuture<>();
   private final CompletableFuture<Integer> exited = new CompletableFuture<>();
   private volatile long programPid;
@@ -77,9 +79,15 @@ final class CommandProcess {
   private volatile boolean killed;
   private volatile String startError = "";
 
-  private CommandProcess(Process process, long initPid, long mainPid, @Nullable Path startFile)
+  private CommandProcess(
+      Process process,
+      long initPid,
+      long mainPid,
+      @Nullable ContainerStart containerStart,
+      StderrGate stderr)
       throws IOException {
-    this.startFile = startFile;
+    this.containerStart = containerStart;
+    this.stderr = stderr;
     this.process = process;
     this.initPid = initPid;
     this.mainPid = mainPid;
@@ -130,7 +138,8 @@ final class CommandProcess {
               process,
               Long.parseLong(pids.group(1)),
               Long.parseLong(pids.group(2)),
-              launch.startFile());
+              launch.containerStart(),
+              new StderrGate(logs.stderr));
       Thread copier = startThread(() -> created.copyOutputUntilExit(logs, startErrorMask));
       Thread.startVirtualThread(() -> created.waitForExit(copier));
       return created;
@@ -223,8 +232,8 @@ final class CommandProcess {
     } catch (IOException e) {
       logger.debug("pid={} exited before its start", mainPid, e);
     }
-    if (startFile != null) {
-      Thread.startVirtualThread(() -> waitForStartFile(startFile));
+    if (containerStart != null) {
+      Thread.startVirtualThread(() -> waitForContainerExec(containerStart));
     }
   }
 
@@ -273,23 +282,41 @@ final class CommandProcess {
       stdoutPipe.closePipe(/* onlyIfEmpty= */ count < MAX_DRAIN_POLL_COUNT);
       stderrPipe.closePipe(/* onlyIfEmpty= */ count < MAX_DRAIN_POLL_COUNT);
     }
-    started.complete(false);
+    completeStartAfterExit();
     exited.complete(exitCode);
   }
 
-  private void waitForStartFile(Path file) {
-    while (!started.isDone()) {
-      if (Files.exists(file)) {
-        findContainerProgram();
-        started.complete(true);
-      } else {
-        Uninterruptibles.sleepUninterruptibly(START_POLL_INTERVAL);
-      }
+  private void completeStartAfterExit() {
+    if (!started.isDone()) {
+      started.complete(
+          isContainerCreated()
+              && !requireNonNull(containerStart).isExecError(stderr.getBufferedText()));
+    }
+  }
+
+  private boolean isContainerCreated() {
+    return containerStart != null && containerStart.isContainerCreated();
+  }
+
+  /** If the process is reaped before its exec is seen, the end of its output decides instead. */
+  private void waitForContainerExec(ContainerStart start) {
+    pollUnlessStarted(start::isContainerCreated);
+    if (!started.isDone()) {
+      findContainerProgram();
+      // Only a program can fill the buffer, and runc does not exit while it is full.
+      pollUnlessStarted(() -> ProcessTable.hasExecuted(programPid) || stderr.isFull());
+      started.complete(true);
+    }
+  }
+
+  /** Returns once {@code condition} holds, or {@link #started} has completed. */
+  private void pollUnlessStarted(BooleanSupplier condition) {
+    while (!started.isDone() && !condition.getAsBoolean()) {
+      Uninterruptibles.sleepUninterruptibly(START_POLL_INTERVAL);
     }
   }
 
   private void copyOutputUntilExit(TaskLogs logs, Supplier<TextMask> startErrorMask) {
-    var stderr = new StderrGate(logs.stderr);
     CompletableFuture<Void> opening =
         started.thenAccept(hasStarted -> {
           if (hasStarted) {
@@ -298,7 +325,7 @@ final class CommandProcess {
         });
     Thread stderrCopier = startThread(() -> copyOutput(stderrPipe.getInput(), stderr::copyFrom));
     try {
-      if (startFile == null) {
+      if (containerStart == null) {
         started.complete(stdoutPipe.getInput().read() >= 0 && LaunchShell.waitForExec(mainPid));
       }
     } catch (IOException e) {
@@ -308,10 +335,12 @@ final class CommandProcess {
     copyOutput(stdoutPipe.getInput(), logs.stdout::copyFrom);
     Uninterruptibles.joinUninterruptibly(stderrCopier);
     process.onExit().join();
-    started.complete(startFile != null && Files.exists(startFile));
+    completeStartAfterExit();
     opening.join();
     if (!started.join()) {
-      startError = stderr.logStartError(startErrorMask.get());
+      startError =
+          stderr.logStartError(startErrorMask.get())
+              + (isContainerCreated() ? "; check its interpreter and format" : "");
     }
   }
 

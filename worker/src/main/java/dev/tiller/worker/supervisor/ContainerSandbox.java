@@ -120,6 +120,8 @@ final class ContainerSandbox implements Sandbox {
     table.addBind(bundle, Path.of(BUNDLE), false);
     table.writeFile(directory);
     JsonMapper.shared().writeValue(bundle.resolve("config.json"), config);
+    var start =
+        ContainerStart.forProgram(bundle.resolve("pid"), config.at("/process/args/0").asString(""));
     // The sandbox lives as long as its task, and no budget covers the expanded command.
     config.removeAll();
     Files.createFile(directory.resolve("input"));
@@ -131,7 +133,7 @@ final class ContainerSandbox implements Sandbox {
     Collections.addAll(run, "env", "--default-signal");
     Collections.addAll(run, runtime, "--rootless=true", STATE_OPTION, "run", "--no-new-keyring");
     Collections.addAll(run, "--pid-file=" + BUNDLE + "/pid", "--bundle=" + BUNDLE, CONTAINER_ID);
-    return new Launch(directory, run, bundle.resolve("pid"));
+    return new Launch(directory, run, start);
   }
 
   @Override

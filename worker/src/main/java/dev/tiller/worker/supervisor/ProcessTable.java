@@ -27,6 +27,7 @@ final class ProcessTable {
   private static final int WAIT_STATUS_INDEX = 49;
 
   private static final long PF_EXITING = 4;
+  private static final long PF_FORKNOEXEC = 0x40;
 
   private ProcessTable() {}
 
@@ -80,6 +81,15 @@ final class ProcessTable {
     }
   }
 
+  /** Returns whether {@code pid} has executed a program since its fork, or false if unknown. */
+  static boolean hasExecuted(long pid) {
+    try {
+      return (readFlags(Path.of("/proc/" + pid)) & PF_FORKNOEXEC) == 0;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   /** Returns the wait status of an exiting process, or nothing once it has been reaped. */
   static OptionalInt findWaitStatus(long pid) {
     try {
@@ -92,7 +102,7 @@ final class ProcessTable {
 
   private static boolean isThreadExiting(Path threadDirectory) {
     try {
-      return (Long.parseLong(readStatFields(threadDirectory).get(FLAGS_INDEX)) & PF_EXITING) != 0;
+      return (readFlags(threadDirectory) & PF_EXITING) != 0;
     } catch (IOException _) {
       return !Files.exists(threadDirectory);
     }
@@ -105,6 +115,10 @@ final class ProcessTable {
     } catch (IOException _) {
       return false;
     }
+  }
+
+  private static long readFlags(Path directory) throws IOException {
+    return Long.parseLong(readStatFields(directory).get(FLAGS_INDEX));
   }
 
   private static List<String> readStatFields(Path directory) throws IOException {

@@ -10,10 +10,10 @@ interface Sandbox {
   /**
    * What task-init.sh runs, after it has created the mounts that {@code directory} describes.
    *
-   * @param startFile appears when the program has started; if null, {@code command} instead prints
-   *     an empty line just before that
+   * @param containerStart if null, {@code command} prints an empty line just before the program
+   *     starts
    */
-  record Launch(Path directory, List<String> command, @Nullable Path startFile) {}
+  record Launch(Path directory, List<String> command, @Nullable ContainerStart containerStart) {}
 
   /** Returns the ids that the command has on the worker's machine. */
   UserIds getHostIds();

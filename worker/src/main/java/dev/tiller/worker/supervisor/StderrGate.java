@@ -47,6 +47,14 @@ final class StderrGate {
     }
   }
 
+  synchronized boolean isFull() {
+    return buffer.length >= MAX_BUFFERED_BYTES;
+  }
+
+  synchronized String getBufferedText() {
+    return new String(buffer, UTF_8);
+  }
+
   /** Passes all output on as it is, since the program has started. */
   synchronized void open() {
     writer.appendOrDropBytes(ByteBuffer.wrap(buffer));

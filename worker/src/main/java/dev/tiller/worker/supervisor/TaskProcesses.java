@@ -141,7 +141,7 @@ final class TaskProcesses {
             new Sandbox.Launch(
                 launch.directory(),
                 ProcessLimits.limitCommand(task.settings(), launch.command()),
-                launch.startFile()),
+                launch.containerStart()),
             logs,
             network,
             () ->
