@@ -1,11 +1,14 @@
 package dev.tiller.raft;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /**
  * Decides when a server suspects its leader and when it campaigns. The timeout is a multiple of the
  * worst recent delay, of the leader's messages or of this server itself. So it is short on a
- * healthy machine and long on an overloaded one.
+ * healthy machine and long on an overloaded one. A wait for an election also covers the time that
+ * the voters' disks need.
  */
 final class ElectionTimer {
   private static final int DELAY_MULTIPLE = 3;
@@ -30,7 +33,7 @@ final class ElectionTimer {
   private long nextAttemptMillis;
   private long leaderRejectedUntilMillis;
   private int electionCount;
-  private boolean mayDefer = true;
+  private final Set<Integer> deferredToIds = new HashSet<>();
   private boolean ignoresRank;
   private double worstDelayMillis;
   private long worstDelayAtMillis;
@@ -107,12 +110,12 @@ final class ElectionTimer {
   /** Waits only briefly for a candidate that this server has refused. */
   void expectFailedElection() {
     enterPhase(Phase.SUSPECTING);
-    nextAttemptMillis = node.getMillis() + timing.getMinElectionTimeoutMillis() / 2;
+    nextAttemptMillis = node.getMillis() + computeCandidateTimeoutMillis();
   }
 
   /** Lets the other voters campaign first, even if their first election fails. */
   void postponeCampaign() {
-    nextAttemptMillis = node.getMillis() + 3 * computeAdaptiveTimeoutMillis();
+    nextAttemptMillis = node.getMillis() + 3 * computeElectingTimeoutMillis();
   }
 
   /** Gives a leader that may exist the time to contact a server that has just recovered. */
@@ -121,15 +124,15 @@ final class ElectionTimer {
   }
 
   /**
-   * Gives another candidate the time to win, and returns whether it did so. It does so once in each
-   * phase, because that candidate may be unable to reach a quorum.
+   * Gives {@code candidateId} the time to store its vote, and returns whether it did so. It does so
+   * once for each candidate and phase, because that one may be unable to reach a quorum.
    */
-  boolean deferCampaign() {
-    if (!mayDefer) {
+  boolean deferCampaign(int candidateId) {
+    if (!deferredToIds.add(candidateId)) {
       return false;
     }
-    mayDefer = false;
-    nextAttemptMillis = node.getMillis() + timing.getMinElectionTimeoutMillis() / 2;
+    nextAttemptMillis =
+        node.getMillis() + node.computeVoteTimeoutMillis(timing.getMinElectionTimeoutMillis() / 5);
     return true;
   }
 
@@ -152,7 +155,7 @@ final class ElectionTimer {
     // Voters that deferred to the same candidate would otherwise campaign at once, and split the
     // vote.
     if (getSilentMillis() < computeTimeoutMillis() + rankMillis
-        || (!mayDefer && node.getMillis() < nextAttemptMillis + rankMillis)) {
+        || (!deferredToIds.isEmpty() && node.getMillis() < nextAttemptMillis + rankMillis)) {
       return false;
     }
     long retryMillis = Math.max(computeTimeoutMillis(), timing.getMinElectionTimeoutMillis());
@@ -167,6 +170,15 @@ final class ElectionTimer {
         (long) (DELAY_MULTIPLE * computeWorstDelayMillis()));
   }
 
+  /** Returns how long to wait for the next step of another server's campaign. */
+  long computeCandidateTimeoutMillis() {
+    return node.computeVoteTimeoutMillis(timing.getMinElectionTimeoutMillis() / 2);
+  }
+
+  private long computeElectingTimeoutMillis() {
+    return node.computeElectionTimeoutMillis(computeAdaptiveTimeoutMillis());
+  }
+
   private long getSilentMillis() {
     return node.getMillis() - phaseStartMillis;
   }
@@ -175,7 +187,8 @@ final class ElectionTimer {
     return switch (phase) {
       case STARTING -> timing.getMinElectionTimeoutMillis();
       case SUSPECTING -> 0;
-      case FOLLOWING, ELECTING -> computeAdaptiveTimeoutMillis();
+      case FOLLOWING -> computeAdaptiveTimeoutMillis();
+      case ELECTING -> computeElectingTimeoutMillis();
     };
   }
 
@@ -189,7 +202,7 @@ final class ElectionTimer {
     phase = newPhase;
     phaseStartMillis = node.getMillis();
     nextAttemptMillis = 0;
-    mayDefer = true;
+    deferredToIds.clear();
     ignoresRank = false;
   }
 }

@@ -95,7 +95,8 @@ final class Elections {
     RaftOptions.Timing timing = node.getTiming();
     timer.suspectLeader(2 * timing.heartbeatMillis());
     if (rejectedTerm != node.getTerm()
-        || node.getMillis() - rejectedMillis >= timing.getMaxElectionTimeoutMillis()) {
+        || node.getMillis() - rejectedMillis
+            >= node.computeElectionTimeoutMillis(timing.getMaxElectionTimeoutMillis())) {
       rejectedTerm = node.getTerm();
       rejectedMillis = node.getMillis();
     }
@@ -107,7 +108,7 @@ final class Elections {
         && message.getTerm() == rejectedTerm
         && rejectedTerm == node.getTerm()
         && timer.isLeaderRejected()
-        && node.getMillis() - rejectedMillis < node.getTiming().getMinElectionTimeoutMillis() / 2;
+        && node.getMillis() - rejectedMillis < timer.computeCandidateTimeoutMillis();
   }
 
   void setCampaignOrder(List<Integer> serverIds) {
@@ -272,7 +273,8 @@ final class Elections {
     boolean isBetter =
         message.getFrom().getId() < node.getSelf().getId()
             || !message.getVoteRequest().getLastPosition().equals(node.getLog().getLastPosition());
-    if ((campaign == null || (campaign.isPreVote() && isBetter)) && timer.deferCampaign()) {
+    if ((campaign == null || (campaign.isPreVote() && isBetter))
+        && timer.deferCampaign(message.getFrom().getId())) {
       campaign = null;
     }
     return true;

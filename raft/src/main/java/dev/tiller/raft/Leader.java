@@ -100,7 +100,8 @@ final class Leader {
   }
 
   boolean mustStepDown() {
-    long timeoutMillis = node.getTiming().getMaxElectionTimeoutMillis();
+    long timeoutMillis =
+        node.computeVoteTimeoutMillis(node.getTiming().getMaxElectionTimeoutMillis());
     boolean hasQuorum =
         Memberships.isQuorum(
             node.getMembership(),

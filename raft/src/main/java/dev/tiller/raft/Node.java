@@ -14,6 +14,9 @@ import java.util.stream.Stream;
 
 /** The state that every role of a server shares: identity, time, hard state, log and outbox. */
 final class Node {
+  /** A vote takes a round trip and two syncs, and may wait behind two appends. */
+  private static final int DELAYS_PER_VOTE = 5;
+
   private final RaftOptions options;
   private final long bootId;
   private final Outbox outbox = new Outbox();
@@ -22,6 +25,7 @@ final class Node {
   private HardState hardState;
   private long lastReadId;
   private long runningNanos;
+  private long quorumDelayMillis;
 
   Node(RaftOptions options, StoredState stored, long bootId) {
     this.options = options;
@@ -73,6 +77,20 @@ final class Node {
 
   void addRunningTime(long nanos) {
     runningNanos += nanos;
+  }
+
+  void setQuorumDelayMillis(long delayMillis) {
+    quorumDelayMillis = delayMillis;
+  }
+
+  /** Returns the timeout, at least {@code minMillis}, for another server to store one vote. */
+  long computeVoteTimeoutMillis(long minMillis) {
+    return Math.max(minMillis, DELAYS_PER_VOTE * quorumDelayMillis);
+  }
+
+  /** Like {@link #computeVoteTimeoutMillis}, for a candidate's vote and then those of a quorum. */
+  long computeElectionTimeoutMillis(long minMillis) {
+    return Math.max(minMillis, 2 * computeVoteTimeoutMillis(0));
   }
 
   HardState getHardState() {

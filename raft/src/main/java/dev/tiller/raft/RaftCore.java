@@ -227,6 +227,14 @@ public final class RaftCore {
     elections.setCampaignOrder(serverIds);
   }
 
+  /**
+   * Sets the time that a quorum has recently needed for a round trip and one sync. Each timeout
+   * that waits for a vote is at least a multiple of {@code delayMillis}.
+   */
+  public void setQuorumDelayMillis(long delayMillis) {
+    node.setQuorumDelayMillis(delayMillis);
+  }
+
   /** A deprioritized server, such as a slow one, campaigns after the others. */
   public void setDeprioritized(boolean isDeprioritized) {
     elections.setDeprioritized(isDeprioritized);

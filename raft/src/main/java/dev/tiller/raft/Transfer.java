@@ -40,7 +40,8 @@ final class Transfer {
         replication.requestHeartbeat();
       }
     }
-    long timeoutMillis = node.getTiming().getMaxElectionTimeoutMillis() / 2;
+    long timeoutMillis =
+        node.computeElectionTimeoutMillis(node.getTiming().getMaxElectionTimeoutMillis() / 2);
     deadlineMillis = node.getMillis() + (initialResponseCounts.isEmpty() ? 0 : timeoutMillis);
   }
 

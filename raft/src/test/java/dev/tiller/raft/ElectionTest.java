@@ -37,6 +37,30 @@ class ElectionTest {
     assertThat(cluster.getServer(3).leadingTerm).isEqualTo(term + 1);
   }
 
+  /** Nothing has shown beforehand that the disk of the first candidate is slow. */
+  @Test
+  void stalledCandidateDelaysTheElectionByLessThan120Millis() {
+    TestCluster cluster = TestCluster.startCluster(5);
+    cluster.getServer(2).diskMillis = 1_000;
+    cluster.getServer(1).kill();
+
+    assertThat(cluster.runUntil("a leader", () -> cluster.findLeader() != null)).isLessThan(120);
+  }
+
+  @ParameterizedTest(name = "diskMillis={0} quorumDelayMillis={1}")
+  @CsvSource({"150, 0", "1600, 800"})
+  void slowVotesElectASuccessorInOneTerm(long diskMillis, long quorumDelayMillis) {
+    TestCluster cluster = TestCluster.startCluster(5);
+    long term = cluster.getServer(1).leadingTerm;
+    for (TestServer server : cluster.servers) {
+      server.diskMillis = diskMillis;
+      server.runInput(core -> core.setQuorumDelayMillis(quorumDelayMillis));
+    }
+    cluster.getServer(1).kill();
+
+    assertThat(cluster.awaitLeader().leadingTerm).isEqualTo(term + 1);
+  }
+
   @Test
   void electionThatARecoveringServerVoidsIsRepeatedWithoutATimeout() {
     TestCluster cluster = TestCluster.startCluster(3);

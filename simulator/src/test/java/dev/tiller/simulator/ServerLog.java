@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.tiller.core.model.Member;
 import dev.tiller.raft.Action.OperationFinished;
 import dev.tiller.raft.Operation;
+import dev.tiller.server.config.AdaptiveTimeouts;
 import dev.tiller.server.consensus.LogEnvironment.LogThread;
 import dev.tiller.server.consensus.RaftLog;
 import dev.tiller.server.consensus.RaftLogOptions;
@@ -132,6 +133,11 @@ final class ServerLog implements ReplicatedLog, ReplicatedLog.Listener {
   @Override
   public void recordLeaderActivity(long term) {
     raftLog.recordLeaderActivity(term);
+  }
+
+  @Override
+  public void setTimeouts(AdaptiveTimeouts timeouts) {
+    raftLog.setTimeouts(timeouts);
   }
 
   @Override

@@ -42,6 +42,9 @@ final class ServerProcess implements ServerEnvironment, LogEnvironment {
   private final List<Predicate<PeerFrame>> droppedFrames = new ArrayList<>();
   private String tracedStatus = "";
 
+  /** The disk's count at the start of the writer thread's running task, or null. */
+  private Long initialSyncCount;
+
   ServerProcess(Cluster cluster, Server server, RaftLogOptions options) {
     this.cluster = cluster;
     this.events = cluster.events;
@@ -137,7 +140,28 @@ final class ServerProcess implements ServerEnvironment, LogEnvironment {
 
   @Override
   public Executor getExecutor(LogThread thread) {
-    return logThreads.get(thread);
+    return switch (thread) {
+      case WRITER -> task -> logThreads.get(thread).execute(() -> runWrite(task));
+      case CONSENSUS -> this::executeAfterSyncs;
+      default -> logThreads.get(thread);
+    };
+  }
+
+  private void runWrite(Runnable write) {
+    initialSyncCount = server.disk.syncCount;
+    write.run();
+    initialSyncCount = null;
+  }
+
+  /** Delays the completion that a write reports by the duration of its syncs. */
+  private void executeAfterSyncs(Runnable task) {
+    if (initialSyncCount == null || server.disk.syncNanos == 0) {
+      ioThread.execute(task);
+    } else {
+      events.scheduleAction(
+          (server.disk.syncCount - initialSyncCount) * server.disk.syncNanos,
+          () -> ioThread.execute(task));
+    }
   }
 
   @Override

@@ -28,6 +28,10 @@ final class SimulatedDisk {
   /** The share of the syncs of files that fail. */
   int syncFailurePercent;
 
+  /** The duration of each sync of the log's writer thread, of a file or of the directory. */
+  long syncNanos;
+
+  long syncCount;
   long tokenHash;
 
   private final EventQueue events;
@@ -172,6 +176,7 @@ final class SimulatedDisk {
     @Override
     public void syncDirectory() throws IOException {
       beginChange();
+      syncCount++;
       persistNames();
     }
 
@@ -288,6 +293,7 @@ final class SimulatedDisk {
       public void sync() throws IOException {
         checkOpen();
         beginChange();
+        syncCount++;
         if (events.drawPercent(syncFailurePercent)) {
           file.failSync();
           throw new IOException("Input/output error");

@@ -8,6 +8,8 @@ import dev.tiller.server.replica.ServerEnvironment.Component;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Leases while all servers are short of CPU, which delays their messages and stalls their logs. */
 class StarvedServersTest extends DirectedTest {
@@ -59,6 +61,55 @@ class StarvedServersTest extends DirectedTest {
 
     assertThat(cluster.committedLog.getLeaderCount()).isLessThanOrEqualTo(leaderCount + 2);
     undo.run();
+  }
+
+  /** The leader's replica thread has the most work, so it also reports the largest slowdown. */
+  @ParameterizedTest
+  @ValueSource(longs = {300, 800})
+  void serversThatAllWaitForAProcessorKeepTheirLeaderAndEveryLease(long maxPauseMillis) {
+    startCluster(5, 4);
+    runJob(setLease(Jobs.createService("service", 4), 10_000));
+    cluster.runFor(10 * SECOND);
+    requireAllLeases();
+    int leaderCount = cluster.committedLog.getLeaderCount();
+    long endNanos = cluster.events.getNowNanos() + 60 * SECOND;
+
+    for (Server server : cluster.servers) {
+      pauseRepeatedly(server, maxPauseMillis * MILLISECOND, endNanos);
+      server.replicaSlowdown = () -> server.getLog().isLeading() ? 20 : 4;
+    }
+    cluster.runFor(60 * SECOND);
+
+    // The first long pause can be the leader's.
+    assertThat(cluster.committedLog.getLeaderCount()).isLessThanOrEqualTo(leaderCount + 1);
+    cluster.servers.forEach(server -> server.replicaSlowdown = () -> 1);
+  }
+
+  /** Lets {@code server} run for 20 ms between pauses of random lengths. */
+  private void pauseRepeatedly(Server server, long maxPauseNanos, long endNanos) {
+    if (cluster.events.getNowNanos() < endNanos) {
+      long pauseNanos = cluster.events.random.nextLong(maxPauseNanos);
+      cluster.events.scheduleAction(pauseNanos, faults.pauseServer(server));
+      cluster.events.scheduleAction(
+          pauseNanos + 20 * MILLISECOND, () -> pauseRepeatedly(server, maxPauseNanos, endNanos));
+    }
+  }
+
+  /** An entry that is expensive to apply has this effect. */
+  @Test
+  void stallOfEveryReplicaThreadElectsNoOne() {
+    startCluster(5, 1);
+    cluster.runFor(10 * SECOND);
+    int leaderCount = cluster.committedLog.getLeaderCount();
+
+    for (Server server : cluster.servers) {
+      cluster.events.scheduleAction(
+          (server.getLog().isLeading() ? 900 : 600) * MILLISECOND,
+          server.getThread(Component.REPLICA).pauseThread());
+    }
+    cluster.runFor(5 * SECOND);
+
+    assertThat(cluster.committedLog.getLeaderCount()).isEqualTo(leaderCount);
   }
 
   @Test

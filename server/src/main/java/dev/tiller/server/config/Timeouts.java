@@ -6,7 +6,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.tiller.core.model.Leases;
 import dev.tiller.raft.RaftOptions.Timing;
 
-/** The intervals and timeouts between servers. All derive from the first three. */
+/**
+ * The intervals and timeouts between servers. All derive from the first three. {@link
+ * AdaptiveTimeouts} lengthens some on a slow cluster.
+ */
 public final class Timeouts {
   /** The heartbeat, from which the consensus core derives its own timeouts. */
   public static final Timing RAFT = Timing.DEFAULT;
@@ -35,8 +38,8 @@ public final class Timeouts {
   /** After a long silence or a pause, the timeout for a peer's silence grows up to this. */
   public static final long MAX_SILENCE_NANOS = RESPONSIVE_NANOS;
 
-  /** That growth halves in this time. */
-  public static final long SILENCE_HALF_LIFE_NANOS = 3 * RESPONSIVE_NANOS;
+  /** A timeout that has grown after a delay halves in this time. */
+  public static final long HALF_LIFE_NANOS = 3 * RESPONSIVE_NANOS;
 
   /** A server whose apply trails its peers by more leaves service. */
   public static final long MAX_LAG_NANOS = SUSPICION_NANOS - TICK_NANOS;
@@ -101,14 +104,14 @@ public final class Timeouts {
   /** A leader that applies no request for this long is replaced. */
   public static final long STALL_NANOS = 2 * RESPONSIVE_NANOS;
 
-  /** After several replaced leaders in a row, that timeout grows up to this. */
+  /** After several replaced leaders in a row, that timeout is this. */
   public static final long MAX_STALL_NANOS = 4 * STALL_NANOS;
 
   /** A log write that takes this long has stalled. */
   public static final long DISK_STALL_NANOS = RESPONSIVE_NANOS;
 
-  /** A longer time without a replaced leader resets the backoff. */
-  public static final long BACKOFF_RESET_NANOS = 5 * STALL_NANOS;
+  /** A server that has lost its leadership campaigns last for this long. */
+  public static final long FORMER_LEADER_BACKOFF_NANOS = 5 * STALL_NANOS;
 
   /** For a majority to confirm the state that a snapshot would store. */
   public static final long CONFIRMATION_NANOS = 3 * RESPONSIVE_NANOS;

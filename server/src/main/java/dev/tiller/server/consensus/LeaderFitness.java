@@ -1,5 +1,6 @@
 package dev.tiller.server.consensus;
 
+import dev.tiller.server.config.AdaptiveTimeouts;
 import dev.tiller.server.config.Timeouts;
 
 /**
@@ -10,9 +11,6 @@ final class LeaderFitness {
   /** A new leader must apply its backlog before it can serve. */
   private static final int SLOW_CANDIDATE_BACKLOG = 500;
 
-  /** From this many changes of the leader in a row on, the cause is likely to be the load. */
-  private static final int BACKOFF_CHANGE_COUNT = 2;
-
   private long appliedIndex;
   private long backlogEntryCount;
   private long recordedNanos;
@@ -22,15 +20,9 @@ final class LeaderFitness {
 
   private long lostLeadershipNanos;
 
-  /** The latest term whose leader this server has known, and since when. */
-  private long ledTerm;
-
-  private long ledNanos;
-  private int leaderChangeCount;
-
   LeaderFitness(long nowNanos) {
     recordedNanos = nowNanos;
-    lostLeadershipNanos = nowNanos - Timeouts.BACKOFF_RESET_NANOS;
+    lostLeadershipNanos = nowNanos - Timeouts.FORMER_LEADER_BACKOFF_NANOS;
   }
 
   /** A long gap between two calls is a pause of the whole process, and does not count. */
@@ -44,18 +36,6 @@ final class LeaderFitness {
     recordedNanos = nowNanos;
   }
 
-  /** Records that {@code term} has a leader. */
-  void recordLeader(long term, long nowNanos) {
-    if (nowNanos - ledNanos > Timeouts.BACKOFF_RESET_NANOS) {
-      leaderChangeCount = 0;
-    }
-    if (term != ledTerm) {
-      leaderChangeCount = ledTerm == 0 ? 0 : leaderChangeCount + 1;
-      ledTerm = term;
-      ledNanos = nowNanos;
-    }
-  }
-
   void recordLostLeadership(long nowNanos) {
     lostLeadershipNanos = nowNanos;
   }
@@ -64,13 +44,10 @@ final class LeaderFitness {
   boolean shouldCampaignLast(long nowNanos) {
     return backlogEntryCount > SLOW_CANDIDATE_BACKLOG
         || applyStallNanos > Timeouts.MAX_LAG_NANOS
-        || nowNanos - lostLeadershipNanos < Timeouts.BACKOFF_RESET_NANOS;
+        || nowNanos - lostLeadershipNanos < Timeouts.FORMER_LEADER_BACKOFF_NANOS;
   }
 
-  boolean isApplyStuck() {
-    return applyStallNanos
-        > (leaderChangeCount < BACKOFF_CHANGE_COUNT
-            ? Timeouts.STALL_NANOS
-            : Timeouts.MAX_STALL_NANOS);
+  boolean isApplyStuck(AdaptiveTimeouts timeouts) {
+    return applyStallNanos > timeouts.computeLeaderTimeoutNanos(Timeouts.STALL_NANOS);
   }
 }

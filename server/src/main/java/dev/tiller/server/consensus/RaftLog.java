@@ -8,6 +8,7 @@ import dev.tiller.raft.Operation;
 import dev.tiller.raft.model.Epoch;
 import dev.tiller.raft.model.Peer;
 import dev.tiller.server.concurrent.CoalescedTask;
+import dev.tiller.server.config.AdaptiveTimeouts;
 import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.consensus.LogEnvironment.LogThread;
 import dev.tiller.server.consensus.model.PeerFrame;
@@ -228,6 +229,13 @@ public final class RaftLog implements ReplicatedLog {
   public void recordLeaderActivity(long term) {
     if (session != null) {
       session.getCore().recordLeaderActivity(term);
+    }
+  }
+
+  @Override
+  public void setTimeouts(AdaptiveTimeouts timeouts) {
+    if (session != null) {
+      session.setTimeouts(timeouts);
     }
   }
 

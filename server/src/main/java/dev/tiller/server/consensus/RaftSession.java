@@ -16,6 +16,7 @@ import dev.tiller.raft.model.Entry;
 import dev.tiller.raft.model.Epoch;
 import dev.tiller.raft.model.Membership;
 import dev.tiller.raft.model.Peer;
+import dev.tiller.server.config.AdaptiveTimeouts;
 import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.consensus.LogEnvironment.LogThread;
 import dev.tiller.server.consensus.ReplicatedLog.LogStatus;
@@ -45,6 +46,7 @@ final class RaftSession {
   private final SnapshotInstaller installer;
   private final Map<Long, CompletableFuture<OperationFinished>> operations = new LinkedHashMap<>();
   private long lastOperationId;
+  private AdaptiveTimeouts timeouts = AdaptiveTimeouts.MINIMUM;
   private RaftStatus status;
   private Membership deliveredMembership = Membership.getDefaultInstance();
   private long lastReplayedIndex;
@@ -96,6 +98,11 @@ final class RaftSession {
 
   RaftCore getCore() {
     return core;
+  }
+
+  void setTimeouts(AdaptiveTimeouts newTimeouts) {
+    timeouts = newTimeouts;
+    core.setQuorumDelayMillis(NANOSECONDS.toMillis(timeouts.commitNanos()));
   }
 
   /** Keeps the floor across a failed write, because the servers that gave it may be gone. */
@@ -159,7 +166,7 @@ final class RaftSession {
         sender.refuseRequest(peer, request, "the two servers have different histories");
       } else if (!isMemberOrJoining(peer)) {
         sender.refuseRequest(peer, request, "the requesting server is not a member");
-      } else if (writer.getStallNanos(context.readNanos()) > Timeouts.DISK_STALL_NANOS) {
+      } else if (isDiskStalled(context.readNanos())) {
         sender.refuseRequest(peer, request, "its disk has stalled");
       } else {
         sender.handleRequest(peer, request);
@@ -177,9 +184,6 @@ final class RaftSession {
     long backlog = Math.max(0, status.commitIndex() - context.feed.getAppliedIndex());
     fitness.recordApply(
         context.feed.getAppliedIndex(), installer.isLoading() ? 0 : backlog, nowNanos);
-    if (status.leaderId() != 0) {
-      fitness.recordLeader(status.term(), nowNanos);
-    }
     boolean canApply = !installer.isLoading() && !context.feed.isSuspended();
     boolean isDeprioritized = !canApply || fitness.shouldCampaignLast(nowNanos);
     core.setDeprioritized(isDeprioritized);
@@ -327,15 +331,18 @@ final class RaftSession {
     context.feed.deliverMembership(deliveredMembership);
   }
 
+  private boolean isDiskStalled(long nowNanos) {
+    return writer.getStallNanos(nowNanos)
+        > timeouts.computeProgressTimeoutNanos(Timeouts.DISK_STALL_NANOS);
+  }
+
   /** The followers alone are a quorum, so the core would keep a leader that cannot work. */
   private void transferLeadershipIfUnfit(long nowNanos) {
-    boolean isDiskBehind =
-        writer.getStallNanos(nowNanos) > Timeouts.DISK_STALL_NANOS
-            && status.commitIndex() > status.durableIndex();
+    boolean isDiskBehind = isDiskStalled(nowNanos) && status.commitIndex() > status.durableIndex();
     boolean isApplyStuck =
         context.feed.isSuspended()
             || !installer.getLoadFailure().isEmpty()
-            || fitness.isApplyStuck();
+            || fitness.isApplyStuck(timeouts);
     if ((isDiskBehind || isApplyStuck) && nowNanos - lastTransferNanos > Timeouts.RETRY_NANOS) {
       lastTransferNanos = nowNanos;
       submitOperation(

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.tiller.core.model.Member;
 import dev.tiller.raft.Action.OperationFinished;
 import dev.tiller.raft.Operation;
+import dev.tiller.server.config.AdaptiveTimeouts;
 import dev.tiller.server.consensus.storage.SnapshotContent;
 import java.io.IOException;
 import java.util.List;
@@ -51,6 +52,9 @@ public interface ReplicatedLog {
    * Call it on the consensus thread.
    */
   void recordLeaderActivity(long term);
+
+  /** Call it on the consensus thread, at each tick. */
+  void setTimeouts(AdaptiveTimeouts timeouts);
 
   /** Sets the order in which voters campaign. Call it on the consensus thread. */
   void setCampaignOrder(List<Integer> serverIds);

@@ -2,7 +2,9 @@ package dev.tiller.server.health;
 
 import dev.tiller.core.model.Member;
 import dev.tiller.protocol.wire.HealthReport;
+import dev.tiller.server.config.AdaptiveTimeouts;
 import dev.tiller.server.config.Timeouts;
+import dev.tiller.server.consensus.ReplicatedLog.LogStatus;
 import dev.tiller.server.health.PeerHealth.Cause;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,9 +18,8 @@ final class HealthPolicy {
   private final int serverId;
   private final HealthTable table;
   private final SlowExclusion exclusion;
-  private final SuccessorTolerance tolerance;
+  private final LeaderReplacementBackoff backoff = new LeaderReplacementBackoff();
   private int leaderId;
-  private boolean isLeaderSlow;
   private long silenceHoldEndNanos;
   private List<Integer> silentIds = List.of();
   private List<Integer> slowIds = List.of();
@@ -28,16 +29,21 @@ final class HealthPolicy {
     this.table = table;
     silenceHoldEndNanos = nowNanos;
     exclusion = new SlowExclusion(nowNanos);
-    tolerance = new SuccessorTolerance(nowNanos);
   }
 
-  /** {@code currentLeaderId} is 0 while no leader is known. */
-  void updateDecisions(int currentLeaderId, long nowNanos) {
-    if (currentLeaderId != 0 && currentLeaderId != leaderId) {
-      if (isLeaderSlow || isReportedSlow(leaderId)) {
-        tolerance.recordReplacement(nowNanos);
-      }
-      leaderId = currentLeaderId;
+  /**
+   * {@code isLeaderStalled} is whether this server's requests to the leader are overdue, or on the
+   * leader, whether its replica thread is stuck.
+   */
+  void updateDecisions(
+      LogStatus log, boolean isLeaderStalled, AdaptiveTimeouts timeouts, long nowNanos) {
+    backoff.recordLeader(
+        log.leaderId() == 0 ? 0 : log.term(),
+        isLeaderStalled || isLeaderSuspected(),
+        timeouts.computeProgressTimeoutNanos(Timeouts.HEALTHY_SUCCESSOR_NANOS),
+        nowNanos);
+    if (log.leaderId() != 0 && log.leaderId() != leaderId) {
+      leaderId = log.leaderId();
       silenceHoldEndNanos = nowNanos;
     }
     List<Integer> newSilentIds = new ArrayList<>();
@@ -51,17 +57,25 @@ final class HealthPolicy {
         newSilentIds.add(peer.id);
       }
       Cause cause = peer.findSlownessCause();
-      if (cause != null && !(peer.id == leaderId && tolerance.tolerateCause(cause, nowNanos))) {
+      if (cause != null
+          && !(peer.id == leaderId
+              && backoff.toleratesCause(cause, table.getMinorityCount(), nowNanos))) {
         newSlowIds.add(peer.id);
       }
     }
     silentIds = newSilentIds;
     slowIds = newSlowIds;
     exclusion.updateExclusion(isReportedSlow(serverId), nowNanos);
-    // A deposed leader may recover before a slow election ends.
-    isLeaderSlow =
-        (currentLeaderId == 0 && isLeaderSlow)
-            || (leaderId == serverId ? exclusion.isExcluded() : slowIds.contains(leaderId));
+  }
+
+  private boolean isLeaderSuspected() {
+    PeerHealth leader = table.findPeer(leaderId);
+    return table.isSharedByMajority(false, peer -> peer.reportsFaulty(leaderId))
+        || (leader != null && (leader.isSilent() || leader.findSlownessCause() != null));
+  }
+
+  boolean haveReplacementsFailed() {
+    return backoff.haveReplacementsFailed(table.getMinorityCount());
   }
 
   /**
@@ -111,19 +125,20 @@ final class HealthPolicy {
     return Long.highestOneBit(Math.min(report.getUptimeNanos() / Timeouts.WARM_UP_NANOS, 4));
   }
 
-  private static boolean isStuck(HealthReport report) {
-    return report.getReplicaStallNanos() >= Timeouts.SUSPICION_NANOS;
+  private static boolean isStuck(HealthReport report, AdaptiveTimeouts timeouts) {
+    return report.getReplicaStallNanos()
+        >= timeouts.computeReplicaTimeoutNanos(Timeouts.SUSPICION_NANOS);
   }
 
   /** {@code ownReport} is the last that this server has sent. */
-  HealthView createView(HealthReport ownReport, boolean isSaturated) {
+  HealthView createView(HealthReport ownReport, boolean isSaturated, AdaptiveTimeouts timeouts) {
     List<Integer> unresponsiveIds = new ArrayList<>();
     List<Integer> faultyIds = new ArrayList<>();
     for (PeerHealth peer : table.getPeers()) {
-      if (peer.isSilent() || isStuck(peer.report)) {
+      if (peer.isSilent() || isStuck(peer.report, timeouts)) {
         unresponsiveIds.add(peer.id);
       }
-      if (isStuck(peer.report)
+      if (isStuck(peer.report, timeouts)
           || isReportedSlow(peer.id)
           || table.isSharedByMajority(
               silentIds.contains(peer.id),
@@ -138,14 +153,15 @@ final class HealthPolicy {
         unresponsiveIds,
         slowIds,
         faultyIds,
-        rankSuccessors(ownReport));
+        rankSuccessors(ownReport, timeouts),
+        timeouts);
   }
 
   /**
    * Orders the voters by their own reports, which all servers share, so that they rarely campaign
    * at once. Delays count in powers of two, and below {@link Timeouts#TICK_NANOS} they are equal.
    */
-  private List<Integer> rankSuccessors(HealthReport ownReport) {
+  private List<Integer> rankSuccessors(HealthReport ownReport, AdaptiveTimeouts timeouts) {
     record Candidate(int id, HealthReport report) {}
     List<Candidate> candidates = new ArrayList<>();
     for (Member member : table.getMembers()) {
@@ -153,7 +169,7 @@ final class HealthPolicy {
       HealthReport report = peer == null ? ownReport : peer.report;
       if (member.getVoter()
           && (peer == null || !peer.isSilent())
-          && !isStuck(report)
+          && !isStuck(report, timeouts)
           && !report.getIsExcluded()
           && !isReportedSlow(member.getId())
           && !table.hasLossyLinks(member.getId(), leaderId)) {

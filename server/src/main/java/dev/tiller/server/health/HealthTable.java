@@ -2,6 +2,8 @@ package dev.tiller.server.health;
 
 import dev.tiller.core.model.Member;
 import dev.tiller.core.model.Members;
+import dev.tiller.protocol.wire.HealthReport;
+import dev.tiller.server.config.AdaptiveTimeouts;
 import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.health.NetworkLoss.Link;
 import dev.tiller.server.health.PeerHealth.Cause;
@@ -12,6 +14,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +25,13 @@ final class HealthTable {
   private static final int DELAY_RATIO = 4;
   private static final int SLOWDOWN_RATIO = 3;
   private static final int LOSS_RATIO = 4;
+  private static final int PAUSE_RATIO = 3;
+
+  /**
+   * An idle thread has too little work to measure its slowdown. One whose timers are late by a
+   * multiple of this counts as slowed by that factor.
+   */
+  private static final long STALL_PER_SLOWDOWN_NANOS = 2 * Timeouts.TICK_NANOS;
 
   /** TCP also retransmits some segments that were not lost, as probes. */
   private static final double MIN_LOSS = 0.04;
@@ -130,7 +140,19 @@ final class HealthTable {
             >= Math.max(2, getMinorityCount());
   }
 
-  private int getMinorityCount() {
+  int getVoterCount() {
+    return voterIds.size();
+  }
+
+  /** Returns the reports of the voters that are not silent, which may include this server. */
+  List<HealthReport> listVoterReports(HealthReport ownReport) {
+    return Stream.concat(
+            voterIds.contains(serverId) ? Stream.of(ownReport) : Stream.empty(),
+            voters.stream().filter(peer -> !peer.isSilent()).map(peer -> peer.report))
+        .toList();
+  }
+
+  int getMinorityCount() {
     return (voterIds.size() - 1) / 2;
   }
 
@@ -165,15 +187,19 @@ final class HealthTable {
         .orElse(0);
   }
 
-  /** Call it at each tick. A gap of more than two ticks is this server's pause, not a silence. */
-  void updateFindings(int leaderId, long nowNanos) {
-    long elapsedNanos = nowNanos - updatedNanos;
-    long pauseNanos = Math.max(0, elapsedNanos - 2 * Timeouts.TICK_NANOS);
+  /** A gap of more than two ticks since the last update is this server's pause, not a silence. */
+  long computePauseNanos(long nowNanos) {
+    return Math.max(0, nowNanos - updatedNanos - 2 * Timeouts.TICK_NANOS);
+  }
+
+  /** Call it at each tick. */
+  void updateFindings(int leaderId, AdaptiveTimeouts timeouts, long nowNanos) {
+    long pauseNanos = computePauseNanos(nowNanos);
     updatedNanos = nowNanos;
     lossyLinks = listLossyLinks();
     networkLoss.recordLinks(lossyLinks, getMinorityCount(), nowNanos);
     isLossAmbiguous = NetworkLoss.isAmbiguous(lossyLinks, leaderId);
-    long minSilenceNanos = getMinSilenceNanos();
+    long minSilenceNanos = Math.max(getMinSilenceNanos(), PAUSE_RATIO * timeouts.pauseNanos());
     boolean hearsNoVoter =
         voters.size() > 1
             && voters.stream()
@@ -184,7 +210,7 @@ final class HealthTable {
                   || voters.stream()
                       .anyMatch(other -> !other.isSilent() && other.reportsFaulty(peer.id)))
               && !isNetworkLossy();
-      peer.updateSilence(elapsedNanos, pauseNanos, minSilenceNanos, isCorroborated, nowNanos);
+      peer.updateSilence(pauseNanos, minSilenceNanos, isCorroborated, nowNanos);
     }
     isolatedNanos = isIsolated() ? nowNanos : isolatedNanos;
     double quorumLossRatio = selectQuorumValue(PeerHealth::getLossRatio);
@@ -193,9 +219,13 @@ final class HealthTable {
             isSaturated,
             isCatchingUp() || isNetworkLossy(),
             Math.max(
-                (double) Timeouts.SLOW_DELAY_NANOS,
+                (double) Math.max(Timeouts.SLOW_DELAY_NANOS, DELAY_RATIO * timeouts.pauseNanos()),
                 DELAY_RATIO * selectQuorumValue(peer -> (double) peer.getDelayNanos())),
-            SLOWDOWN_RATIO * selectQuorumValue(PeerHealth::getSlowdown),
+            timeouts.computeReplicaTimeoutNanos(Timeouts.REPLICA_STALL_NANOS),
+            SLOWDOWN_RATIO
+                * Math.max(
+                    selectQuorumValue(PeerHealth::getSlowdown),
+                    (double) timeouts.replicaStallNanos() / STALL_PER_SLOWDOWN_NANOS),
             computeLossLimit(quorumLossRatio),
             computeLossLimit(Math.min(quorumLossRatio, findBestFollowerLossRatio(leaderId))),
             isSharedByMajority(true, peer -> !peer.report.getIsIsolated()));
@@ -249,6 +279,7 @@ final class HealthTable {
       boolean isSaturated,
       boolean areOwnLinksDelayed,
       double delayNanos,
+      long stuckNanos,
       double slowdown,
       double lossRatio,
       double leaderLossRatio,
@@ -265,7 +296,7 @@ final class HealthTable {
         return Cause.ISOLATION;
       }
       // A follower whose replica thread is stuck lags, and leaves service for that.
-      if (isLeader && peer.report.getReplicaStallNanos() > Timeouts.REPLICA_STALL_NANOS) {
+      if (isLeader && peer.report.getReplicaStallNanos() > stuckNanos) {
         return Cause.STUCK_REPLICA;
       }
       if (peer.report.getUptimeNanos() < Timeouts.WARM_UP_NANOS) {

@@ -1,5 +1,6 @@
 package dev.tiller.server.health;
 
+import dev.tiller.server.config.AdaptiveTimeouts;
 import java.util.List;
 
 /**
@@ -20,7 +21,16 @@ public record HealthView(
     List<Integer> silentIds,
     List<Integer> slowIds,
     List<Integer> faultyIds,
-    List<Integer> successorIds) {
+    List<Integer> successorIds,
+    AdaptiveTimeouts timeouts) {
   static final HealthView INITIAL =
-      new HealthView(false, false, false, List.of(), List.of(), List.of(), List.of());
+      new HealthView(
+          false,
+          false,
+          false,
+          List.of(),
+          List.of(),
+          List.of(),
+          List.of(),
+          AdaptiveTimeouts.MINIMUM);
 }

@@ -1,10 +1,10 @@
 package dev.tiller.server.health;
 
-import dev.tiller.core.model.Member;
 import dev.tiller.protocol.wire.PeerStatus;
 import dev.tiller.server.admission.CommandForwarder;
 import dev.tiller.server.admission.ReadBarriers;
 import dev.tiller.server.apply.Replica;
+import dev.tiller.server.config.AdaptiveTimeouts;
 import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.consensus.ReplicatedLog.LogStatus;
 import dev.tiller.server.gateway.Gateway;
@@ -12,7 +12,6 @@ import dev.tiller.server.replica.NodeContext;
 
 /** Decides whether the leader has stopped serving this server's reads or its workers' renewals. */
 public final class LeaderStallDetector {
-  private static final int MAX_STALL_BACKOFF_COUNT = 3;
   private static final int BACKLOG_ENTRY_COUNT = 32;
 
   /** The shortest lease outlasts two leaders in a row that stall for this long. */
@@ -26,23 +25,16 @@ public final class LeaderStallDetector {
   private final Gateway gateway;
   private final ServiceMonitor monitor;
   private final ShortLeaseTracker shortLeases = new ShortLeaseTracker();
-  private long observedTerm;
   private long observedNanos;
 
-  /** The part of the current wait for which the leader of {@code observedTerm} is responsible. */
+  /** The part of the current wait for which the leader of {@code ledTerm} is responsible. */
   private long chargedNanos;
 
   private long stalledTerm;
-  private int stallBackoffCount;
-  private long replacedNanos;
+  private long overdueTerm;
 
-  /** The latest term whose leader this server has known, and since when. */
+  /** The latest term whose leader this server has known. */
   private long ledTerm;
-
-  private long ledNanos;
-
-  /** The changes of the leader since a barrier last passed. */
-  private int replacedLeaderCount;
 
   private boolean renewalsStalled;
 
@@ -65,12 +57,16 @@ public final class LeaderStallDetector {
     this.gateway = gateway;
     this.monitor = monitor;
     this.observedNanos = context.readNanos();
-    this.ledNanos = observedNanos;
   }
 
   /** Returns the term whose leader is stalled, or 0. */
   public long getStalledTerm() {
     return stalledTerm;
+  }
+
+  /** Like {@link #getStalledTerm}, and also while only the backoff keeps that leader. */
+  public long getOverdueTerm() {
+    return overdueTerm;
   }
 
   public void describeStall(PeerStatus.Builder status) {
@@ -83,18 +79,15 @@ public final class LeaderStallDetector {
     chargedNanos = 0;
   }
 
-  public void detectStall(boolean isSaturated, long nowNanos) {
+  public void detectStall(HealthView health, long nowNanos) {
     LogStatus log = context.getLog().getStatus();
     long term = log.term();
-    if (term != observedTerm) {
-      if (stalledTerm != 0) {
-        stallBackoffCount = Math.min(stallBackoffCount + 1, MAX_STALL_BACKOFF_COUNT);
-        replacedNanos = nowNanos;
-      }
-      observedTerm = term;
+    AdaptiveTimeouts timeouts = health.timeouts();
+    // A leader does not answer for the time that its election took.
+    if (term != ledTerm && log.leaderId() != 0) {
+      ledTerm = term;
       restartTimeout(nowNanos);
     }
-    countReplacedLeaders(log, nowNanos);
     long barrierNanos = nowNanos - barriers.getPassedNanos();
     long batchNanos = forwarder.getBatchWaitNanos(nowNanos);
     long renewalNanos = Math.max(batchNanos, gateway.getUngrantedNanos());
@@ -111,11 +104,9 @@ public final class LeaderStallDetector {
         peers.countPeers(
                 status -> status.getRenewalsStalled() && status.getStalledTerm() == term, nowNanos)
             >= 2;
-    if (waitingNanos >= Timeouts.STALL_NANOS || reportedByPeers) {
+    if (waitingNanos >= timeouts.computeProgressTimeoutNanos(Timeouts.STALL_NANOS)
+        || reportedByPeers) {
       monitor.suspendAttestations(nowNanos);
-    }
-    if (nowNanos - replacedNanos > Timeouts.BACKOFF_RESET_NANOS) {
-      stallBackoffCount = 0;
     }
     shortLeases.updateState(replica.getApplied().state());
     if (previousChargedNanos < SHORT_LEASE_STALL_NANOS && chargedNanos >= SHORT_LEASE_STALL_NANOS) {
@@ -123,38 +114,17 @@ public final class LeaderStallDetector {
     }
     // A large transfer delays all requests in order, and would do so under any successor.
     boolean isDelayedByTransfer =
-        isSaturated
+        health.isSaturated()
             && gateway.getUngrantedNanos() < SHORT_LEASE_STALL_NANOS
             && batchNanos <= nowNanos - barriers.getPassedSentNanos();
     long baseNanos =
-        hasShortLease && stallBackoffCount <= 1 && !isDelayedByTransfer
-            ? SHORT_LEASE_STALL_NANOS
-            : Timeouts.STALL_NANOS;
-    // Replacing each new leader of a cluster that is short of CPU would let every lease run out.
-    long timeoutNanos =
-        haveSeveralLeadersFailed()
-            ? Timeouts.MAX_STALL_NANOS
-            : baseNanos << Math.max(0, stallBackoffCount - 1);
-    boolean stalled = chargedNanos >= timeoutNanos && replica.getReloadReason() == null;
+        hasShortLease && !isDelayedByTransfer ? SHORT_LEASE_STALL_NANOS : Timeouts.STALL_NANOS;
+    long progressNanos = timeouts.computeProgressTimeoutNanos(baseNanos);
+    boolean isOverdue =
+        term == ledTerm && chargedNanos >= progressNanos && replica.getReloadReason() == null;
+    boolean stalled = isOverdue && chargedNanos >= timeouts.computeLeaderTimeoutNanos(baseNanos);
+    overdueTerm = isOverdue || reportedByPeers ? term : 0;
     stalledTerm = stalled || reportedByPeers ? term : 0;
-    renewalsStalled = stalled && barrierNanos < baseNanos / 2;
-  }
-
-  /** A faulty minority can supply the first two leaders, or more in a cluster of seven voters. */
-  private boolean haveSeveralLeadersFailed() {
-    long voterCount = peers.getMembers().stream().filter(Member::getVoter).count();
-    return replacedLeaderCount >= Math.max(2, (voterCount - 1) / 2);
-  }
-
-  /** Unlike stallBackoffCount, this includes the leaders that were replaced as slow or silent. */
-  private void countReplacedLeaders(LogStatus log, long nowNanos) {
-    if (barriers.getPassedNanos() - ledNanos > 0) {
-      replacedLeaderCount = 0;
-    }
-    if (log.leaderId() != 0 && log.term() != ledTerm) {
-      replacedLeaderCount = ledTerm == 0 ? 0 : replacedLeaderCount + 1;
-      ledTerm = log.term();
-      ledNanos = nowNanos;
-    }
+    renewalsStalled = stalled && barrierNanos < progressNanos / 2;
   }
 }

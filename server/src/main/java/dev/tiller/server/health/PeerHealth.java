@@ -40,8 +40,7 @@ final class PeerHealth {
   private long reportNanos;
   private long heardNanos;
   private boolean isSilent = true;
-  // The longest recent silence, which decays. The initial one covers interpreted code.
-  private double worstGapNanos = (double) Timeouts.MAX_SILENCE_NANOS / 2;
+  private final RecentMaximum worstGap;
   private long roundTripNanos;
   private boolean hasNewSample;
   private int slowScore;
@@ -52,6 +51,9 @@ final class PeerHealth {
   PeerHealth(int id, long nowNanos) {
     this.id = id;
     loss = new LossEstimator(nowNanos);
+    worstGap = new RecentMaximum(Timeouts.MAX_SILENCE_NANOS / 2, nowNanos);
+    // Covers interpreted code.
+    worstGap.addSample(Timeouts.MAX_SILENCE_NANOS, nowNanos);
     heardNanos = nowNanos;
     healthyNanos = nowNanos;
   }
@@ -100,8 +102,7 @@ final class PeerHealth {
   }
 
   void recordMessage(long nowNanos) {
-    long gapNanos = Math.min(nowNanos - heardNanos, Timeouts.MAX_SILENCE_NANOS / 2);
-    worstGapNanos = Math.max(worstGapNanos, (double) gapNanos);
+    worstGap.addSample(nowNanos - heardNanos, nowNanos);
     heardNanos = nowNanos;
     isSilent = false;
   }
@@ -152,24 +153,15 @@ final class PeerHealth {
    * The timeout is twice the longest recent silence, so it is short on a healthy machine and long
    * on an overloaded one.
    *
-   * @param pauseNanos the part of {@code elapsedNanos} in which this server did not run
+   * @param pauseNanos the time since the last call in which this server did not run
    * @param isCorroborated whether another voter finds the peer silent or slow, or this server hears
    *     no voter. {@code minTimeoutNanos} then applies, because a peer's own stalls or its last
    *     outage would lengthen the timeout.
    */
-  void updateSilence(
-      long elapsedNanos,
-      long pauseNanos,
-      long minTimeoutNanos,
-      boolean isCorroborated,
-      long nowNanos) {
+  void updateSilence(long pauseNanos, long minTimeoutNanos, boolean isCorroborated, long nowNanos) {
     heardNanos += Math.min(pauseNanos, nowNanos - heardNanos);
-    worstGapNanos =
-        Math.max(
-            worstGapNanos
-                * StrictMath.pow(0.5, (double) elapsedNanos / Timeouts.SILENCE_HALF_LIFE_NANOS),
-            (double) Math.min(pauseNanos, Timeouts.MAX_SILENCE_NANOS / 2));
-    long adaptiveNanos = isCorroborated ? 0 : (long) (2 * worstGapNanos);
+    long worstGapNanos = worstGap.addSample(pauseNanos, nowNanos);
+    long adaptiveNanos = isCorroborated ? 0 : 2 * worstGapNanos;
     isSilent |= nowNanos - heardNanos >= Math.max(minTimeoutNanos, adaptiveNanos);
     if (nowNanos - heardNanos >= Timeouts.RESPONSIVE_NANOS) {
       // A peer that returns after an outage is judged anew.

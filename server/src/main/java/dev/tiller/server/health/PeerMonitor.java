@@ -4,6 +4,7 @@ import dev.tiller.core.model.Member;
 import dev.tiller.protocol.transport.LinkStatistics;
 import dev.tiller.protocol.wire.HealthReport;
 import dev.tiller.protocol.wire.PeerMessage;
+import dev.tiller.server.config.AdaptiveTimeouts;
 import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.consensus.ReplicatedLog.LogStatus;
 import dev.tiller.server.health.FailoverTimer.Detection;
@@ -30,6 +31,7 @@ public final class PeerMonitor {
   private final NodeContext context;
   private final HealthTable table;
   private final HealthPolicy policy;
+  private final QuorumDelays delays;
   private final long startNanos;
   private HealthReport sentReport = HealthReport.getDefaultInstance();
   private long sampledNanos;
@@ -47,7 +49,8 @@ public final class PeerMonitor {
   private volatile @Nullable Detection detection;
   private volatile long ownTransferEndNanos;
 
-  private record ReplicaSample(long nanos, double slowdown, boolean isFitToLead) {}
+  private record ReplicaSample(
+      long nanos, double slowdown, boolean isFitToLead, long overdueTerm) {}
 
   public PeerMonitor(NodeContext context) {
     this.context = context;
@@ -57,7 +60,8 @@ public final class PeerMonitor {
     saturationEndNanos = startNanos;
     table = new HealthTable(context.serverId(), startNanos);
     policy = new HealthPolicy(context.serverId(), table, startNanos);
-    replica = new ReplicaSample(startNanos, 1, false);
+    delays = new QuorumDelays(table, startNanos);
+    replica = new ReplicaSample(startNanos, 1, false, 0);
   }
 
   /** Thread-safe. */
@@ -75,9 +79,13 @@ public final class PeerMonitor {
     members = newMembers;
   }
 
-  /** Records that the replica thread runs. Thread-safe. */
-  public void recordReplicaSample(double slowdown, boolean isFitToLead) {
-    replica = new ReplicaSample(context.readNanos(), slowdown, isFitToLead);
+  /**
+   * Records that the replica thread runs. Thread-safe.
+   *
+   * @param overdueTerm see {@link LeaderStallDetector#getOverdueTerm}
+   */
+  public void recordReplicaSample(double slowdown, boolean isFitToLead, long overdueTerm) {
+    replica = new ReplicaSample(context.readNanos(), slowdown, isFitToLead, overdueTerm);
   }
 
   /** Records until when this server, as the leader, replicates large commands. Thread-safe. */
@@ -153,7 +161,14 @@ public final class PeerMonitor {
       sampleLinks(log, isSaturated, nowNanos);
     }
     boolean wasNetworkLossy = table.isNetworkLossy();
-    table.updateFindings(log.leaderId(), nowNanos);
+    HealthReport.Builder report = HealthReport.newBuilder();
+    ReplicaSample sample = replica;
+    long replicaIdleNanos = nowNanos - sample.nanos();
+    delays.describeOwnDelays(report, table.computePauseNanos(nowNanos), replicaIdleNanos, nowNanos);
+    AdaptiveTimeouts timeouts =
+        delays.computeTimeouts(sentReport, policy.haveReplacementsFailed(), nowNanos);
+    context.getLog().setTimeouts(timeouts);
+    table.updateFindings(log.leaderId(), timeouts, nowNanos);
     if (table.isNetworkLossy() != wasNetworkLossy) {
       LOG.info(
           "packet loss among a majority of the voters has {}", wasNetworkLossy ? "ended" : "begun");
@@ -161,8 +176,12 @@ public final class PeerMonitor {
     if (isSaturated && leader != null && !leader.isSilent()) {
       context.getLog().recordLeaderActivity(log.term());
     }
-    policy.updateDecisions(log.leaderId(), nowNanos);
-    HealthReport.Builder report = HealthReport.newBuilder();
+    boolean isLeaderStalled =
+        sample.overdueTerm() == log.term()
+            || (log.leaderId() == context.serverId()
+                && replicaIdleNanos
+                    > timeouts.computeReplicaTimeoutNanos(Timeouts.REPLICA_STALL_NANOS));
+    policy.updateDecisions(log, isLeaderStalled, timeouts, nowNanos);
     policy.describeDecisions(report);
     for (PeerHealth peer : table.getPeers()) {
       if (peer.loss.hasRecentLoss(nowNanos)) {
@@ -178,7 +197,7 @@ public final class PeerMonitor {
       sendReport(report, log, nowNanos);
     }
     HealthView previous = view;
-    view = policy.createView(sentReport, isSaturated);
+    view = policy.createView(sentReport, isSaturated, timeouts);
     if (!view.successorIds().equals(previous.successorIds())) {
       context.getLog().setCampaignOrder(view.successorIds());
     }
@@ -212,7 +231,9 @@ public final class PeerMonitor {
         peer.loss.recordSample(statistics, nowNanos);
       }
     }
-    double roundTripNanos = table.selectQuorumValue(peer -> (double) peer.getRoundTripNanos());
+    boolean isSoleVoter = table.isSharedByMajority(true, _ -> false);
+    double roundTripNanos =
+        isSoleVoter ? 0 : table.selectQuorumValue(peer -> (double) peer.getRoundTripNanos());
     if (Double.isFinite(roundTripNanos)) {
       double sampleNanos = roundTripNanos + (double) getWriteNanos(log);
       quorumDelayNanos += DELAY_WEIGHT * (sampleNanos - quorumDelayNanos);

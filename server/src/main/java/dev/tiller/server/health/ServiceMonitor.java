@@ -16,12 +16,12 @@ public final class ServiceMonitor {
   }
 
   /** Measures lag as the time that this server takes to reach an index that its peers had. */
-  public void updateLag(long appliedIndex, long peerIndex, long nowNanos) {
+  public void updateLag(long appliedIndex, long peerIndex, long maxLagNanos, long nowNanos) {
     long lagNanos = nowNanos - targetNanos;
     if (appliedIndex >= targetIndex) {
       targetIndex = peerIndex;
       targetNanos = nowNanos;
-    } else if (lagNanos > (lagging ? Timeouts.MAX_LAG_NANOS / 3 : Timeouts.MAX_LAG_NANOS)) {
+    } else if (lagNanos > (lagging ? maxLagNanos / 3 : maxLagNanos)) {
       markLagging(nowNanos);
       // A peer that was wrong about its index must not keep this server out of service.
       targetIndex = Math.min(targetIndex, peerIndex);

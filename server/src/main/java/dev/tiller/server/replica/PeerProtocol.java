@@ -13,6 +13,7 @@ import dev.tiller.server.admission.CommandForwarder;
 import dev.tiller.server.admission.ReadBarriers;
 import dev.tiller.server.apply.DivergenceDetector;
 import dev.tiller.server.apply.Replica;
+import dev.tiller.server.config.AdaptiveTimeouts;
 import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.consensus.ReplicatedLog.LogStatus;
 import dev.tiller.server.gateway.Gateway;
@@ -259,7 +260,7 @@ final class PeerProtocol {
     }
     barriers.sendProbeIfDue(nowNanos);
     updateLag(nowNanos);
-    stallDetector.detectStall(health.getView().isSaturated(), nowNanos);
+    stallDetector.detectStall(health.getView(), nowNanos);
     broadcastStatus(nowNanos);
     checkedNanos = nowNanos;
     replaceLeaderIfNeeded(nowNanos);
@@ -273,7 +274,15 @@ final class PeerProtocol {
     long appliedIndex = replica.getApplied().appliedIndex();
     hasReachedPeers |= barriers.hasPassed() && appliedIndex >= peerAppliedIndex;
     peerAppliedIndex = peers.getMedianAppliedIndex(nowNanos);
-    monitor.updateLag(appliedIndex, hasReachedPeers ? peerAppliedIndex : 0, nowNanos);
+    monitor.updateLag(
+        appliedIndex,
+        hasReachedPeers ? peerAppliedIndex : 0,
+        getTimeouts().computeReplicaTimeoutNanos(Timeouts.MAX_LAG_NANOS),
+        nowNanos);
+  }
+
+  private AdaptiveTimeouts getTimeouts() {
+    return health.getView().timeouts();
   }
 
   private void expireDelayedCommands() {
@@ -305,6 +314,8 @@ final class PeerProtocol {
       LOG.warn("this server did not run for {} ms", pauseNanos / 1_000_000);
       stallDetector.restartTimeout(nowNanos);
       monitor.suspendAttestations(nowNanos);
+    }
+    if (pauseNanos >= getTimeouts().computeReplicaTimeoutNanos(Timeouts.RESPONSIVE_NANOS)) {
       monitor.markLagging(nowNanos);
     }
   }
@@ -350,7 +361,9 @@ final class PeerProtocol {
     if (health.getView().isExcluded()) {
       return SlowExclusion.REASON;
     }
-    boolean isStalled = nowNanos - barriers.getPassedNanos() >= Timeouts.STALL_NANOS;
+    boolean isStalled =
+        nowNanos - barriers.getPassedNanos()
+            >= getTimeouts().computeProgressTimeoutNanos(Timeouts.STALL_NANOS);
     String divergenceAdvice = isStalled ? replica.findDivergenceAdvice(nowNanos) : null;
     if (divergenceAdvice != null) {
       return divergenceAdvice;
@@ -420,7 +433,8 @@ final class PeerProtocol {
     }
     stallDetector.describeStall(status);
     double slowdown = context.environment().sampleReplicaSlowdown();
-    health.recordReplicaSample(slowdown, unavailableReason.isEmpty());
+    health.recordReplicaSample(
+        slowdown, unavailableReason.isEmpty(), stallDetector.getOverdueTerm());
     status
         .setSentNanos(nowNanos)
         .setHearsForkedLeader(context.getLog().getStatus().hearsForkedLeader())

@@ -1,0 +1,37 @@
+package dev.tiller.server.config;
+
+/**
+ * Lengthens the {@link Timeouts} that wait for a disk or a peer to what a quorum has recently
+ * needed, so that a cluster that is slow as a whole stays up. On a healthy one each is its minimum.
+ * See journal/timeouts-follow-the-quorum.md.
+ *
+ * @param commitNanos the time of a round trip and one log write
+ * @param pauseNanos the longest time for which the consensus thread did not run
+ * @param replicaStallNanos the longest delay of the replica thread's timers
+ * @param haveReplacementsFailed whether more leaders in a row were faulty than a minority explains
+ */
+public record AdaptiveTimeouts(
+    long commitNanos, long pauseNanos, long replicaStallNanos, boolean haveReplacementsFailed) {
+  public static final AdaptiveTimeouts MINIMUM = new AdaptiveTimeouts(0, 0, 0, false);
+
+  /** A request may wait behind two writes, of which one starts a segment with three syncs. */
+  private static final int COMMITS_PER_REQUEST = 6;
+
+  private static final int STALL_RATIO = 4;
+
+  /** Returns for how long one server's replica thread may be late before that is its own fault. */
+  public long computeReplicaTimeoutNanos(long minNanos) {
+    return Math.max(minNanos, STALL_RATIO * replicaStallNanos);
+  }
+
+  /** Returns the timeout for a request to be applied, or for a log write. */
+  public long computeProgressTimeoutNanos(long minNanos) {
+    return Math.max(minNanos, COMMITS_PER_REQUEST * (commitNanos + replicaStallNanos));
+  }
+
+  /** Returns for how long a leader may apply no request before it is replaced. */
+  public long computeLeaderTimeoutNanos(long minNanos) {
+    return computeProgressTimeoutNanos(
+        haveReplacementsFailed ? Timeouts.MAX_STALL_NANOS : minNanos);
+  }
+}
