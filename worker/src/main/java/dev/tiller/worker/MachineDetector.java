@@ -8,6 +8,7 @@ import dev.tiller.core.model.Capabilities;
 import dev.tiller.core.model.HostVolumes;
 import dev.tiller.core.model.Variable;
 import dev.tiller.core.model.WorkerInfo;
+import dev.tiller.protocol.registry.RegistryCredentials;
 import dev.tiller.worker.agent.GatewayConnector.GatewayAddress;
 import dev.tiller.worker.exec.ExecDriver;
 import dev.tiller.worker.supervisor.Linux;
@@ -66,6 +67,8 @@ final class MachineDetector {
             .setGroupId(ids.groupId())
             .addAllAllowedUsers(allowedUsers)
             .setRootless(!root)
+            .setRegistryNamespaces(
+                System.getenv().getOrDefault(RegistryCredentials.NAMESPACES_VARIABLE, ""))
             .setLogSegmentBytes(LOG_SEGMENT_BYTES)
             .setLogSegmentCount(LOG_SEGMENT_COUNT);
     for (Path path : config.isolation().hiddenPaths()) {

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 /** An image registry on loopback, which requires a password. */
 public final class TestRegistry {
   /** "tester:secret" in base 64. */
-  static final String BASIC_CREDENTIALS = "dGVzdGVyOnNlY3JldA==";
+  public static final String BASIC_CREDENTIALS = "dGVzdGVyOnNlY3JldA==";
 
   private final Path directory;
   private final int port = FreePorts.findBasePort(1);

@@ -42,6 +42,7 @@ public record JobDefinition(
     @Nullable String surgeAfter,
     @Nullable String shutdownDelay,
     @Nullable String image,
+    @Nullable String registrySecret,
     @Nullable String user,
     @Nullable List<Artifact> artifacts,
     @Nullable List<Volume> volumes,

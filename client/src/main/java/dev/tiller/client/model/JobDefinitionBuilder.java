@@ -47,6 +47,7 @@ public final class JobDefinitionBuilder {
   private @Nullable String surgeAfter;
   private @Nullable String shutdownDelay;
   private @Nullable String image;
+  private @Nullable String registrySecret;
   private @Nullable String user;
   private @Nullable List<Artifact> artifacts;
   private @Nullable List<Volume> volumes;
@@ -193,6 +194,11 @@ public final class JobDefinitionBuilder {
     return this;
   }
 
+  public JobDefinitionBuilder registrySecret(@Nullable String registrySecret) {
+    this.registrySecret = registrySecret;
+    return this;
+  }
+
   public JobDefinitionBuilder user(@Nullable String user) {
     this.user = user;
     return this;
@@ -247,6 +253,7 @@ public final class JobDefinitionBuilder {
         surgeAfter,
         shutdownDelay,
         image,
+        registrySecret,
         user,
         artifacts,
         volumes,

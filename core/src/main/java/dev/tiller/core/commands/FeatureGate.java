@@ -21,6 +21,9 @@ public final class FeatureGate {
   private static final List<Feature> LEVEL_4_FEATURES =
       List.of(
           new Feature(
+              "registry_secret",
+              command -> !command.getPutJob().getSpec().getTask().getRegistrySecret().isEmpty()),
+          new Feature(
               "restart.at_most_once",
               command -> command.getPutJob().getSpec().getRestart().getAtMostOnce()),
           new Feature("changing single limits of a namespace", Command::hasRetainedLimits));

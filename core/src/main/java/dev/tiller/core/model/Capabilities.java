@@ -26,6 +26,7 @@ public final class Capabilities {
   public static final String INPUTS = "inputs";
   public static final String PORT_MAPPING = "port_mapping";
   public static final String PROCESS_LIMIT = "process_limit";
+  public static final String REGISTRY_SECRET = "registry_secret";
   public static final String SLOT_VOLUMES = "slot_volumes";
 
   /** The supervisor measures leases on a clock that NTP does not slew. No job requires it. */
@@ -49,6 +50,7 @@ public final class Capabilities {
           PORT_MAPPING,
           PROCESS_LIMIT,
           RAW_CLOCK,
+          REGISTRY_SECRET,
           SLOT_VOLUMES,
           USER);
 
@@ -68,6 +70,9 @@ public final class Capabilities {
     }
     if (JobSpecs.hasInputs(task)) {
       required.add(INPUTS);
+    }
+    if (!task.getRegistrySecret().isEmpty()) {
+      required.add(REGISTRY_SECRET);
     }
     if (task.getArtifactsCount() > 0) {
       required.add(ARTIFACTS);

@@ -30,7 +30,7 @@ public final class JobSpecs {
         return true;
       }
     }
-    return task.getSecretsCount() > 0;
+    return task.getSecretsCount() > 0 || !task.getRegistrySecret().isEmpty();
   }
 
   /**

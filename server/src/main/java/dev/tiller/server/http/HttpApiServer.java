@@ -2,6 +2,7 @@ package dev.tiller.server.http;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import dev.tiller.protocol.registry.RegistryCredentials;
 import dev.tiller.protocol.tls.Credentials;
 import dev.tiller.protocol.tls.Pem;
 import dev.tiller.server.http.endpoints.ActivitySampler;
@@ -10,6 +11,7 @@ import dev.tiller.server.http.endpoints.ClusterEndpoints;
 import dev.tiller.server.http.endpoints.DiscoveryEndpoints;
 import dev.tiller.server.http.endpoints.EventEndpoints;
 import dev.tiller.server.http.endpoints.ExecEndpoints;
+import dev.tiller.server.http.endpoints.ImageResolver;
 import dev.tiller.server.http.endpoints.JobReadEndpoints;
 import dev.tiller.server.http.endpoints.JobWriteEndpoints;
 import dev.tiller.server.http.endpoints.MonitoringEndpoints;
@@ -153,8 +155,11 @@ public final class HttpApiServer implements AutoCloseable {
                         failure -> logger.error("cannot sample the cluster's activity", failure)));
     // The first scrape loads many classes, which takes up to a second.
     vertx.setTimer(FIRST_SCRAPE_DELAY_MILLIS, _ -> vertx.executeBlocking(metrics::get));
-    List<Route> routes = new ArrayList<>(JobWriteEndpoints.createRoutes());
-    routes.addAll(JobReadEndpoints.createRoutes());
+    var images =
+        new ImageResolver(
+            keyFile, System.getenv().getOrDefault(RegistryCredentials.NAMESPACES_VARIABLE, ""));
+    List<Route> routes = new ArrayList<>(new JobWriteEndpoints(images).createRoutes());
+    routes.addAll(new JobReadEndpoints(images).createRoutes());
     var tasks = new TaskEndpoints(node, logs);
     routes.addAll(tasks.createRoutes());
     routes.addAll(new ExecEndpoints(tasks).createRoutes());

@@ -18,6 +18,7 @@ import dev.tiller.core.state.ClusterState;
 import dev.tiller.protocol.inputs.FileVariances;
 import dev.tiller.protocol.wire.FileVariance;
 import dev.tiller.protocol.wire.TaskInputs;
+import dev.tiller.server.secrets.RegistrySecrets;
 import dev.tiller.server.templates.FileTemplate;
 import dev.tiller.server.templates.RenderBudget;
 import java.io.IOException;
@@ -75,6 +76,9 @@ final class InputRenderer {
     }
     for (SecretVariable variable : task.getSecretsList()) {
       run.addPart("variable " + variable.getName(), () -> run.addVariable(variable));
+    }
+    if (!task.getRegistrySecret().isEmpty()) {
+      run.addPart("registry_secret", () -> run.addRegistryAuth(task.getRegistrySecret()));
     }
     return small && run.isExceeded() ? null : run.buildRendering();
   }
@@ -193,9 +197,16 @@ final class InputRenderer {
       inputs.addEnv(Variable.newBuilder().setName(variable.getName()).setValueBytes(value));
     }
 
+    void addRegistryAuth(String secretName) {
+      String value = readSecret(secretName, outputBudget).toStringUtf8();
+      String authFile = RegistrySecrets.parseAuthFile(secretName, value);
+      digest.putUnencodedChars(authFile);
+      inputs.setRegistryAuth(authFile).addSecretValues(authFile);
+    }
+
     Rendering buildRendering() {
       if (isExceeded()) {
-        inputs.clearFiles().clearEnv();
+        inputs.clearFiles().clearEnv().clearRegistryAuth().clearSecretValues();
       } else {
         templateSecrets.values().forEach(inputs::addSecretValuesBytes);
       }

@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Parses and formats what a task runs: its image, commands, user and artifacts. */
@@ -40,6 +41,14 @@ final class RuntimeFields {
         .addAllArtifacts(
             Fields.parseList(
                 "artifacts", job.artifacts(), MAX_ARTIFACT_COUNT, RuntimeFields::parseArtifact));
+    if (job.registrySecret() != null) {
+      if (job.image() == null
+          && Stream.concat(task.getInitCommandsList().stream(), task.getSidecarsList().stream())
+              .allMatch(command -> command.getImage().isEmpty())) {
+        throw new InvalidFieldException("registry_secret", "requires an image");
+      }
+      task.setRegistrySecret(Fields.parseName("registry_secret", job.registrySecret()));
+    }
     if (job.user() != null) {
       task.setUser(Fields.requireMatch("user", job.user(), USER, "a user's name or number"));
     }
@@ -47,6 +56,7 @@ final class RuntimeFields {
 
   static void formatFields(TaskTemplate task, JobDefinitionBuilder job) {
     job.image(emptyToNull(task.getImage()))
+        .registrySecret(emptyToNull(task.getRegistrySecret()))
         .command(omitEmpty(task.getCommandList()))
         .user(emptyToNull(task.getUser()))
         .init(formatCommands(task.getInitCommandsList()))

@@ -30,6 +30,7 @@ class JobSpecParserTest {
       env: {B: "2", A: "1"}
       resources: {cpu: 1.5, memory: 1.5GiB, ports: [metrics, {name: http, to: 80}], processes: 100, disk: 1GiB}
       image: registry.example.com:5000/routing/planner:1.4
+      registry_secret: login
       user: planner
       artifacts: [{url: "https://example.com/a.tgz", path: bin/, sha256: aBaBaBaBaBaBaBaBaBaBaBaBaBaBaBaBaBaBaBaBaBaBaBaBaBaBaBaBaBaBaBaB}]
       volumes: [{host_volume: maps, path: /usr/maps/, read_only: true}, {host_volume: maps, path: ./maps}]

@@ -213,6 +213,7 @@ final class InputTable {
               launch.toBuilder()
                   .setTemplate(template)
                   .putAllSecretDigests(entry.secretDigests)
+                  .setRegistryAuth(inputs.getRegistryAuth())
                   .build());
     }
     // The agent keeps the launch with its unrendered files.
@@ -256,6 +257,7 @@ final class InputTable {
                 .build());
     TaskInputs inputs =
         received.toBuilder()
+            .setRegistryAuth(SharedContent.internText(received.getRegistryAuth()))
             .clearEnv()
             .addAllEnv(content.getEnvList())
             .clearSecretValues()

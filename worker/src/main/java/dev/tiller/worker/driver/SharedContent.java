@@ -63,7 +63,7 @@ public final class SharedContent {
         .toList();
   }
 
-  private static String internText(String text) {
+  public static String internText(String text) {
     return text.length() < MIN_SHARED_BYTES ? text : TEXTS.intern(text);
   }
 }

@@ -8,12 +8,10 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Prepares the programs that download and unpack, with the agent's proxies and credentials. */
-record DownloadPrograms(ExecSettings settings, Path runDirectory) {
+record DownloadPrograms(ExecSettings settings) {
   ProcessBuilder createBuilder(List<String> command, Path directory) throws IOException {
     var builder = new ProcessBuilder(new ArrayList<>(command)).directory(directory.toFile());
     builder.command().set(0, Programs.requireProgram(settings, command.getFirst()));
-    // skopeo would otherwise read /run/containers, which only the machine's root may.
-    builder.environment().put("XDG_RUNTIME_DIR", runDirectory.toString());
     settings
         .getDownloadEnvList()
         .forEach(variable -> builder.environment().put(variable.getName(), variable.getValue()));

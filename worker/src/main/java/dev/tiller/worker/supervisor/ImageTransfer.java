@@ -1,6 +1,7 @@
 package dev.tiller.worker.supervisor;
 
 import dev.tiller.core.model.ImageReference;
+import dev.tiller.protocol.registry.RegistryCredentials;
 import dev.tiller.protocol.registry.SkopeoErrors;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -14,7 +15,11 @@ import java.util.Optional;
  * Copies an image to the OCI layout "layers" in {@code directory}. skopeo verifies the manifest
  * against the digest and each layer against the manifest, and a repeat reuses the complete layers.
  */
-record ImageTransfer(DownloadPrograms programs, ImageReference image, Path directory)
+record ImageTransfer(
+    DownloadPrograms programs,
+    ImageReference image,
+    RegistryCredentials credentials,
+    Path directory)
     implements TransferRetrier.Transfer {
   @Override
   public Process startProcess() throws IOException {
@@ -31,7 +36,7 @@ record ImageTransfer(DownloadPrograms programs, ImageReference image, Path direc
     copy.add("--dest-compress-format=gzip");
     copy.addAll(image.listSkopeoArguments("--src-tls-verify"));
     copy.add("oci:layers:image");
-    return programs.createBuilder(copy, directory).start();
+    return credentials.startSkopeo(programs.createBuilder(copy, directory), "--src-no-creds");
   }
 
   @Override
@@ -41,6 +46,6 @@ record ImageTransfer(DownloadPrograms programs, ImageReference image, Path direc
 
   @Override
   public String describeFailure(String output) {
-    return SkopeoErrors.extractMessage(output);
+    return SkopeoErrors.extractMessage(output) + credentials.describeRemedy();
   }
 }

@@ -7,6 +7,7 @@ import com.google.common.io.MoreFiles;
 import dev.tiller.core.model.Artifact;
 import dev.tiller.core.model.ImageReference;
 import dev.tiller.core.model.Namespaces;
+import dev.tiller.protocol.registry.RegistryCredentials;
 import dev.tiller.worker.supervisor.TransferRetrier.SourceUnavailableException;
 import dev.tiller.worker.supervisor.TransferRetrier.Timeouts;
 import java.io.IOException;
@@ -43,12 +44,18 @@ final class TaskDownloads implements AutoCloseable {
   private final TaskContext task;
   private final DownloadCache cache;
   private final DownloadPrograms programs;
+  private final RegistryCredentials credentials;
   private final Map<String, Item> itemsByKey = new LinkedHashMap<>();
 
   TaskDownloads(TaskContext task, DownloadCache cache) {
     this.task = task;
     this.cache = cache;
-    this.programs = new DownloadPrograms(task.settings(), task.directory().getRunDirectory());
+    this.programs = new DownloadPrograms(task.settings());
+    this.credentials =
+        RegistryCredentials.select(
+            task.settings().getRegistryNamespaces(),
+            Namespaces.getNamespace(task.launch().getJobName()),
+            task.launch().getRegistryAuth());
   }
 
   /**
@@ -64,7 +71,8 @@ final class TaskDownloads implements AutoCloseable {
         ImageReference image = ImageReference.parse(command.image());
         addItem(
             getImageKey(command.image()),
-            command.image(),
+            // Another job's wrong password must not fail this task.
+            command.image() + " " + credentials.authFile(),
             "pulling image " + image.withSha256(""),
             (directory, unused, onRetry) -> pullImage(image, directory, unused, onRetry));
       }
@@ -161,14 +169,18 @@ final class TaskDownloads implements AutoCloseable {
     return Objects.requireNonNull(itemsByKey.get(key)).use().whenAvailable().resultNow();
   }
 
-  /** The files of an unpacked image have the ids of the task user. */
+  /**
+   * The files of an unpacked image have the ids of the task user. What was pulled with the worker's
+   * credentials serves a namespace only for as long as those are offered to it.
+   */
   private String getImageKey(String image) {
-    return "image-%s-%s-%s-%s"
+    return "image-%s-%s-%s-%s%s"
         .formatted(
             getNamespaceKey(),
             ImageReference.parse(image).sha256(),
             task.settings().getUserId(),
-            task.settings().getGroupId());
+            task.settings().getGroupId(),
+            credentials.usesMachineCredentials() ? "" : "-own");
   }
 
   private String getArtifactKey(Artifact artifact) {
@@ -192,7 +204,7 @@ final class TaskDownloads implements AutoCloseable {
       Consumer<String> onRetry)
       throws IOException {
     new TransferRetrier(Timeouts.DEFAULT, directory, cancellation)
-        .runTransfer(new ImageTransfer(programs, image, directory), onRetry);
+        .runTransfer(new ImageTransfer(programs, image, credentials, directory), onRetry);
 
     List<String> unpack = new ArrayList<>(List.of("umoci", "--log=error", "raw", "unpack"));
     if (task.settings().getRootless()) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tiller.core.model.ImageReference;
 import dev.tiller.core.model.Variable;
+import dev.tiller.protocol.registry.RegistryCredentials;
 import dev.tiller.worker.FaultyProxy;
 import dev.tiller.worker.TestGateway;
 import dev.tiller.worker.TestRegistry;
@@ -173,7 +174,11 @@ final class TransferRetrierTest {
 
   private Transfer createImageTransfer() throws IOException {
     var image = ImageReference.parse(proxy.redirectSource(registry.getImage("tools")));
-    return new ImageTransfer(new DownloadPrograms(settings.build(), directory), image, directory);
+    return new ImageTransfer(
+        new DownloadPrograms(settings.build()),
+        image,
+        new RegistryCredentials(true, ""),
+        directory);
   }
 
   /** The artifact is the image's layer. */
@@ -182,6 +187,6 @@ final class TransferRetrierTest {
         "http://127.0.0.1:%d/v2/test/tools/blobs/sha256:%s"
             .formatted(registry.getPort(), registry.getLayerSha256("tools"));
     return new ArtifactTransfer(
-        new DownloadPrograms(settings.build(), directory), proxy.redirectSource(url), directory);
+        new DownloadPrograms(settings.build()), proxy.redirectSource(url), directory);
   }
 }

@@ -1,17 +1,24 @@
 package dev.tiller.server.http.endpoints;
 
+import dev.tiller.client.json.InvalidFieldException;
 import dev.tiller.core.model.AuxiliaryCommand;
 import dev.tiller.core.model.ImageReference;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.Namespaces;
+import dev.tiller.core.model.Secret;
 import dev.tiller.core.model.TaskTemplate;
+import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
+import dev.tiller.protocol.registry.RegistryCredentials;
 import dev.tiller.server.http.endpoints.RegistryLookups.Failed;
 import dev.tiller.server.http.endpoints.RegistryLookups.Found;
 import dev.tiller.server.http.endpoints.RegistryLookups.Lookup;
 import dev.tiller.server.http.routing.Exchange;
 import dev.tiller.server.http.routing.Parameter;
 import dev.tiller.server.http.routing.ProblemException;
+import dev.tiller.server.secrets.RegistrySecrets;
+import dev.tiller.server.secrets.SecretsKeyFile;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,7 +29,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Adds digests to the images of a task, so that all tasks of a version run the same content. */
-final class ImageResolver {
+public final class ImageResolver {
   /** A spec in which every image has a digest. */
   record Resolution(JobSpec spec, List<String> warnings) {}
 
@@ -32,10 +39,18 @@ final class ImageResolver {
           Boolean.class,
           "Each image tag that the job already has keeps its digest, and its registry is not asked.");
 
+  private static final String SECRET_FIELD = "registry_secret";
   private static final String KEEP_DIGESTS_REMEDY =
       "; to keep the digest that the job has, use --keep-digests (in the API, keep_digests=true)";
 
-  private ImageResolver() {}
+  private final SecretsKeyFile keyFile;
+  private final String offeredNamespaces;
+
+  /** {@code offeredNamespaces} is the value of {@link RegistryCredentials#NAMESPACES_VARIABLE}. */
+  public ImageResolver(SecretsKeyFile keyFile, String offeredNamespaces) {
+    this.keyFile = keyFile;
+    this.offeredNamespaces = offeredNamespaces;
+  }
 
   static boolean needsRegistry(TaskTemplate task) {
     boolean mayHaveImage =
@@ -47,7 +62,7 @@ final class ImageResolver {
    * Asks the registries, and fails if one does not give a digest. With {@link #KEEP_DIGESTS}, it
    * asks only for the tags that the stored job lacks.
    */
-  static CompletableFuture<Resolution> resolveImages(Exchange exchange, JobSpec spec) {
+  CompletableFuture<Resolution> resolveImages(Exchange exchange, JobSpec spec) {
     if (!needsRegistry(spec.getTask()) || !keepsDigests(exchange)) {
       return lookUpTags(exchange, spec).thenApply(resolved -> new Resolution(resolved, List.of()));
     }
@@ -74,12 +89,46 @@ final class ImageResolver {
     return replaceImages(task, image -> findStoredImage(stored, image).orElse(image));
   }
 
-  private static CompletableFuture<JobSpec> lookUpTags(Exchange exchange, JobSpec spec) {
+  private CompletableFuture<JobSpec> lookUpTags(Exchange exchange, JobSpec spec) {
+    if (!needsRegistry(spec.getTask())) {
+      return CompletableFuture.completedFuture(spec);
+    }
+    String namespace = Namespaces.getNamespace(spec.getName());
+    String secretName = spec.getTask().getRegistrySecret();
+    CompletableFuture<String> authFile =
+        secretName.isEmpty()
+            ? CompletableFuture.completedFuture("")
+            : exchange.prepareWrite(state -> readAuthFile(state, namespace, secretName));
+    return authFile.thenCompose(content ->
+        lookUpTags(
+            exchange, spec, RegistryCredentials.select(offeredNamespaces, namespace, content)));
+  }
+
+  private String readAuthFile(ClusterState state, String namespace, String secretName) {
+    Secret secret = state.getSecrets().findSecret(Namespaces.qualifyName(namespace, secretName));
+    if (secret == null) {
+      throw new InvalidFieldException(
+          SECRET_FIELD, "secret %s does not exist".formatted(secretName));
+    }
+    try {
+      return RegistrySecrets.parseAuthFile(secretName, keyFile.readKey().decryptSecret(secret));
+    } catch (IllegalArgumentException invalid) {
+      throw new InvalidFieldException(SECRET_FIELD, String.valueOf(invalid.getMessage()));
+    } catch (IOException failure) {
+      // Another server may have the key.
+      throw ProblemException.createForField(
+          503, SECRET_FIELD, String.valueOf(failure.getMessage()));
+    }
+  }
+
+  private static CompletableFuture<JobSpec> lookUpTags(
+      Exchange exchange, JobSpec spec, RegistryCredentials credentials) {
     Map<String, CompletableFuture<Lookup>> lookups = new LinkedHashMap<>();
     String namespace = Namespaces.getNamespace(spec.getName());
     streamTags(spec.getTask())
         .distinct()
-        .forEach(tag -> lookups.put(tag, RegistryLookups.startLookup(exchange, namespace, tag)));
+        .forEach(tag ->
+            lookups.put(tag, RegistryLookups.startLookup(exchange, namespace, tag, credentials)));
     return CompletableFuture.allOf(lookups.values().toArray(CompletableFuture[]::new))
         .thenCompose(_ -> {
           Map<String, String> resolvedByTag = new HashMap<>();

@@ -41,9 +41,13 @@ public final class JobReadEndpoints {
   private static final Parameter<JobStatus> STATUS =
       new Parameter<>("status", JobStatus.class, "Only jobs with this status.");
 
-  private JobReadEndpoints() {}
+  private final ImageResolver images;
 
-  public static List<Route> createRoutes() {
+  public JobReadEndpoints(ImageResolver images) {
+    this.images = images;
+  }
+
+  public List<Route> createRoutes() {
     return List.of(
         Route.defineRoute("GET", "/v1/jobs", READ, "listJobs", "List jobs by name")
             .withParameters(NameFilter.PREFIX, TYPE, STATUS, NameFilter.SEARCH)
@@ -66,7 +70,7 @@ public final class JobReadEndpoints {
                 "Show what submitting a definition would do")
             .withParameters(ImageResolver.KEEP_DIGESTS)
             .withBody(JobDefinition.class)
-            .buildJson(JobPlan.class, JobReadEndpoints::planJob));
+            .buildJson(JobPlan.class, this::planJob));
   }
 
   static JobState requireJob(ClusterState state, String name) {
@@ -137,20 +141,21 @@ public final class JobReadEndpoints {
         });
   }
 
-  private static CompletableFuture<JobPlan> planJob(Exchange exchange) {
+  private CompletableFuture<JobPlan> planJob(Exchange exchange) {
     JobDefinition job = exchange.parseBody(JobDefinition.class);
     return exchange.runValidation(
         JobSubmissions.hasRegexp(job),
         () -> planCommand(exchange, JobSubmissions.parseRequest(exchange, job)));
   }
 
-  private static CompletableFuture<JobPlan> planCommand(Exchange exchange, PutJob.Builder command) {
+  private CompletableFuture<JobPlan> planCommand(Exchange exchange, PutJob.Builder command) {
     // A read token must not make the server contact a host of its choice.
     if (exchange.getVisibility() == Visibility.REDACTED) {
       return previewJob(exchange, command.build());
     }
     exchange.releasePermit();
-    return ImageResolver.resolveImages(exchange, command.getSpec())
+    return images
+        .resolveImages(exchange, command.getSpec())
         .thenCompose(resolution ->
             previewJob(exchange, command.setSpec(resolution.spec()).build())
                 .thenApply(plan -> plan.withWarnings(resolution.warnings())));

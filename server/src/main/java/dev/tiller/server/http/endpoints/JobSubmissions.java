@@ -29,7 +29,7 @@ final class JobSubmissions {
    * result instead, whatever has become of the registry or the tag.
    */
   static CompletableFuture<PreparedChange> prepareChange(
-      Exchange exchange, PutJob.Builder command, int itemNumber) {
+      Exchange exchange, ImageResolver images, PutJob.Builder command, int itemNumber) {
     Command.Builder unresolved = Command.newBuilder().setPutJob(command);
     if (!ImageResolver.needsRegistry(command.getSpec().getTask())) {
       return CompletableFuture.completedFuture(new PreparedChange(unresolved));
@@ -44,7 +44,7 @@ final class JobSubmissions {
             ? exchange.awaitPredecessor()
             : CompletableFuture.completedFuture(true);
     return predecessor
-        .thenCompose(_ -> ImageResolver.resolveImages(exchange, command.getSpec()))
+        .thenCompose(_ -> images.resolveImages(exchange, command.getSpec()))
         .thenApply(resolution ->
             new PreparedChange(
                 Command.newBuilder().setPutJob(command.setSpec(resolution.spec())),

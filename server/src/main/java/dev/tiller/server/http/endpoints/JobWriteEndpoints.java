@@ -49,14 +49,18 @@ public final class JobWriteEndpoints {
           Boolean.class,
           "Limits shutdown_delay to 10 s and stop_timeout to 30 s, also for tasks that are stopping already.");
 
-  private JobWriteEndpoints() {}
+  private final ImageResolver images;
 
-  public static List<Route> createRoutes() {
+  public JobWriteEndpoints(ImageResolver images) {
+    this.images = images;
+  }
+
+  public List<Route> createRoutes() {
     return List.of(
         Route.defineRoute("PUT", "/v1/jobs/{name}", DEPLOY, "putJob", "Create or update a job")
             .withParameters(EXPECTED_VERSION, ImageResolver.KEEP_DIGESTS)
             .withBody(JobDefinition.class)
-            .buildJson(JobChange.class, JobWriteEndpoints::putJob),
+            .buildJson(JobChange.class, this::putJob),
         Route.defineRoute("DELETE", "/v1/jobs/{name}", DEPLOY, "stopJob", "Stop a job's tasks")
             .withParameters(PURGE, FORCE, EXPECTED_VERSION)
             .buildJson(JobChange.class, JobWriteEndpoints::stopJob),
@@ -112,7 +116,7 @@ public final class JobWriteEndpoints {
                 "Create or update several jobs, with a result for each")
             .withParameters(ImageResolver.KEEP_DIGESTS)
             .withBody(BatchSubmitRequest.class)
-            .buildJson(BatchResponse.class, JobWriteEndpoints::putJobs),
+            .buildJson(BatchResponse.class, this::putJobs),
         Route.defineRoute(
                 "POST",
                 "/v1/batch/delete",
@@ -123,12 +127,12 @@ public final class JobWriteEndpoints {
             .buildJson(BatchResponse.class, JobWriteEndpoints::stopJobs));
   }
 
-  private static CompletableFuture<JobChange> putJob(Exchange exchange) {
+  private CompletableFuture<JobChange> putJob(Exchange exchange) {
     JobDefinition job = exchange.parseBody(JobDefinition.class);
     return exchange.runValidation(JobSubmissions.hasRegexp(job), () -> submitJob(exchange, job));
   }
 
-  private static CompletableFuture<JobChange> submitJob(Exchange exchange, JobDefinition job) {
+  private CompletableFuture<JobChange> submitJob(Exchange exchange, JobDefinition job) {
     PutJob.Builder command;
     try {
       command = JobSubmissions.parseRequest(exchange, job);
@@ -141,7 +145,7 @@ public final class JobWriteEndpoints {
                   exchange, job.namespace(), exchange.getPathName(), earlier));
     }
     copyExpectedVersion(exchange, command::setExpectedVersion);
-    return JobSubmissions.prepareChange(exchange, command, 0)
+    return JobSubmissions.prepareChange(exchange, images, command, 0)
         .thenCompose(change -> change.submitChange(exchange, 0));
   }
 
@@ -209,14 +213,14 @@ public final class JobWriteEndpoints {
     return submitChange(exchange, Command.newBuilder().setDispatchJob(command));
   }
 
-  private static CompletableFuture<BatchResponse> putJobs(Exchange exchange) {
+  private CompletableFuture<BatchResponse> putJobs(Exchange exchange) {
     List<JobDefinition> jobs = exchange.parseBody(BatchSubmitRequest.class).jobs();
     return exchange.runValidation(
         jobs != null && jobs.stream().anyMatch(JobSubmissions::hasRegexp),
         () -> submitJobs(exchange, jobs));
   }
 
-  private static CompletableFuture<BatchResponse> submitJobs(
+  private CompletableFuture<BatchResponse> submitJobs(
       Exchange exchange, @Nullable List<JobDefinition> jobs) {
     return BatchSubmission.submitBatch(
         exchange,
@@ -226,7 +230,10 @@ public final class JobWriteEndpoints {
         job -> Objects.requireNonNullElse(job.name(), ""),
         (job, itemNumber) ->
             JobSubmissions.prepareChange(
-                exchange, JobSubmissions.parseSubmission(exchange, job.name(), job), itemNumber));
+                exchange,
+                images,
+                JobSubmissions.parseSubmission(exchange, job.name(), job),
+                itemNumber));
   }
 
   private static CompletableFuture<BatchResponse> stopJobs(Exchange exchange) {

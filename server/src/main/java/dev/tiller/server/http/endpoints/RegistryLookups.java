@@ -7,6 +7,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingInputStream;
 import com.google.common.io.ByteStreams;
 import dev.tiller.core.model.ImageReference;
+import dev.tiller.protocol.registry.RegistryCredentials;
 import dev.tiller.protocol.registry.SkopeoErrors;
 import dev.tiller.server.http.routing.Exchange;
 import java.io.IOException;
@@ -25,7 +26,7 @@ final class RegistryLookups {
   /** If {@code isTransient}, a later lookup may succeed. */
   record Failed(String reason, boolean isTransient) implements Lookup {}
 
-  private record Key(String namespace, String image) {}
+  private record Key(String namespace, String image, RegistryCredentials credentials) {}
 
   private record RunningLookup(long startNanos, CompletableFuture<Lookup> result) {}
 
@@ -39,13 +40,14 @@ final class RegistryLookups {
 
   private RegistryLookups() {}
 
-  static CompletableFuture<Lookup> startLookup(Exchange exchange, String namespace, String image) {
-    var key = new Key(namespace, image);
+  static CompletableFuture<Lookup> startLookup(
+      Exchange exchange, String namespace, String image, RegistryCredentials credentials) {
+    var key = new Key(namespace, image, credentials);
     var start = new CompletableFuture<ImageReference>();
     CompletableFuture<Lookup> lookup =
         start
-            .thenCompose(
-                reference -> exchange.runRegistryLookup(namespace, () -> lookUpDigest(reference)))
+            .thenCompose(reference ->
+                exchange.runRegistryLookup(namespace, () -> lookUpDigest(reference, credentials)))
             .whenComplete((_, _) -> LOOKUPS.remove(key));
     ImageReference reference = ImageReference.parse(image);
     RunningLookup earlier = LOOKUPS.putIfAbsent(key, new RunningLookup(System.nanoTime(), lookup));
@@ -60,26 +62,29 @@ final class RegistryLookups {
         .result()
         .handle((outcome, _) -> outcome instanceof Failed failed && failed.isTransient())
         .thenCompose(isUnavailable ->
-            isUnavailable ? earlier.result() : startLookup(exchange, namespace, image));
+            isUnavailable
+                ? earlier.result()
+                : startLookup(exchange, namespace, image, credentials));
   }
 
   /** The digest of a multi-platform image is that of its index, from which each worker chooses. */
-  private static Lookup lookUpDigest(ImageReference image) {
+  private static Lookup lookUpDigest(ImageReference image, RegistryCredentials credentials) {
     List<String> command =
         new ArrayList<>(List.of("skopeo", "--command-timeout=8s", "inspect", "--raw"));
     command.addAll(image.listSkopeoArguments("--tls-verify"));
     String error;
     try {
-      Process process = new ProcessBuilder(command).start();
+      Process process = credentials.startSkopeo(new ProcessBuilder(command), "--no-creds");
       var manifest = new HashingInputStream(Hashing.sha256(), process.getInputStream());
       ByteStreams.exhaust(manifest);
       error = new String(process.getErrorStream().readAllBytes(), UTF_8).strip();
       if (process.onExit().join().exitValue() == 0) {
         return new Found(image.withSha256(manifest.hash().toString()).toString());
       }
-      return new Failed(
-          describeError(image, SkopeoErrors.extractMessage(error)),
-          SkopeoErrors.findTransientCause(error).isPresent());
+      String reason = describeError(image, SkopeoErrors.extractMessage(error));
+      return SkopeoErrors.findTransientCause(error).isPresent()
+          ? new Failed(reason, true)
+          : new Failed(reason + credentials.describeRemedy(), false);
     } catch (IOException e) {
       error = "install skopeo on every server, or write the image with @sha256: " + e.getMessage();
     }

@@ -158,7 +158,8 @@ public final class SecretEndpoints {
                 || Objects.equals(version, job.findStableOrFallbackVersion()))
         .map(JobVersion::getSpec)
         .anyMatch(spec ->
-            spec.getTask().getSecretsList().stream()
+            spec.getTask().getRegistrySecret().equals(localName)
+                || spec.getTask().getSecretsList().stream()
                     .anyMatch(variable -> variable.getSecretName().equals(localName))
                 || state.unpackSpec(spec).getTask().getFilesList().stream()
                     .filter(file -> file.getTemplate() && file.getContent().contains(localName))
