@@ -21,7 +21,7 @@ Its successors then followed it there, and those copies were not counted at all.
 |---|---|---|
 | Window | Writes in flight, for each namespace. A 429 lowers it to the number still in flight, and by a tenth once for each round trip. It grows by one each millisecond while writes wait, or a tenth of that behind a queue of 300 ms | The cluster refuses each flow separately. The excess waits where it costs the cluster nothing |
 | A refused predecessor | Is sent again regardless of the window, if a successor is in flight | Its successors may hold the whole window |
-| Pipeline depth | 4 to 128 changes of a job. It falls while successors wait 400 ms longer than other writes | See below |
+| Pipeline depth | 4 to 128 changes of a job. It falls while successors wait 200 ms longer than other writes | See below |
 | Budget | Each resend costs 1, and each answer earns 0.1. The balance is at most 2,000, of which half is reserved for failovers. Ten resends a second are always permitted | Copies add at most a tenth to the load |
 | Refund | A resend that gets the answer, with no other attempt on a healthy server, earns 2 | It was work and not waste. With a plain budget of 10%, a backlog without new traffic would drain at ten a second |
 
@@ -44,6 +44,19 @@ Refused requests now have a balance of their own; see [N700](bug-N700-backlog-dr
 - **Costs five times the typical ones**, to make the test short. The leader bounds a round by its own estimate of the work, so rounds took
   70 to 250 ms, and it was replaced. The test uses twice the typical costs.
 - **Hedges that used the whole budget**; see [client hedging](client-hedging.md#a-wrong-guess-80-ms-is-late-under-any-load).
+
+## The depth fell too late
+
+`OverloadTest` failed after an unrelated change had shifted its random numbers: 2,221 retries against a limit of 1,962. The new balance for refusals was suspected, but
+five seeds gave identical counts without it. A trace of the window showed bursts of up to 800 refusals of writes that had waited 600 to 760 ms, while first changes took under 300 ms.
+So they were taken to be the successors of busy jobs, whose depth only began to fall at a wait of about 600 ms.
+
+| Version | Retries, six seeds (five in the first row) | Changes/s at ten times the sustained rate |
+|---|---|---|
+| The depth falls at 400 ms | 1,243 to 2,221 | 7,345 to 7,418 |
+| The window grows slowly once the mean of all latencies, successors included, reaches 300 ms | 1,231 to 2,246 | 7,376 to 7,476 |
+| **The depth falls at 200 ms** | 640 to 1,033 | 7,337 to 7,454 |
+| Both | 651 to 1,446 | 7,351 to 7,505 |
 
 ## Real machines
 

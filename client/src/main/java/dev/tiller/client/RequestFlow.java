@@ -13,7 +13,7 @@ final class RequestFlow {
   private static final int MIN_PIPELINE_DEPTH = 4;
 
   /** Well below the time after which a server refuses a write that waits. */
-  private static final long MAX_PIPELINE_WAIT_NANOS = MILLISECONDS.toNanos(400);
+  private static final long MAX_PIPELINE_WAIT_NANOS = MILLISECONDS.toNanos(200);
 
   final SendWindow window = new SendWindow();
   final HedgePolicy hedgePolicy;
