@@ -33,7 +33,7 @@ final class CapabilityDetector {
         || !MappedPortAddress.canBeIpv4(settings.getWorkerAddress())) {
       capabilities.remove(Capabilities.PORT_MAPPING);
     }
-    if (!hasPrograms(settings, "curl", "tar")) {
+    if (!hasPrograms(settings, "curl")) {
       capabilities.remove(Capabilities.ARTIFACTS);
     }
     if (capabilities.remove(Capabilities.HOST_VOLUME)) {

@@ -62,6 +62,7 @@ final class MachineDetector {
                 address != null
                     ? address
                     : AddressDetector.detectAddress(config.servers(), storedServers))
+            .setJavaHome(System.getProperty("java.home"))
             .setSearchPath(requireNonNullElse(System.getenv("PATH"), DEFAULT_SEARCH_PATH))
             .setUserId(ids.userId())
             .setGroupId(ids.groupId())

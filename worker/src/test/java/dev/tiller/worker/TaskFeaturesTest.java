@@ -30,7 +30,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.ZipEntry;
@@ -44,7 +43,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Init commands, sidecars, artifacts, volumes, users and disk limits, without containers. */
 @ParameterizedClass
@@ -235,7 +233,6 @@ record TaskFeaturesTest(User user) {
   }
 
   @Test
-  @ExpectedToFail("N518: an unchanged artifact keeps the record of its former mount point")
   void artifactIsUpdatedAfterAMoveOfTheMountPoint(@TempDir Path directory) throws Exception {
     Artifact.Builder first = serveArchive(directory, "mkdir bin; echo 1 >bin/run");
     runWithVolume(1942, "true", first);
@@ -258,7 +255,7 @@ record TaskFeaturesTest(User user) {
     assertThat(
             runWithVolume(
                 1941,
-                "cat data/.tiller-artifacts/replaced/conf/rows",
+                "cat data/conf/rows",
                 serveArchive(directory, "touch app")))
         .isEqualTo("mine\n");
   }
@@ -317,7 +314,7 @@ record TaskFeaturesTest(User user) {
     runWithVolume(1837, "rm -r data/conf; mv data/saved data/conf", first);
     Artifact.Builder second = serveArchive(directory, "mkdir conf; echo second >conf/rows");
 
-    assertThat(runWithVolume(1837, "cat data/.tiller-artifacts/replaced/conf/rows", second))
+    assertThat(runWithVolume(1837, "cat data/conf/rows", second))
         .isEqualTo("mine\n");
   }
 
@@ -343,7 +340,7 @@ record TaskFeaturesTest(User user) {
 
   /** N607. */
   @Test
-  void updateFailsIfTheTaskHasMovedAnUnchangedFileToAnotherVolume(@TempDir Path directory)
+  void updateReplacesAnUnchangedFileThatTheTaskHasMovedToAnotherVolume(@TempDir Path directory)
       throws Exception {
     runWithTwoVolumes(
         1835,
@@ -353,13 +350,11 @@ record TaskFeaturesTest(User user) {
     TaskReport report =
         runWithTwoVolumes(1835, "true", serveArchive(directory, "mkdir static; echo 2 >static/a"));
 
-    assertThat(report.getStopReason()).isEqualTo(StopReason.START_FAILED);
-    assertThat(report.getDetail()).contains("cannot update ./data/static/a");
-    assertThat(worker.dataDirectory.resolve("volumes/job.1835/o/a")).hasContent("1");
+    assertThat(report.getStopReason()).isEqualTo(StopReason.COMPLETED);
+    assertThat(worker.dataDirectory.resolve("volumes/job.1835/o/a")).hasContent("2");
   }
 
   @Test
-  @ExpectedToFail("N621: only the files of the latest restoration count as unchanged")
   void updateReplacesLinkedFilesOfTwoRestorations(@TempDir Path directory) throws Exception {
     String archiveScript = "mkdir static; echo %s | tee static/a >static/b";
     Artifact.Builder first = serveArchive(directory, archiveScript.formatted("1"));
@@ -404,7 +399,6 @@ record TaskFeaturesTest(User user) {
   }
 
   @Test
-  @ExpectedToFail("N512: unzip lists a name with a tab differently than it writes it")
   void zipMemberWithATabInItsNameIsUpdated() throws Exception {
     assertZipMemberIsUpdated(1901, "a\tb", "cat data/a*b");
   }
@@ -553,7 +547,7 @@ record TaskFeaturesTest(User user) {
             "app:1 edited 1:1 only 1:1 rows:seed",
             "app:1 edited 1:1 edited 1:x only 1:1 rows:seed rows:x",
             "app:2 edited 1:1 edited 1:xx edited 2:2 only 2:2 rows:seed rows:xx",
-            "app:1 edited 1:1 edited 2:2 edited 2:x only 1:1 rows:seed rows:xxx");
+            "app:1 edited 1:1 edited 1:xxx edited 2:2 edited 2:x only 1:1 rows:seed rows:xxx");
     Programs.runProgram(
         List.of(
             "find", "" + worker.tokenFile.resolveSibling("exposed"), "-mindepth", "1", "-delete"));
@@ -601,15 +595,22 @@ record TaskFeaturesTest(User user) {
         .isEqualTo("new\nmine\n");
   }
 
+  /** N723. */
   @Test
-  void copiedVolumeWithoutARecordKeepsItsFiles(@TempDir Path directory) throws Exception {
+  void addedArtifactFailsTheStartForADifferentFile(@TempDir Path directory) throws Exception {
     runWithVolume(1997, "echo mine >data/rows; touch -d 2020-01-01 data/rows data");
-    byte[] seed = createFile(directory, "echo seed >rows; tar cf result rows");
 
-    assertThat(
-            runWithVolume(
-                1997, "cat data/rows", server.serveArtifact("c.tar", seed).setPath("data")))
-        .isEqualTo("mine\n");
+    assertConflictLeavesRows(1997, serveArchive(directory, "echo seed | tee app >rows"));
+
+    assertThat(runWithVolume(1997, "ls data")).isEqualTo("rows\n");
+  }
+
+  private void assertConflictLeavesRows(int volumeId, Artifact.Builder... artifacts)
+      throws Exception {
+    assertThat(runWithVolume(volumeId, "true", artifacts))
+        .contains("START_FAILED", "artifacts: the volume already has a file data/rows ");
+    assertThat(worker.dataDirectory.resolve("volumes/job.%s/d/rows".formatted(volumeId)))
+        .hasContent("mine");
   }
 
   @Test
@@ -619,13 +620,13 @@ record TaskFeaturesTest(User user) {
         "sleep .02; echo mine >data/rows; echo edited >data/app",
         server.serveArtifact("app-1", "1\n".getBytes(UTF_8)).setPath("data/app"));
 
-    assertThat(
-            runWithVolume(
-                1996,
-                "cd data; cat app rows .tiller-artifacts/replaced/app",
-                server.serveArtifact("app-2", "2\n".getBytes(UTF_8)).setPath("data/app"),
-                server.serveArtifact("added", "seed\n".getBytes(UTF_8)).setPath("data/rows")))
-        .isEqualTo("2\nmine\nedited\n");
+    Artifact.Builder second = server.serveArtifact("app-2", "2\n".getBytes(UTF_8)).setPath("data/app");
+
+    assertConflictLeavesRows(
+        1996, second, server.serveArtifact("added", "seed\n".getBytes(UTF_8)).setPath("data/rows"));
+    assertThat(runWithVolume(1996, "cat data/app data/rows", second)).isEqualTo("edited\nmine\n");
+    assertThat(gateway.readLog(lastTaskId, true).getData().toStringUtf8())
+        .contains("a task has changed data/app");
   }
 
   @Test
@@ -670,7 +671,7 @@ record TaskFeaturesTest(User user) {
         1990,
         "true",
         server.serveArtifact("cut.tar", Arrays.copyOf(archive, 51_200)).setPath("data"));
-    assertThat(worker.dataDirectory.resolve("volumes/job.1990/d/model")).isNotEmptyFile();
+    assertThat(worker.dataDirectory.resolve("volumes/job.1990/d/model")).doesNotExist();
 
     assertThat(
             runWithVolume(
@@ -685,13 +686,9 @@ record TaskFeaturesTest(User user) {
       throws Exception {
     runWithVolume(1989, "echo mine >data/rows", serveArchive(directory, "echo 1 | tee app >old"));
 
-    assertThat(
-            runWithVolume(
-                1989,
-                "cat data/*",
-                serveArchive(directory, "echo 2 >app"),
-                serveArchive(directory, "echo seed >rows")))
-        .isEqualTo("2\nmine\n");
+    assertConflictLeavesRows(
+        1989, serveArchive(directory, "echo 2 >app"), serveArchive(directory, "echo seed >rows"));
+    assertThat(worker.dataDirectory.resolve("volumes/job.1989/d/app")).hasContent("1");
   }
 
   @Test
@@ -700,8 +697,7 @@ record TaskFeaturesTest(User user) {
     runWithVolume(1985, "true", serveArchive(directory, "touch app"));
     runWithVolume(1985, "echo mine >data/rows");
 
-    assertThat(runWithVolume(1985, "cat data/rows", serveArchive(directory, "echo seed >rows")))
-        .isEqualTo("mine\n");
+    assertConflictLeavesRows(1985, serveArchive(directory, "echo seed >rows"));
   }
 
   @Test
@@ -873,8 +869,7 @@ record TaskFeaturesTest(User user) {
     Artifact.Builder artifact = serveArchive(directory, "echo whole >model");
     runWithVolume(1981, "rm data/model", artifact);
     runWithVolume(1981, "true", artifact, serveInvalidArchive());
-    // The unpacking did not finish, so a stop could have left the file so.
-    Files.writeString(worker.dataDirectory.resolve("volumes/job.1981/d/model"), "wh");
+    assertThat(worker.dataDirectory.resolve("volumes/job.1981/d/model")).doesNotExist();
 
     assertThat(runWithVolume(1981, "cat data/model", artifact)).isEqualTo("whole\n");
   }
@@ -947,36 +942,40 @@ record TaskFeaturesTest(User user) {
   void taskWithoutArtifactsWaitsForAnUnpackingIntoASecondVolume(
       boolean simulatesOtherWorker, @TempDir Path directory) throws Exception {
     var hostVolume = VolumeMount.newBuilder().setHostVolume("shared").setPath("shared");
-    TaskLaunch.Builder setup = createTask("mkdir shared/lock; mkfifo -m 666 shared/lock/fifo");
-    setup.getTemplateBuilder().addVolumes(hostVolume);
-    gateway.runTask(setup);
     TaskLaunch.Builder unpacking =
         createTask("true").setJobName("lock").setVolumeId(simulatesOtherWorker ? 1949 : 1950);
-    // The comparison of the last artifact with the FIFO blocks the unpacking.
+    // The unpacking blocks on its last download, which is a FIFO.
+    Artifact.Builder blocking =
+        server.serveArtifact("fifo-" + lastTaskId, ("fifo" + lastTaskId).getBytes(UTF_8));
+    runWithMounts(1952, List.of(), "true", blocking);
+    Path fifo;
+    try (var entries =
+        Files.newDirectoryStream(worker.dataDirectory.resolve("cache"), "*" + blocking.getSha256())) {
+      fifo = entries.iterator().next().resolve("file");
+    }
+    Files.delete(fifo);
+    Programs.runProgram(List.of("mkfifo", "-m", "666", fifo.toString()));
     unpacking
         .getTemplateBuilder()
         .addVolumes(VolumeMount.newBuilder().setName("d").setPath("data"))
         .addVolumes(hostVolume)
         .addArtifacts(serveArchive(directory, "touch seed"))
         .addArtifacts(serveArchive(directory, "touch app").setPath("shared/lock"))
-        .addArtifacts(
-            server
-                .serveArtifact("fifo-" + lastTaskId, "fifo".getBytes(UTF_8))
-                .setPath("shared/lock/fifo"));
-    gateway.launchTask(unpacking);
-    waitUntil("the comparison", () -> findProgram("cmp").isPresent());
+        .addArtifacts(blocking);
     TaskLaunch.Builder reader = createTask("ls shared/lock/app").setJobName("lock");
     reader.getTemplateBuilder().addVolumes(hostVolume);
-    if (simulatesOtherWorker) {
-      // Another worker shares the host volume, but has its own lock file for the job.
-      for (Path file : listJobLockFiles()) {
-        Files.delete(file);
-      }
-    }
 
-    gateway.launchTask(reader);
-    waitUntil("the reader's wait for the lock", () -> findProgram("flock").isPresent());
-    findProgram("cmp").orElseThrow().destroyForcibly();
+    gateway.launchTask(unpacking);
+    try (var _ = Files.newOutputStream(fifo)) {
+      if (simulatesOtherWorker) {
+        // Another worker shares the host volume, but has its own lock file for the job.
+        for (Path file : listJobLockFiles()) {
+          Files.delete(file);
+        }
+      }
+      gateway.launchTask(reader);
+      waitUntil("the reader's wait for the lock", () -> isWaitingForLock());
+    }
 
     assertThat(gateway.waitForEnd(unpacking.getTaskId()).getDetail()).isEmpty();
     assertThat(gateway.waitForEnd(reader.getTaskId()).getStopReason())
@@ -1033,12 +1032,12 @@ record TaskFeaturesTest(User user) {
     assertThat(runWithVolume(1951, script, artifact)).isEqualTo("1\ndata/deleted\n");
   }
 
-  private static Optional<ProcessHandle> findProgram(String name) {
+  /** flock replaces itself with its command once it has the lock. */
+  private static boolean isWaitingForLock() {
     return worker
         .getSupervisor()
         .descendants()
-        .filter(process -> process.info().command().orElse("").endsWith("/" + name))
-        .findAny();
+        .anyMatch(process -> process.info().command().orElse("").endsWith("/flock"));
   }
 
   /** Returns an archive of the files that {@code script} writes, with the path {@code data}. */
@@ -1046,6 +1045,34 @@ record TaskFeaturesTest(User user) {
     Path parent = Files.createTempDirectory(directory, "archive");
     byte[] archive = createFile(parent, "mkdir root; cd root; " + script + "; tar cf ../result .");
     return server.serveArtifact(parent.getFileName() + ".tar", archive).setPath("data");
+  }
+
+  @Test
+  void unpackerRunsOnlyIfAVolumeLacksSomething(@TempDir Path directory) throws Exception {
+    Artifact.Builder artifact = serveArchive(directory, "mkdir logs; touch app");
+    // Each run of the unpacker replaces this file, which the task then links.
+    String script =
+        "cd data; echo *; cd .tiller-artifacts; stat -c %h */complete.list; ln -f */complete.list ../.link || :";
+    runWithVolume(1953, script, artifact);
+
+    assertThat(runWithVolume(1953, script + "; rmdir ../logs", artifact)).isEqualTo("app logs\n2\n");
+    assertThat(runWithVolume(1953, script, artifact)).isEqualTo("app logs\n1\n");
+    assertThat(runWithVolume(1953, script)).isEqualTo("app logs\n1\n");
+    assertThat(runWithVolume(1953, script)).isEqualTo("app logs\n2\n");
+  }
+
+  @Test
+  void smallLimitsOfTheTaskDoNotApplyToTheUnpacker(@TempDir Path directory) throws Exception {
+    TaskLaunch.Builder launch = createTask("exec cat data/app");
+    launch
+        .getTemplateBuilder()
+        .addArtifacts(serveArchive(directory, "echo 1 >app"))
+        .getResourcesBuilder()
+        .setProcessCount(4)
+        .setMemoryMib(16);
+
+    assertThat(gateway.runTask(launch).getDetail()).isEmpty();
+    assertThat(gateway.readStdout(lastTaskId)).isEqualTo("1\n");
   }
 
   @Test

@@ -33,7 +33,7 @@ final class HostSandbox implements Sandbox {
   private final UserIds ids;
   private final List<Path> inputFiles;
 
-  /** The command can read {@code inputFiles}, although they are in the data directory. */
+  /** The command can read {@code inputFiles}, even in a hidden directory. */
   HostSandbox(TaskContext task, TaskCommand command, UserIds ids, List<Path> inputFiles) {
     this.task = task;
     this.command = command;
@@ -79,13 +79,9 @@ final class HostSandbox implements Sandbox {
     hideUnsearchableAncestor(root, task.directory().root());
     root.hidePath(task.directory().root());
     root.addPrivateDirectory(task.getWorkDirectory(), task.getWorkDirectory());
-    inputFiles.forEach(file -> root.addHostPath(file, file, true));
-    if (command.role() == TaskCommand.Role.ARTIFACT) {
-      TaskArtifacts.listLegacyDownloads(task).forEach(file -> root.addHostPath(file, file, true));
-      Path lockFile = TaskArtifacts.createJobLockFile(task);
-      if (lockFile != null) {
-        root.addHostPath(lockFile, lockFile, true);
-      }
+    for (Path file : inputFiles) {
+      hideUnsearchableAncestor(root, file);
+      root.addHostPath(file, file, true);
     }
     for (Volume volume : volumes) {
       root.addVolume(volume, task.getWorkDirectory().resolve(volume.path()));
@@ -199,7 +195,9 @@ final class HostSandbox implements Sandbox {
       // A nested user namespace restores the worker's ids, and locks the mounts of the outer one.
       Collections.addAll(shell, "unshare", "--map-user=" + userId, "--map-group=" + groupId);
       if (task.needsProcessRlimit()) {
-        Collections.addAll(shell, "prlimit", "--nproc=" + task.getProcessRlimit());
+        int runtimeThreadCount =
+            command.role() == TaskCommand.Role.ARTIFACT ? UnpackerRuntime.THREAD_COUNT : 0;
+        Collections.addAll(shell, "prlimit", "--nproc=" + (task.getProcessRlimit() + runtimeThreadCount));
       }
     } else if (unpacksForContainer() && userId == settings.getUserId()) {
       // The container's root may have given the volume to another of its users.

@@ -7,23 +7,16 @@ import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import dev.tiller.core.model.Artifact;
 import dev.tiller.core.model.JobSpecs;
-import dev.tiller.core.model.TaskTemplate;
-import dev.tiller.core.model.VolumeMount;
-import dev.tiller.core.model.VolumeMounts;
 import dev.tiller.worker.supervisor.TaskVolumes.Volume;
+import dev.tiller.worker.unpacker.ArtifactUnpacker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,91 +26,60 @@ import org.jspecify.annotations.Nullable;
  * user, so an archive can do nothing that the task itself could not.
  */
 final class TaskArtifacts {
+  /** The sandbox of {@code command} must show {@code inputFiles}. */
+  record Unpacking(TaskCommand command, List<Path> inputFiles) {}
+
   private static final Pattern TAR_NAME =
       Pattern.compile(
           "(?s).*\\.(tar(\\.(gz|gzip|bz2?|bzip2|xz|zstd?|z|lz|lzma|lzo))?|tgz|tbz2?|txz)");
   private static final Pattern LEGACY_CACHE_KEY = Pattern.compile("artifact-[0-9a-f]{64}");
-  private static final String RECORDS_DIRECTORY = ".tiller-artifacts";
   private static final String SCRIPT = Programs.readScript("task-artifacts.sh");
 
   private TaskArtifacts() {}
 
-  /**
-   * Returns the downloads of release 0.2.0, which kept no record of what it unpacked into a volume.
-   * They are only compared with the volume's files.
-   */
-  static List<Path> listLegacyDownloads(TaskContext task) throws IOException {
-    if (listTargetVolumes(task.getTemplate()).isEmpty()) {
-      return List.of();
-    }
-    try (Stream<Path> entries = Files.list(task.directory().getCacheDirectory())) {
-      return entries
-          .filter(entry -> LEGACY_CACHE_KEY.matcher("" + entry.getFileName()).matches())
-          .map(entry -> entry.resolve(TaskDownloads.ARTIFACT_FILE))
-          .toList();
-    }
-  }
-
-  /**
-   * Returns null if the task has neither artifacts nor a volume with records of earlier ones.
-   *
-   * @param files the downloads, in the order of the task's artifacts
-   */
-  static @Nullable TaskCommand createCommand(TaskContext task, List<Path> files)
-      throws IOException {
+  /** Returns null if the task has neither artifacts nor a volume with records of earlier ones. */
+  static @Nullable Unpacking prepareUnpacking(
+      TaskContext task, TaskDownloads downloads, UnpackerRuntime runtime) throws IOException {
     List<Artifact> artifacts = task.getTemplate().getArtifactsList();
-    List<VolumeMount> targetVolumes = listTargetVolumes(task.getTemplate());
-    Set<Path> targetMountPoints = new HashSet<>();
-    targetVolumes.forEach(
-        volume -> targetMountPoints.add(getMountPoint(task.getTemplate(), volume)));
-    List<Volume> volumes = listVolumes(task);
-    // The script locks the volumes in this order, which is the same for each version and worker.
-    volumes.sort(Comparator.comparing(volume -> getHostVolumeName(task, volume)));
-    Set<Path> targetSources = new HashSet<>();
-    for (Volume volume : volumes) {
-      if (targetMountPoints.contains(Path.of(".").resolve(volume.path()))) {
-        targetSources.add(volume.source());
-      }
-    }
-    Set<Path> mountPoints = new LinkedHashSet<>();
-    boolean changesHostVolume = false;
-    for (Volume volume : volumes) {
-      Path mountPoint = Path.of(".").resolve(volume.path());
-      // At a further mount point, the records of the current artifacts would count as obsolete.
-      if (targetMountPoints.contains(mountPoint)
-          || (!targetSources.contains(volume.source()) && hasRecords(task, volume))) {
-        mountPoints.add(mountPoint);
-        changesHostVolume |= !getHostVolumeName(task, volume).isEmpty();
-      }
-    }
-    mountPoints.addAll(targetMountPoints);
-    if (artifacts.isEmpty() && mountPoints.isEmpty()) {
+    List<Volume> volumes = listAffectedVolumes(task);
+    if (artifacts.isEmpty() && volumes.isEmpty()) {
       return null;
     }
-    List<String> arguments = new ArrayList<>(List.of("/bin/sh", "-c", SCRIPT, "tiller-artifacts"));
-    arguments.add(getJobKey(task));
-    arguments.add(changesHostVolume ? Objects.toString(createJobLockFile(task), "") : "");
-    // Other jobs may unpack the same download into a host volume.
-    arguments.add(
-        targetVolumes.stream().anyMatch(VolumeMount::hasHostVolume) ? "" + files.getFirst() : "");
-    arguments.add(task.directory().getCacheDirectory().toString());
-    mountPoints.forEach(mountPoint -> arguments.add(mountPoint.toString()));
-    arguments.add("--");
-    for (int index = 0; index < artifacts.size(); index++) {
-      Artifact artifact = artifacts.get(index);
-      String fileName = TaskDownloads.getFileName(artifact);
-      String kind = getKind(artifact);
-      String target = "./" + artifact.getPath();
-      if (kind.equals("file") && target.endsWith("/")) {
-        target += fileName;
-      }
-      if (Iterables.contains(Path.of(target), Path.of(".."))) {
-        throw new IOException("invalid artifact path \"%s\"".formatted(target));
-      }
-      String id = hashName(Path.of(target).toString()) + "." + artifact.getSha256();
-      Collections.addAll(arguments, id, kind, files.get(index).toString(), target);
+    List<Path> inputFiles = new ArrayList<>(runtime.prepareDirectories(task));
+    List<String> options = new ArrayList<>();
+    List<Path> sources = volumes.stream().map(Volume::source).toList();
+    for (Volume volume : volumes) {
+      options.add(isHostVolume(task, volume) ? "--host-volume" : "--slot-volume");
+      Collections.addAll(options, "" + sources.indexOf(volume.source()), getMountPoint(volume));
     }
-    return createCommand(arguments);
+    // Unlike the paths of the downloads, this is the same on each worker that shares a volume.
+    List<String> layout = new ArrayList<>(options);
+    for (Artifact artifact : artifacts) {
+      String target = getTarget(artifact);
+      String id = hashName(Path.of(target).toString()) + "." + artifact.getSha256();
+      Path file = downloads.getArtifactFile(artifact);
+      Collections.addAll(options, "--artifact", id, getKind(artifact), file.toString(), target);
+      Collections.addAll(layout, id, getKind(artifact));
+      inputFiles.add(file);
+    }
+    for (Path file : volumes.isEmpty() ? List.<Path>of() : listLegacyDownloads(task)) {
+      Collections.addAll(options, "--legacy-download", file.toString());
+      inputFiles.add(file);
+    }
+    String completionKey = hashName(String.join("\0", layout));
+    List<String> arguments = new ArrayList<>(List.of("/bin/sh", "-c", SCRIPT, "tiller-artifacts"));
+    arguments.add(getRecordsPath(task).resolve(ArtifactUnpacker.COMPLETION_FILE).toString());
+    arguments.add(completionKey);
+    volumes.forEach(volume -> arguments.add(getMountPoint(volume)));
+    arguments.add("--");
+    if (volumes.stream().anyMatch(volume -> isHostVolume(task, volume))) {
+      inputFiles.add(createJobLockFile(task));
+      Collections.addAll(arguments, "flock", "--no-fork", inputFiles.getLast().toString());
+    }
+    arguments.addAll(runtime.createCommand(task));
+    Collections.addAll(arguments, getJobKey(task), completionKey);
+    arguments.addAll(options);
+    return new Unpacking(createCommand(arguments), inputFiles);
   }
 
   /**
@@ -137,33 +99,56 @@ final class TaskArtifacts {
     return volumes;
   }
 
-  /**
-   * Returns the file whose lock excludes the job's other tasks on this worker, whichever artifacts
-   * and volumes they have. Returns null if the task has no writable host volume.
-   */
-  static @Nullable Path createJobLockFile(TaskContext task) throws IOException {
-    if (task.getTemplate().getVolumesList().stream()
-        .noneMatch(volume -> volume.hasHostVolume() && !volume.getReadOnly())) {
-      return null;
+  /** Returns the writable volumes that have records, or into which an artifact may be unpacked. */
+  private static List<Volume> listAffectedVolumes(TaskContext task) throws IOException {
+    List<Volume> volumes = new ArrayList<>();
+    List<Volume> volumesWithRecords = new ArrayList<>();
+    for (Volume volume : listVolumes(task)) {
+      Path mountPoint = Path.of(getMountPoint(volume));
+      if (!volume.readOnly()
+          && task.getTemplate().getArtifactsList().stream()
+              .map(artifact -> Path.of(".", artifact.getPath()))
+              .anyMatch(target -> target.startsWith(mountPoint) || mountPoint.startsWith(target))) {
+        volumes.add(volume);
+      } else if (hasRecords(task, volume)) {
+        volumesWithRecords.add(volume);
+      }
     }
+    // The unpacker reaches a volume through its first mount point, from which links are relative.
+    volumes.addAll(volumesWithRecords);
+    return volumes;
+  }
+
+  /** Returns the downloads of release 0.2.0, which kept no record of what it unpacked. */
+  private static List<Path> listLegacyDownloads(TaskContext task) throws IOException {
+    try (Stream<Path> entries = Files.list(task.directory().getCacheDirectory())) {
+      return entries
+          .filter(entry -> LEGACY_CACHE_KEY.matcher("" + entry.getFileName()).matches())
+          .map(entry -> entry.resolve(TaskDownloads.ARTIFACT_FILE))
+          .toList();
+    }
+  }
+
+  /** Its lock excludes the job's other tasks on this worker, even if a volume has no locks. */
+  private static Path createJobLockFile(TaskContext task) throws IOException {
     Path file =
         task.directory().getRunDirectory().resolve("artifacts-" + getJobKey(task) + ".lock");
     Files.write(file, new byte[0]);
     return Files.setAttribute(file, "unix:mode", 0644);
   }
 
-  /** Returns "" for a slot's volume. */
-  private static String getHostVolumeName(TaskContext task, Volume volume) {
-    return task.settings().getHostVolumesMap().entrySet().stream()
-        .filter(declared -> Path.of(declared.getValue().getPath()).equals(volume.source()))
-        .map(Map.Entry::getKey)
-        .min(Comparator.naturalOrder())
-        .orElse("");
+  private static boolean isHostVolume(TaskContext task, Volume volume) {
+    return task.settings().getHostVolumesMap().values().stream()
+        .anyMatch(declared -> Path.of(declared.getPath()).equals(volume.source()));
   }
 
   private static boolean hasRecords(TaskContext task, Volume volume) {
-    Path records = volume.source().resolve(RECORDS_DIRECTORY).resolve(getJobKey(task));
-    return !volume.readOnly() && Files.exists(records, NOFOLLOW_LINKS);
+    return !volume.readOnly()
+        && Files.exists(volume.source().resolve(getRecordsPath(task)), NOFOLLOW_LINKS);
+  }
+
+  private static Path getRecordsPath(TaskContext task) {
+    return Path.of(ArtifactUnpacker.RECORDS_DIRECTORY, getJobKey(task));
   }
 
   private static String getJobKey(TaskContext task) {
@@ -175,25 +160,22 @@ final class TaskArtifacts {
     return new TaskCommand(TaskCommand.Role.ARTIFACT, "all", "", "", arguments, List.of());
   }
 
-  private static List<VolumeMount> listTargetVolumes(TaskTemplate template) {
-    return template.getVolumesList().stream()
-        .filter(volume -> isUnpackedInto(template, volume))
-        .toList();
+  private static String getMountPoint(Volume volume) {
+    return Path.of(".").resolve(volume.path()).toString();
   }
 
-  private static Path getMountPoint(TaskTemplate template, VolumeMount volume) {
-    return Path.of(".").resolve(VolumeMounts.normalizePath(template, volume));
+  private static String getTarget(Artifact artifact) throws IOException {
+    String target = "./" + artifact.getPath();
+    if (getKind(artifact).equals("file") && target.endsWith("/")) {
+      target += TaskDownloads.getFileName(artifact);
+    }
+    if (Iterables.contains(Path.of(target), Path.of(".."))) {
+      throw new IOException("invalid artifact path \"%s\"".formatted(target));
+    }
+    return target;
   }
 
-  private static boolean isUnpackedInto(TaskTemplate template, VolumeMount volume) {
-    Path mountPoint = getMountPoint(template, volume);
-    return !volume.getReadOnly()
-        && template.getArtifactsList().stream()
-            .map(artifact -> Path.of(".", artifact.getPath()))
-            .anyMatch(target -> target.startsWith(mountPoint) || mountPoint.startsWith(target));
-  }
-
-  static String getKind(Artifact artifact) {
+  private static String getKind(Artifact artifact) {
     String lowerCaseName = TaskDownloads.getFileName(artifact).toLowerCase(Locale.ROOT);
     if (TAR_NAME.matcher(lowerCaseName).matches()) {
       return "tar";

@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -34,7 +32,6 @@ final class TaskDownloads implements AutoCloseable {
   private record Item(String activity, DownloadCache.Use use) {}
 
   static final String ARTIFACT_FILE = "file";
-  private static final String ZIP_COPY_FILE = "utf8-zip";
 
   /** Every report is a write to the cluster's log, so none is sent for a cached item. */
   private static final Duration REPORT_DELAY = Duration.ofMillis(200);
@@ -141,11 +138,7 @@ final class TaskDownloads implements AutoCloseable {
   }
 
   Path getArtifactFile(Artifact artifact) {
-    Path content = getContent(getArtifactKey(artifact));
-    Path zipCopy = content.resolve(ZIP_COPY_FILE);
-    return TaskArtifacts.getKind(artifact).equals("zip") && Files.exists(zipCopy)
-        ? zipCopy
-        : content.resolve(ARTIFACT_FILE);
+    return getContent(getArtifactKey(artifact)).resolve(ARTIFACT_FILE);
   }
 
   /** Returns the last segment of the URL's path. The rest of a URL may hold credentials. */
@@ -254,13 +247,7 @@ final class TaskDownloads implements AutoCloseable {
       throw new IOException(
           "its sha256 is %s, expected %s".formatted(sha256, artifact.getSha256()));
     }
-    Set<PosixFilePermission> permissions = PosixFilePermissions.fromString("r--r--r--");
-    // Another job may name the same content as a zip archive.
-    Path zipCopy = directory.resolve(ZIP_COPY_FILE);
-    if (ZipNames.writeCopyIfNeeded(file, zipCopy)) {
-      Files.setPosixFilePermissions(zipCopy, permissions);
-    }
-    Files.setPosixFilePermissions(file, permissions);
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("r--r--r--"));
   }
 
   private void runProgram(List<String> command, Path directory, CompletableFuture<?> cancellation)

@@ -37,7 +37,7 @@ final class TaskEnvironment {
     TaskLaunch launch = task.launch();
     ExecSettings settings = task.settings();
     variables.putAll(defaults);
-    // The job's PATH or TAR_OPTIONS must not affect the unpacking of its artifacts.
+    // The job's PATH or JAVA_TOOL_OPTIONS must not affect the unpacking of its artifacts.
     if (command.role() != TaskCommand.Role.ARTIFACT) {
       Iterables.concat(launch.getTemplate().getEnvList(), command.env())
           .forEach(variable -> variables.put(variable.getName(), variable.getValue()));

@@ -3,7 +3,6 @@ package dev.tiller.worker.supervisor;
 import dev.tiller.worker.supervisor.TaskCommand.Role;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,7 +38,7 @@ final class TaskProcesses {
   }
 
   /** Blocks on the disk and on the task's volumes. */
-  Prepared createProcesses(List<TaskCommand> commands, TaskDownloads downloads) throws IOException {
+  Prepared createProcesses(List<TaskCommand> commands, TaskDownloads downloads, UnpackerRuntime unpacker) throws IOException {
     Map<TaskCommand, Sandbox> sandboxes = new LinkedHashMap<>();
     for (TaskCommand command : commands) {
       sandboxes.put(command, createSandbox(command, downloads));
@@ -55,14 +54,10 @@ final class TaskProcesses {
     CommandProcess network = task.hasOwnNetwork() ? startNetwork() : null;
 
     List<Step> steps = new ArrayList<>();
-    List<Path> artifactFiles =
-        task.getTemplate().getArtifactsList().stream().map(downloads::getArtifactFile).toList();
-    TaskCommand artifactCommand = TaskArtifacts.createCommand(task, artifactFiles);
-    if (artifactCommand != null) {
-      var sandbox =
-          new HostSandbox(
-              task, artifactCommand, files.owner(), artifactFiles.stream().distinct().toList());
-      steps.add(createStep(artifactCommand, sandbox, null));
+    var unpacking = TaskArtifacts.prepareUnpacking(task, downloads, unpacker);
+    if (unpacking != null) {
+      var sandbox = new HostSandbox(task, unpacking.command(), files.owner(), unpacking.inputFiles());
+      steps.add(createStep(unpacking.command(), sandbox, null));
     }
     for (Map.Entry<TaskCommand, Sandbox> entry : sandboxes.entrySet()) {
       steps.add(createStep(entry.getKey(), entry.getValue(), network));

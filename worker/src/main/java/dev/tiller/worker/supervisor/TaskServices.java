@@ -19,6 +19,7 @@ record TaskServices(
     ProcessBudget processBudget,
     TaskDirectoryCollector collector,
     DownloadCache downloadCache,
+    UnpackerRuntime unpackerRuntime,
     ExecSessions execSessions,
     TaskSecrets secrets) {
   /** Each holds an encoded copy of the file that it writes. */
@@ -41,6 +42,7 @@ record TaskServices(
         new ProcessBudget(),
         new TaskDirectoryCollector(directory),
         new DownloadCache(directory.getCacheDirectory(), blockingExecutor),
+        new UnpackerRuntime(directory),
         new ExecSessions(blockingExecutor),
         new TaskSecrets());
   }
