@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The owners of volumes and their parents, on a worker that runs as root with umask 027. */
 final class ContainerVolumeTest {
@@ -143,7 +142,6 @@ final class ContainerVolumeTest {
   }
 
   @Test
-  @ExpectedToFail("N517: an absolute link at /etc/passwd is resolved on the machine")
   void userIsFoundThroughAnAbsoluteLinkInTheImage() throws Exception {
     TaskLaunch.Builder launch = createTask(17, "unusual", "id -u");
     launch.getTemplateBuilder().setUser("app");
@@ -152,7 +150,6 @@ final class ContainerVolumeTest {
   }
 
   @Test
-  @ExpectedToFail("N517: the job's user gets no supplementary groups from /etc/group")
   void userHasItsGroupsFromTheImage() throws Exception {
     TaskLaunch.Builder launch = createTask(18, "groups", "id -G");
     launch.getTemplateBuilder().setUser("app");
@@ -161,12 +158,17 @@ final class ContainerVolumeTest {
   }
 
   @Test
-  @ExpectedToFail("N517: the pull resolves the image's user, although the job overrides it")
   void imageWhoseUserIsMissingRunsAsTheJobsUser() throws Exception {
     TaskLaunch.Builder launch = createTask(19, "missing-user", "id -u");
     launch.getTemplateBuilder().setUser("app");
 
     assertThat(runSuccessfully(launch)).isEqualTo("101\n");
+  }
+
+  @Test
+  void imageWhoseUserIsMissingFailsWithoutTheJobsUser() throws Exception {
+    assertThat(worker.gateway.runTask(createTask(20, "missing-user", "true")).getDetail())
+        .isEqualTo("the image's /etc/passwd has no user missing");
   }
 
   /** Returns an archive of one file with mode 4777, which the unpacking must reduce. */

@@ -1,6 +1,5 @@
 package dev.tiller.worker.supervisor;
 
-import com.google.common.collect.Iterables;
 import dev.tiller.core.model.TaskPaths;
 import dev.tiller.worker.supervisor.ContainerUsers.IdMapping;
 import dev.tiller.worker.supervisor.TaskVolumes.Volume;
@@ -12,6 +11,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -65,7 +65,7 @@ final class ContainerSandbox implements Sandbox {
   private final Path imageDirectory;
   private final String runtime;
   private final ImageConfiguration image;
-  private final JsonNode imageProcess;
+  private final ImageUser imageUser;
   private final ContainerUsers users;
   private final UserIds containerIds;
   private final UserIds hostIds;
@@ -84,10 +84,9 @@ final class ContainerSandbox implements Sandbox {
     this.runtime = Programs.requireProgram(task.settings(), "runc");
     this.image = new ImageConfiguration(imageDirectory);
     image.checkRunnable(command);
-    this.imageProcess =
-        JsonMapper.shared().readTree(imageDirectory.resolve("config.json")).path("process");
+    this.imageUser = lookUpUser();
     this.users = ContainerUsers.forWorker(task.settings());
-    this.containerIds = findContainerIds();
+    this.containerIds = task.settings().getRootless() ? new UserIds(0, 0) : imageUser.ids();
     this.hostIds =
         task.settings().getRootless()
             ? UserIds.forHostCommand(task.settings(), command)
@@ -172,26 +171,21 @@ final class ContainerSandbox implements Sandbox {
     return exec;
   }
 
-  private UserIds findContainerIds() throws IOException {
-    if (task.settings().getRootless()) {
-      return new UserIds(0, 0);
+  private ImageUser lookUpUser() throws IOException {
+    Path rootfs = imageDirectory.resolve("rootfs");
+    if (command.user().isEmpty()) {
+      return ImageUser.lookUpConfiguredUser(rootfs, image.getUser());
     }
-    if (!command.user().isEmpty()) {
-      UserIds.requireAllowed(task.settings(), command.user());
-      return ContainerUsers.lookUpUser(imageDirectory.resolve("rootfs"), command.user());
-    }
-    JsonNode user = imageProcess.path("user");
-    return new UserIds(user.path("uid").asLong(0), user.path("gid").asLong(0));
+    UserIds.requireAllowed(task.settings(), command.user());
+    return ImageUser.lookUpJobUser(rootfs, command.user());
   }
 
   private Map<String, String> readImageVariables() {
     Map<String, String> variables = new LinkedHashMap<>(Map.of("PATH", DEFAULT_SEARCH_PATH));
-    // umoci takes HOME from the entry of the image's user, and runc from that of the job's.
-    Iterable<JsonNode> home =
-        Iterables.filter(
-            imageProcess.path("env"),
-            entry -> command.user().isEmpty() && entry.asString().startsWith("HOME="));
-    for (JsonNode entry : Iterables.concat(home, image.getVariables())) {
+    if (!imageUser.homeDirectory().isEmpty()) {
+      variables.put("HOME", imageUser.homeDirectory());
+    }
+    for (JsonNode entry : image.getVariables()) {
       String[] nameAndValue = entry.asString().split("=", 2);
       variables.put(nameAndValue[0], nameAndValue[nameAndValue.length - 1]);
     }
@@ -200,24 +194,17 @@ final class ContainerSandbox implements Sandbox {
 
   private void describeProcess(ObjectNode process) {
     if (command.arguments().isEmpty()) {
-      // An entrypoint of one empty string stands for none.
-      imageProcess
-          .path("args")
-          .valueStream()
-          .dropWhile(argument -> argument.asString().isEmpty())
-          .forEach(process.putArray("args")::add);
+      image.getCommand().forEach(process.putArray("args")::add);
     } else {
       environment.expandCommand(command.arguments()).forEach(process.putArray("args")::add);
     }
     ArrayNode env = process.putArray("env");
     environment.getVariables().forEach((name, value) -> env.add(name + "=" + value));
-    String cwd =
-        image.hasWorkingDirectory() ? imageProcess.path("cwd").asString("/") : "" + TASK_DIRECTORY;
-    process.put("cwd", cwd.startsWith("/") ? cwd : "/" + cwd);
+    process.put("cwd", Objects.requireNonNullElse(image.findWorkingDirectory(), "" + TASK_DIRECTORY));
     ObjectNode user = process.putObject("user");
     user.put("uid", containerIds.userId()).put("gid", containerIds.groupId()).put("umask", 0022);
-    if (!task.settings().getRootless() && command.user().isEmpty()) {
-      user.set("additionalGids", imageProcess.path("user").get("additionalGids"));
+    if (!task.settings().getRootless()) {
+      imageUser.supplementaryGroupIds().forEach(user.putArray("additionalGids")::add);
     }
     process.put("noNewPrivileges", true);
     ObjectNode capabilities = process.putObject("capabilities");

@@ -1,14 +1,7 @@
 package dev.tiller.worker.supervisor;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
-import com.google.common.base.Splitter;
-import com.google.common.primitives.Ints;
 import dev.tiller.worker.wire.ExecSettings;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -34,7 +27,6 @@ record ContainerUsers(List<IdMapping> userMappings, List<IdMapping> groupMapping
   private static final long LARGE_HOST_ID_OFFSET = 1L << 31;
 
   private static final int MAX_ID = 2_147_000_000;
-  private static final int MAX_PASSWD_BYTES = 1 << 20;
 
   /** A worker that is not root has one id, which is 0 in the supervisor's user namespace. */
   static ContainerUsers forWorker(ExecSettings settings) {
@@ -77,26 +69,5 @@ record ContainerUsers(List<IdMapping> userMappings, List<IdMapping> groupMapping
       }
     }
     throw new IOException("the container's user or group id %s is above %s".formatted(id, MAX_ID));
-  }
-
-  /** Looks up a name or a number in an image's /etc/passwd. A number need not be listed. */
-  static UserIds lookUpUser(Path rootfs, String user) throws IOException {
-    Path passwd = rootfs.resolve("etc/passwd");
-    if (Files.isRegularFile(passwd) && passwd.toRealPath().startsWith(rootfs.toRealPath())) {
-      try (InputStream input = Files.newInputStream(passwd)) {
-        String text = new String(input.readNBytes(MAX_PASSWD_BYTES), ISO_8859_1);
-        for (String line : Splitter.on('\n').split(text)) {
-          List<String> fields = Splitter.on(':').splitToList(line);
-          if (fields.size() > 3 && (fields.get(0).equals(user) || fields.get(2).equals(user))) {
-            return new UserIds(Long.parseLong(fields.get(2)), Long.parseLong(fields.get(3)));
-          }
-        }
-      }
-    }
-    Integer userId = Ints.tryParse(user);
-    if (userId == null) {
-      throw new IOException("the image's /etc/passwd has no user " + user);
-    }
-    return new UserIds(userId, userId);
   }
 }

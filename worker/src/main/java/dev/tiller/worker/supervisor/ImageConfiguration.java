@@ -3,14 +3,16 @@ package dev.tiller.worker.supervisor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** An image's own configuration, without the defaults that umoci adds to its runtime one. */
+/** An image's own configuration. */
 final class ImageConfiguration {
   private static final String FILE_NAME = "image.json";
   private static final Pattern DIGEST = Pattern.compile("[a-z0-9]+:[0-9a-f]+");
@@ -23,16 +25,24 @@ final class ImageConfiguration {
           "loongarch64", Set.of("loong64"));
 
   private final String architecture;
-  private final boolean hasCommand;
-  private final boolean hasWorkingDirectory;
+  private final List<String> command;
+  private final String workingDirectory;
+  private final String user;
   private final JsonNode variables;
   private final String stopSignal;
 
   ImageConfiguration(Path imageDirectory) {
     JsonNode root = JsonMapper.shared().readTree(imageDirectory.resolve(FILE_NAME));
     architecture = root.path("architecture").asString("");
-    hasCommand = !root.at("/config/Entrypoint").isEmpty() || !root.at("/config/Cmd").isEmpty();
-    hasWorkingDirectory = !root.at("/config/WorkingDir").asString("").isEmpty();
+    command =
+        Stream.of("/config/Entrypoint", "/config/Cmd")
+            .flatMap(pointer -> root.at(pointer).valueStream())
+            .map(JsonNode::asString)
+            // An entrypoint of one empty string stands for none.
+            .dropWhile(String::isEmpty)
+            .toList();
+    workingDirectory = root.at("/config/WorkingDir").asString("");
+    user = root.at("/config/User").asString("");
     variables = root.at("/config/Env");
     stopSignal = root.at("/config/StopSignal").asString("");
   }
@@ -54,7 +64,7 @@ final class ImageConfiguration {
           "%sthe image has the architecture %s, and the worker has %s"
               .formatted(command.getMessagePrefix(), architecture, machine));
     }
-    if (command.arguments().isEmpty() && !hasCommand) {
+    if (command.arguments().isEmpty() && this.command.isEmpty()) {
       throw new IOException(
           command.getMessagePrefix()
               + "the image has no entrypoint or command, and the job sets no command");
@@ -66,8 +76,19 @@ final class ImageConfiguration {
     return Signals.findNumber(stopSignal).isPresent() ? stopSignal : null;
   }
 
-  boolean hasWorkingDirectory() {
-    return hasWorkingDirectory;
+  /** Returns the entrypoint and its arguments. */
+  List<String> getCommand() {
+    return command;
+  }
+
+  /** Returns an absolute path, or null if the image sets none. */
+  @Nullable String findWorkingDirectory() {
+    return workingDirectory.isEmpty() ? null : Path.of("/").resolve(workingDirectory).toString();
+  }
+
+  /** Returns "[USER][:GROUP]". */
+  String getUser() {
+    return user;
   }
 
   /** Each element is "NAME=VALUE". */

@@ -132,7 +132,7 @@ final class TaskDownloads implements AutoCloseable {
         .or(() -> missing.stream().map(Item::activity).findFirst());
   }
 
-  /** Returns the directory that holds the image's "rootfs" and its runtime "config.json". */
+  /** Returns the directory that holds the image's "rootfs" and its {@link ImageConfiguration}. */
   Path getImageDirectory(String image) {
     return getContent(getImageKey(image));
   }
@@ -217,17 +217,6 @@ final class TaskDownloads implements AutoCloseable {
       Collections.addAll(find, "-exec", "chown", owner, "{}", "+");
       runProgram(find, directory, cancellation);
     }
-    runProgram(
-        List.of(
-            "umoci",
-            "--log=error",
-            "raw",
-            "runtime-config",
-            "--image=layers:image",
-            "--rootfs=rootfs",
-            "config.json"),
-        directory,
-        cancellation);
     ImageConfiguration.copyFromLayout(directory.resolve("layers"), directory);
     Directories.deleteTree(directory.resolve("layers"));
   }
