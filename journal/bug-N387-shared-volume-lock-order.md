@@ -11,3 +11,6 @@ clients of some network file systems make up their own numbers, which would brea
 **Test.** `TaskArtifactsTest.workersLockSharedVolumesInTheSameOrder` failed without the fix.
 
 **Cost.** None measured; only the order changes.
+
+**Second fix (0.4.0).** No order is needed. A task waits only for its first lock. If a later one is taken, it releases all, and waits for that one first.
+`VolumeLocksTest.noLockIsHeldDuringTheWaitForAnother` replaces both tests above. Two workers with opposite names were not run on real processes.

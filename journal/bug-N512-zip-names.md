@@ -8,8 +8,8 @@
 
 **Failed attempt.** The options `-U`, `-UU` and `-^` change nothing, and Debian 12's unzip has no `-O`.
 
-**Unchanged.** A warning of unzip, as for backslashes or absolute names, fails the start with that message. unzip lists a name with a tab differently than it
-writes it, so the tester saw such a file keep its old content in a volume. `TaskFeaturesTest.zipMemberWithATabInItsNameIsUpdated` shows that, and is expected to fail.
+**Second fix.** unzip lists a name with a tab differently than it writes it, so such a file kept its old content in a volume. Version 0.4.0 reads archives in Java, with
+[the manifest of content hashes](artifact-manifest.md), and needs neither unzip nor the copy. `TaskFeaturesTest.zipMemberWithATabInItsNameIsUpdated` failed before.
 
 **Test.** `TaskFeaturesTest.zipOfTheJdkKeepsNamesThatAreNotAscii` failed without the fix. The tester's reproduction on real processes passes.
 

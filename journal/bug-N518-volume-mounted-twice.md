@@ -6,9 +6,9 @@
 
 **Fix.** An unfinished run is undone once for each volume. A mount point that no artifact targets is left out if another of its volume is targeted.
 
-**Open.** If a version moves a mount point within the `path` of an unchanged artifact, the next update leaves old files, because the record keeps the former paths.
+**Left open in 0.3.0.** If a version moves a mount point within the `path` of an unchanged artifact, the next update leaves old files, because the record keeps the former paths.
 Making the mount points part of the record's id was considered and not tried: adding a volume would then replace a task's changes to an unchanged artifact.
-`TaskFeaturesTest.artifactIsUpdatedAfterAMoveOfTheMountPoint` is expected to fail.
+`TaskFeaturesTest.artifactIsUpdatedAfterAMoveOfTheMountPoint` failed until [the manifest of content hashes](artifact-manifest.md), which records paths in the volume at each unpacking.
 
 **Test.** `TaskFeaturesTest.artifactIsUpdatedInAVolumeWithTwoMountPoints` failed without the fix. The tester's reproduction on real processes passes.
 

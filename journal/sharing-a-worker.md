@@ -42,3 +42,4 @@ replaced the database. The volume's own directory shows that it is a copy. And a
 adding a seed while the program changed also replaced the database. Now only a predecessor with the same target, or the same file, allows that.
 Timestamps remain a heuristic, so a replaced file that may hold changes is linked into `.tiller-artifacts/replaced` first. Only the latest of each name is kept, which bounds it.
 The heuristic still lost data, and a comparison of content has [replaced it](bug-N6-artifact-resets-data.md).
+Version 0.4.0 replaces all of these records with [the manifest of content hashes](artifact-manifest.md).

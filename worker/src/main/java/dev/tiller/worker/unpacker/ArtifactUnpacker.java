@@ -125,6 +125,10 @@ public final class ArtifactUnpacker {
     for (Artifact artifact : artifacts) {
       router.unpackArtifact(artifact);
     }
+    // The slow sync precedes the comparisons, since another task may be writing to a host volume.
+    for (Volume volume : volumes) {
+      volume.syncStagedFiles();
+    }
     // A conflict in any volume must fail the start before another volume changes.
     List<VolumeUpdate> updates = new ArrayList<>();
     for (Map.Entry<Volume, LegacyRecords> item : legacyRecords.entrySet()) {

@@ -41,6 +41,10 @@ final class FileOperations {
     }
   }
 
+  static void syncFileSystem(Path path) throws IOException {
+    Subprocesses.runCommand("sync", "--file-system", "--", path.toString());
+  }
+
   /** {@code target} never has partial content, even if it is on another mount. */
   static void moveAtomically(Path source, Path target) throws IOException {
     try {

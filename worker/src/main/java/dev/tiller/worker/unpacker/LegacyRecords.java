@@ -219,7 +219,7 @@ final class LegacyRecords {
       }
     }
     if (!lists.isEmpty()) {
-      Subprocesses.runCommand("sync", "--file-system", "--", records.toString());
+      FileOperations.syncFileSystem(records);
       for (String name : lists) {
         Files.delete(records.resolve(name));
       }

@@ -129,6 +129,12 @@ final class Volume {
     }
   }
 
+  void syncStagedFiles() throws IOException {
+    if (stagingCount > 0) {
+      FileOperations.syncFileSystem(stagingDirectory);
+    }
+  }
+
   /** Returns the file that now holds the member with the given path in the volume. */
   Path locateContent(Path path) {
     StagedFile file = stagedFiles.get(path);
@@ -147,10 +153,7 @@ final class Volume {
    * Lets the next start with the same {@code completionKey} skip this program, if all listed paths
    * exist. The file has the key in its first line, and then a NUL after each path in the volume.
    */
-  void writeCompletionFile(String completionKey) throws IOException {
-    if (!Files.isWritable(records)) {
-      return;
-    }
+  void writeCompletionFile(String completionKey) {
     var content = new ByteArrayOutputStream();
     content.writeBytes((completionKey + "\n").getBytes(UTF_8));
     for (Set<Path> paths : List.of(stagedDirectories.keySet(), stagedFiles.keySet())) {
@@ -159,8 +162,12 @@ final class Volume {
         content.write(0);
       }
     }
-    FileOperations.writeDurably(
-        records.resolve(ArtifactUnpacker.COMPLETION_FILE), content.toByteArray());
+    try {
+      FileOperations.writeDurably(
+          records.resolve(ArtifactUnpacker.COMPLETION_FILE), content.toByteArray());
+    } catch (IOException _) {
+      // The file only saves time, so a full volume or another user's records fail no start.
+    }
   }
 
   void deleteStagingDirectory() throws IOException {

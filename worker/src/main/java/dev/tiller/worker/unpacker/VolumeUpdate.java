@@ -72,9 +72,6 @@ final class VolumeUpdate {
 
   /** After a crash at any step, every file is complete and has its hash in the manifest. */
   void applyUpdate(DirectoryWriter directories) throws IOException {
-    if (!installations.isEmpty()) {
-      Subprocesses.runCommand("sync", "--file-system", "--", "" + volume.getRecordsDirectory());
-    }
     if (!interimEntries.isEmpty()) {
       Map<Path, Entry> entries = new HashMap<>(finalEntries);
       entries.putAll(interimEntries);
