@@ -252,11 +252,7 @@ record TaskFeaturesTest(User user) {
         "rm -r data/conf; mv data/own data/conf",
         serveArchive(directory, "mkdir conf; touch conf/rows"));
 
-    assertThat(
-            runWithVolume(
-                1941,
-                "cat data/conf/rows",
-                serveArchive(directory, "touch app")))
+    assertThat(runWithVolume(1941, "cat data/conf/rows", serveArchive(directory, "touch app")))
         .isEqualTo("mine\n");
   }
 
@@ -314,8 +310,7 @@ record TaskFeaturesTest(User user) {
     runWithVolume(1837, "rm -r data/conf; mv data/saved data/conf", first);
     Artifact.Builder second = serveArchive(directory, "mkdir conf; echo second >conf/rows");
 
-    assertThat(runWithVolume(1837, "cat data/conf/rows", second))
-        .isEqualTo("mine\n");
+    assertThat(runWithVolume(1837, "cat data/conf/rows", second)).isEqualTo("mine\n");
   }
 
   /** N607. */
@@ -620,7 +615,8 @@ record TaskFeaturesTest(User user) {
         "sleep .02; echo mine >data/rows; echo edited >data/app",
         server.serveArtifact("app-1", "1\n".getBytes(UTF_8)).setPath("data/app"));
 
-    Artifact.Builder second = server.serveArtifact("app-2", "2\n".getBytes(UTF_8)).setPath("data/app");
+    Artifact.Builder second =
+        server.serveArtifact("app-2", "2\n".getBytes(UTF_8)).setPath("data/app");
 
     assertConflictLeavesRows(
         1996, second, server.serveArtifact("added", "seed\n".getBytes(UTF_8)).setPath("data/rows"));
@@ -950,7 +946,8 @@ record TaskFeaturesTest(User user) {
     runWithMounts(1952, List.of(), "true", blocking);
     Path fifo;
     try (var entries =
-        Files.newDirectoryStream(worker.dataDirectory.resolve("cache"), "*" + blocking.getSha256())) {
+        Files.newDirectoryStream(
+            worker.dataDirectory.resolve("cache"), "*" + blocking.getSha256())) {
       fifo = entries.iterator().next().resolve("file");
     }
     Files.delete(fifo);
@@ -1055,7 +1052,8 @@ record TaskFeaturesTest(User user) {
         "cd data; echo *; cd .tiller-artifacts; stat -c %h */complete.list; ln -f */complete.list ../.link || :";
     runWithVolume(1953, script, artifact);
 
-    assertThat(runWithVolume(1953, script + "; rmdir ../logs", artifact)).isEqualTo("app logs\n2\n");
+    assertThat(runWithVolume(1953, script + "; rmdir ../logs", artifact))
+        .isEqualTo("app logs\n2\n");
     assertThat(runWithVolume(1953, script, artifact)).isEqualTo("app logs\n1\n");
     assertThat(runWithVolume(1953, script)).isEqualTo("app logs\n1\n");
     assertThat(runWithVolume(1953, script)).isEqualTo("app logs\n2\n");

@@ -200,7 +200,8 @@ final class ContainerSandbox implements Sandbox {
     }
     ArrayNode env = process.putArray("env");
     environment.getVariables().forEach((name, value) -> env.add(name + "=" + value));
-    process.put("cwd", Objects.requireNonNullElse(image.findWorkingDirectory(), "" + TASK_DIRECTORY));
+    process.put(
+        "cwd", Objects.requireNonNullElse(image.findWorkingDirectory(), "" + TASK_DIRECTORY));
     ObjectNode user = process.putObject("user");
     user.put("uid", containerIds.userId()).put("gid", containerIds.groupId()).put("umask", 0022);
     if (!task.settings().getRootless()) {

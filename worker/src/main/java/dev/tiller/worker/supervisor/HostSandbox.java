@@ -197,7 +197,8 @@ final class HostSandbox implements Sandbox {
       if (task.needsProcessRlimit()) {
         int runtimeThreadCount =
             command.role() == TaskCommand.Role.ARTIFACT ? UnpackerRuntime.THREAD_COUNT : 0;
-        Collections.addAll(shell, "prlimit", "--nproc=" + (task.getProcessRlimit() + runtimeThreadCount));
+        Collections.addAll(
+            shell, "prlimit", "--nproc=" + (task.getProcessRlimit() + runtimeThreadCount));
       }
     } else if (unpacksForContainer() && userId == settings.getUserId()) {
       // The container's root may have given the volume to another of its users.

@@ -39,7 +39,9 @@ record ImageUser(UserIds ids, List<Long> supplementaryGroupIds, String homeDirec
     return lookUpUser(rootfs, user, "", userId == null ? 0 : userId);
   }
 
-  /** {@code setting} is "[USER][:GROUP]", each a name or a number. The defaults are those of root. */
+  /**
+   * {@code setting} is "[USER][:GROUP]", each a name or a number. The defaults are those of root.
+   */
   static ImageUser lookUpConfiguredUser(Path rootfs, String setting) throws IOException {
     List<String> parts = Splitter.on(':').splitToList(setting + ":");
     return lookUpUser(rootfs, parts.get(0).isEmpty() ? "0" : parts.get(0), parts.get(1), 0);
@@ -50,7 +52,11 @@ record ImageUser(UserIds ids, List<Long> supplementaryGroupIds, String homeDirec
       throws IOException {
     Optional<List<String>> entry = findEntry(readEntries(rootfs, "etc/passwd"), user);
     long userId = parseId(entry, user, "/etc/passwd has no user ");
-    String home = entry.filter(fields -> fields.size() > HOME_INDEX).map(fields -> fields.get(HOME_INDEX)).orElse("");
+    String home =
+        entry
+            .filter(fields -> fields.size() > HOME_INDEX)
+            .map(fields -> fields.get(HOME_INDEX))
+            .orElse("");
     List<List<String>> groups = readEntries(rootfs, "etc/group");
     if (!group.isEmpty()) {
       long groupId = parseId(findEntry(groups, group), group, "/etc/group has no group ");
@@ -62,7 +68,8 @@ record ImageUser(UserIds ids, List<Long> supplementaryGroupIds, String homeDirec
     List<Long> groupIds =
         groups.stream()
             .filter(fields -> fields.size() > MEMBERS_INDEX)
-            .filter(fields -> Splitter.on(',').splitToList(fields.get(MEMBERS_INDEX)).contains(name))
+            .filter(
+                fields -> Splitter.on(',').splitToList(fields.get(MEMBERS_INDEX)).contains(name))
             .map(fields -> Long.valueOf(fields.get(ID_INDEX)))
             .distinct()
             .toList();
@@ -70,7 +77,8 @@ record ImageUser(UserIds ids, List<Long> supplementaryGroupIds, String homeDirec
         entry
             .filter(fields -> fields.size() > PRIMARY_GROUP_INDEX)
             .map(fields -> Longs.tryParse(fields.get(PRIMARY_GROUP_INDEX)))
-            .orElseThrow(() -> new IOException("the image's /etc/passwd has no group id for " + user));
+            .orElseThrow(
+                () -> new IOException("the image's /etc/passwd has no group id for " + user));
     return new ImageUser(new UserIds(userId, groupId), groupIds, home);
   }
 
@@ -99,7 +107,8 @@ record ImageUser(UserIds ids, List<Long> supplementaryGroupIds, String homeDirec
           .lines()
           .filter(line -> !line.startsWith("#"))
           .map(Splitter.on(':').trimResults()::splitToList)
-          .filter(fields -> fields.size() > ID_INDEX && Longs.tryParse(fields.get(ID_INDEX)) != null)
+          .filter(
+              fields -> fields.size() > ID_INDEX && Longs.tryParse(fields.get(ID_INDEX)) != null)
           .toList();
     }
   }
@@ -115,7 +124,8 @@ record ImageUser(UserIds ids, List<Long> supplementaryGroupIds, String homeDirec
         resolved = resolved.equals(rootfs) ? rootfs : requireNonNull(resolved.getParent());
       } else if (Files.isSymbolicLink(next)) {
         if (++linkCount > MAX_LINK_COUNT) {
-          throw new IOException("the image's /%s has too many levels of symbolic links".formatted(path));
+          throw new IOException(
+              "the image's /%s has too many levels of symbolic links".formatted(path));
         }
         // Unlike the link's own bytes, the parsed text has no trailing or repeated slashes.
         Path target = Path.of(Files.readSymbolicLink(next).toString());

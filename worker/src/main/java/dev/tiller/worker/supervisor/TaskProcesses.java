@@ -38,7 +38,9 @@ final class TaskProcesses {
   }
 
   /** Blocks on the disk and on the task's volumes. */
-  Prepared createProcesses(List<TaskCommand> commands, TaskDownloads downloads, UnpackerRuntime unpacker) throws IOException {
+  Prepared createProcesses(
+      List<TaskCommand> commands, TaskDownloads downloads, UnpackerRuntime unpacker)
+      throws IOException {
     Map<TaskCommand, Sandbox> sandboxes = new LinkedHashMap<>();
     for (TaskCommand command : commands) {
       sandboxes.put(command, createSandbox(command, downloads));
@@ -56,7 +58,8 @@ final class TaskProcesses {
     List<Step> steps = new ArrayList<>();
     var unpacking = TaskArtifacts.prepareUnpacking(task, downloads, unpacker);
     if (unpacking != null) {
-      var sandbox = new HostSandbox(task, unpacking.command(), files.owner(), unpacking.inputFiles());
+      var sandbox =
+          new HostSandbox(task, unpacking.command(), files.owner(), unpacking.inputFiles());
       steps.add(createStep(unpacking.command(), sandbox, null));
     }
     for (Map.Entry<TaskCommand, Sandbox> entry : sandboxes.entrySet()) {

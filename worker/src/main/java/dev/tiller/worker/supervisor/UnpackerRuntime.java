@@ -89,12 +89,15 @@ final class UnpackerRuntime {
     Directories.deleteTree(directory);
     Directories.createPublic(directory);
     for (int index = 0; index < jars.size(); index++) {
-      writePublicFile(directory.resolve(index + ".jar"), Channels.newInputStream(jars.get(index).position(0)).readAllBytes());
+      writePublicFile(
+          directory.resolve(index + ".jar"),
+          Channels.newInputStream(jars.get(index).position(0)).readAllBytes());
     }
     String packagePath = ArtifactUnpacker.class.getPackageName().replace('.', '/');
     for (Path classDirectory : classDirectories) {
       Path target = Directories.createBelow(directory, directory.resolve(packagePath));
-      try (DirectoryStream<Path> files = Files.newDirectoryStream(classDirectory.resolve(packagePath), "*.class")) {
+      try (DirectoryStream<Path> files =
+          Files.newDirectoryStream(classDirectory.resolve(packagePath), "*.class")) {
         for (Path file : files) {
           writePublicFile(target.resolve(file.getFileName()), Files.readAllBytes(file));
         }

@@ -87,7 +87,9 @@ final class LegacyRecords {
     }
   }
 
-  /** Returns the hashes that release 0.2.0 may have unpacked to {@code path} from other downloads. */
+  /**
+   * Returns the hashes that release 0.2.0 may have unpacked to {@code path} from other downloads.
+   */
   List<String> listUnrecordedHashes(Path path) {
     return getUnrecordedHashes().getOrDefault(path, List.of());
   }
@@ -193,7 +195,8 @@ final class LegacyRecords {
       if (!Files.exists(backup, NOFOLLOW_LINKS)) {
         FileOperations.linkOrCopy(volume.resolvePath(path), backup);
       }
-      return ContentHashes.hashFile(backup).equals(ContentHashes.hashFile(volume.resolvePath(path)));
+      return ContentHashes.hashFile(backup)
+          .equals(ContentHashes.hashFile(volume.resolvePath(path)));
     } catch (FileSystemException _) {
       return false;
     }

@@ -23,7 +23,12 @@ import java.util.Set;
  * @param content valid until the next member is read
  */
 record Member(
-    Path name, Type type, int mode, FileTime modificationTime, Path linkTarget, InputStream content) {
+    Path name,
+    Type type,
+    int mode,
+    FileTime modificationTime,
+    Path linkTarget,
+    InputStream content) {
   enum Type {
     DIRECTORY,
     FILE,

@@ -177,7 +177,8 @@ final class VolumeUpdate {
     List<String> hashes =
         Stream.concat(oldHashes.stream().limit(1), Stream.of(file.hash())).distinct().toList();
     finalEntries.put(path, new Entry(file.owner(), false, hashes));
-    if (!oldHashes.contains(file.hash()) && (entry == null || !entry.owner().equals(file.owner()))) {
+    if (!oldHashes.contains(file.hash())
+        && (entry == null || !entry.owner().equals(file.owner()))) {
       keptFiles.add(path);
     }
   }
@@ -189,7 +190,9 @@ final class VolumeUpdate {
         : new Entry(Manifest.NO_OWNER, true, hashes);
   }
 
-  /** Returns {@code path} or its ancestor, if that will still exist and prevent a new file there. */
+  /**
+   * Returns {@code path} or its ancestor, if that will still exist and prevent a new file there.
+   */
   private @Nullable Path findObstacle(Path path) throws IOException {
     for (int count = 1; count < path.getNameCount(); count++) {
       Path ancestor = path.subpath(0, count);

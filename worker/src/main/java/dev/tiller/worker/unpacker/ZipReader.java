@@ -23,7 +23,8 @@ final class ZipReader {
   private ZipReader() {}
 
   static void readMembers(Path file, Member.Visitor visitor) throws IOException {
-    try (ZipFile zip = ZipFile.builder().setPath(file).setCharset(Charset.forName("IBM437")).get()) {
+    try (ZipFile zip =
+        ZipFile.builder().setPath(file).setCharset(Charset.forName("IBM437")).get()) {
       for (ZipArchiveEntry entry : Collections.list(zip.getEntries())) {
         try (var content = new CheckedInputStream(zip.getInputStream(entry), new CRC32())) {
           visitor.visitMember(convertEntry(entry, content));

@@ -23,7 +23,8 @@ final class ImageUserTest {
         rootfs.resolve("etc/passwd"),
         "# app:x:7:7\n+::::::\nroot:x:0:0::/root:/bin/sh\napp:x:101:102::/srv:/bin/sh\n");
     Files.writeString(
-        rootfs.resolve("etc/group"), "wheel:x:10:root\napp:x:102:\nssl:x:103:apps,app\nweb:x:104:apps");
+        rootfs.resolve("etc/group"),
+        "wheel:x:10:root\napp:x:102:\nssl:x:103:apps,app\nweb:x:104:apps");
     Files.writeString(directory.resolve("users"), "app:x:999:999::/machine:/bin/sh\n");
   }
 
@@ -57,7 +58,10 @@ final class ImageUserTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"absent, /etc/passwd has no user absent", "app:absent, /etc/group has no group absent"})
+  @CsvSource({
+    "absent, /etc/passwd has no user absent",
+    "app:absent, /etc/group has no group absent"
+  })
   void unlistedNameIsRefused(String setting, String message) {
     assertThatIOException()
         .isThrownBy(() -> ImageUser.lookUpConfiguredUser(rootfs, setting))

@@ -56,7 +56,8 @@ final class ArchiveFormatsTest {
   @ValueSource(strings = {"gzip", "bzip2", "xz", "xz --format=lzma", "zstd"})
   void compressionIsRecognizedByItsContent(String compressor) throws IOException {
     fixture.unpackArtifacts(
-        fixture.createArtifact("tar", "echo 1 >app; tar c app | %s >../result".formatted(compressor)));
+        fixture.createArtifact(
+            "tar", "echo 1 >app; tar c app | %s >../result".formatted(compressor)));
 
     assertThat(fixture.readVolume()).isEqualTo("app:1");
   }

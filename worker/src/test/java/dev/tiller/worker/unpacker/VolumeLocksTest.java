@@ -85,6 +85,7 @@ final class VolumeLocksTest {
   }
 
   private static boolean isLocked(Path file) throws Exception {
-    return new ProcessBuilder("flock", "--nonblock", file.toString(), "true").start().waitFor() != 0;
+    return new ProcessBuilder("flock", "--nonblock", file.toString(), "true").start().waitFor()
+        != 0;
   }
 }

@@ -66,7 +66,8 @@ final class VolumeUpdateTest {
     fixture.runScript("echo mine >data/rows");
     Artifact second = fixture.createTar("echo 2 | tee app >rows");
 
-    assertThat(fixture.unpackArtifacts(second)).containsExactly(fixture.root().resolve("data/rows"));
+    assertThat(fixture.unpackArtifacts(second))
+        .containsExactly(fixture.root().resolve("data/rows"));
     assertThat(fixture.readVolume()).isEqualTo("app:2 rows:mine");
 
     fixture.runScript("rm data/rows");
@@ -129,7 +130,8 @@ final class VolumeUpdateTest {
 
   @Test
   void updateDeletesTheDirectoriesThatItEmpties() throws IOException {
-    fixture.unpackArtifacts(fixture.createTar("mkdir -p old/a used kept; touch old/a/b used/a kept/a"));
+    fixture.unpackArtifacts(
+        fixture.createTar("mkdir -p old/a used kept; touch old/a/b used/a kept/a"));
     fixture.runScript("touch data/used/mine");
 
     fixture.unpackArtifacts(fixture.createTar("mkdir kept; touch app"));
