@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.tiller.worker.unpacker.Manifest.Entry;
 import dev.tiller.worker.unpacker.Volume.StagedFile;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
@@ -62,7 +61,7 @@ final class LegacyRecords {
   void importRecords() throws IOException {
     List<String> names = listRecordNames();
     undoUnfinishedRun(names);
-    Map<Path, Entry> entries = volume.getEntries();
+    Map<Path, Manifest.Entry> entries = volume.getEntries();
     Set<String> knownIds = new HashSet<>();
     entries.values().forEach(entry -> knownIds.add(entry.owner()));
     for (String id : names) {
@@ -71,7 +70,7 @@ final class LegacyRecords {
       }
     }
     for (Path path : readList("former.changed")) {
-      entries.putIfAbsent(path, new Entry(Manifest.NO_OWNER, true, List.of()));
+      entries.putIfAbsent(path, new Manifest.Entry(Manifest.NO_OWNER, true, List.of()));
     }
     hasRecords = !entries.isEmpty();
   }
@@ -180,9 +179,9 @@ final class LegacyRecords {
         }
       }
       // Among the records of one path, that of a retired artifact is the older one.
-      Entry other = volume.getEntries().get(path);
+      Manifest.Entry other = volume.getEntries().get(path);
       if (other == null || !hashes.isEmpty() || (!isRetired && other.hashes().isEmpty())) {
-        volume.getEntries().put(path, new Entry(id, isRetired, hashes));
+        volume.getEntries().put(path, new Manifest.Entry(id, isRetired, hashes));
       }
     }
   }

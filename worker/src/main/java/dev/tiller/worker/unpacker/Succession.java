@@ -1,6 +1,5 @@
 package dev.tiller.worker.unpacker;
 
-import dev.tiller.worker.unpacker.Manifest.Entry;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
@@ -22,11 +21,11 @@ final class Succession {
   private final Set<String> addedIds = new HashSet<>();
 
   /** {@code currentFiles} are those of the task's artifacts. */
-  Succession(Map<Path, Entry> entries, Map<Path, Volume.StagedFile> currentFiles) {
+  Succession(Map<Path, Manifest.Entry> entries, Map<Path, Volume.StagedFile> currentFiles) {
     Set<List<String>> overlappingPairs = new HashSet<>();
     for (Map.Entry<Path, Volume.StagedFile> file : currentFiles.entrySet()) {
       currentIds.add(file.getValue().owner());
-      Entry entry = entries.get(file.getKey());
+      Manifest.Entry entry = entries.get(file.getKey());
       if (entry != null && !entry.owner().equals(file.getValue().owner())) {
         overlappingPairs.add(List.of(entry.owner(), file.getValue().owner()));
         overlappedIds.add(entry.owner());
@@ -36,7 +35,7 @@ final class Succession {
     Set<String> newIds = new HashSet<>(currentIds);
     Set<String> previousIds = new HashSet<>();
     Set<String> unfinishedIds = new HashSet<>();
-    for (Entry entry : entries.values()) {
+    for (Manifest.Entry entry : entries.values()) {
       newIds.remove(entry.owner());
       if (!entry.isRetired() && !currentIds.contains(entry.owner())) {
         (entry.owner().endsWith(UNFINISHED) ? unfinishedIds : previousIds).add(entry.owner());

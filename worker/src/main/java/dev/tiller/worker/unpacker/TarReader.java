@@ -2,7 +2,6 @@ package dev.tiller.worker.unpacker;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.tiller.worker.unpacker.Member.Type;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -115,18 +114,18 @@ final class TarReader extends TarArchiveInputStream {
     return hasPaxHeader ? Path.of(name) : FileNames.decodePath(name.getBytes(ISO_8859_1));
   }
 
-  private static Type getType(TarArchiveEntry entry) throws IOException {
+  private static Member.Type getType(TarArchiveEntry entry) throws IOException {
     if (entry.isCharacterDevice() || entry.isBlockDevice()) {
       throw new IOException("the member %s is a device".formatted(entry.getName()));
     } else if (entry.isSymbolicLink()) {
-      return Type.SYMBOLIC_LINK;
+      return Member.Type.SYMBOLIC_LINK;
     } else if (entry.isLink()) {
-      return Type.HARD_LINK;
+      return Member.Type.HARD_LINK;
     } else if (entry.isFIFO()) {
-      return Type.FIFO;
+      return Member.Type.FIFO;
     } else if (entry.isDirectory()) {
-      return Type.DIRECTORY;
+      return Member.Type.DIRECTORY;
     }
-    return entry.isSparse() ? Type.SPARSE_FILE : Type.FILE;
+    return entry.isSparse() ? Member.Type.SPARSE_FILE : Member.Type.FILE;
   }
 }

@@ -3,7 +3,6 @@ package dev.tiller.worker.unpacker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
-import dev.tiller.worker.unpacker.Manifest.Entry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,10 +28,10 @@ final class Volume {
   private final Path manifestFile;
   private final Path stagingDirectory;
   private final boolean isShared;
-  private final Map<Path, Entry> entries = new HashMap<>();
+  private final Map<Path, Manifest.Entry> entries = new HashMap<>();
   private final Map<Path, StagedFile> stagedFiles = new LinkedHashMap<>();
   private final Map<Path, Member> stagedDirectories = new LinkedHashMap<>();
-  private Map<Path, Entry> storedEntries = Map.of();
+  private Map<Path, Manifest.Entry> storedEntries = Map.of();
   private int stagingCount;
 
   /** {@code isShared} says that other tasks may use the volume at the same time. */
@@ -58,7 +57,7 @@ final class Volume {
   }
 
   /** Returns the manifest's entries, by path in the volume. */
-  Map<Path, Entry> getEntries() {
+  Map<Path, Manifest.Entry> getEntries() {
     return entries;
   }
 
@@ -108,7 +107,7 @@ final class Volume {
       stagedDirectories.put(path, member);
       return;
     }
-    Entry entry = entries.get(path);
+    Manifest.Entry entry = entries.get(path);
     if (entry != null
         && entry.owner().equals(owner)
         && !entry.hashes().isEmpty()
@@ -141,7 +140,7 @@ final class Volume {
     return file == null || file.content() == null ? resolvePath(path) : file.content();
   }
 
-  void writeManifest(Map<Path, Entry> newEntries) throws IOException {
+  void writeManifest(Map<Path, Manifest.Entry> newEntries) throws IOException {
     // Another user's records must not fail a task that unpacks nothing here.
     if (!newEntries.equals(storedEntries) && Files.isWritable(records)) {
       Manifest.writeEntries(manifestFile, newEntries);

@@ -2,7 +2,6 @@ package dev.tiller.worker.unpacker;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
-import dev.tiller.worker.unpacker.Manifest.Entry;
 import dev.tiller.worker.unpacker.Volume.StagedFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,10 +33,10 @@ final class VolumeUpdate {
   private final Map<Path, Path> identicalFiles = new HashMap<>();
   private final Map<Path, Boolean> usableDirectories = new HashMap<>();
   private final List<Path> keptFiles = new ArrayList<>();
-  private final Map<Path, Entry> finalEntries = new HashMap<>();
+  private final Map<Path, Manifest.Entry> finalEntries = new HashMap<>();
 
   /** Override {@link #finalEntries} during the update, when a file may have either content. */
-  private final Map<Path, Entry> interimEntries = new HashMap<>();
+  private final Map<Path, Manifest.Entry> interimEntries = new HashMap<>();
 
   private VolumeUpdate(Volume volume, LegacyRecords legacyRecords) {
     this.volume = volume;
@@ -54,7 +53,7 @@ final class VolumeUpdate {
     var update = new VolumeUpdate(volume, legacyRecords);
     volume.getStagedFiles().keySet().forEach(path -> update.requireDirectory(path.getParent()));
     volume.getStagedDirectories().keySet().forEach(update::requireDirectory);
-    for (Map.Entry<Path, Entry> item : volume.getEntries().entrySet()) {
+    for (Map.Entry<Path, Manifest.Entry> item : volume.getEntries().entrySet()) {
       if (!volume.getStagedFiles().containsKey(item.getKey())) {
         update.planFormerFile(item.getKey(), item.getValue());
       }
@@ -73,7 +72,7 @@ final class VolumeUpdate {
   /** After a crash at any step, every file is complete and has its hash in the manifest. */
   void applyUpdate(DirectoryWriter directories) throws IOException {
     if (!interimEntries.isEmpty()) {
-      Map<Path, Entry> entries = new HashMap<>(finalEntries);
+      Map<Path, Manifest.Entry> entries = new HashMap<>(finalEntries);
       entries.putAll(interimEntries);
       volume.writeManifest(entries);
     }
@@ -119,7 +118,7 @@ final class VolumeUpdate {
   }
 
   /** Plans a file that no current artifact contains. */
-  private void planFormerFile(Path path, Entry entry) throws IOException {
+  private void planFormerFile(Path path, Manifest.Entry entry) throws IOException {
     boolean isSuperseded = succession.isSuperseded(entry.owner());
     if (isSuperseded || requiredDirectories.contains(path) || isBelowStagedFile(path)) {
       if (!isPresent(path)) {
@@ -133,21 +132,21 @@ final class VolumeUpdate {
     boolean hasOwner = !isSuperseded && !succession.isOverlapped(entry.owner());
     finalEntries.put(
         path,
-        new Entry(
+        new Manifest.Entry(
             hasOwner ? entry.owner() : Manifest.NO_OWNER,
             !succession.isCurrent(entry.owner()),
             entry.hashes()));
   }
 
   private void planStagedFile(Path path, StagedFile file) throws IOException {
-    Entry entry = volume.getEntries().get(path);
+    Manifest.Entry entry = volume.getEntries().get(path);
     Path content = file.content();
     if (content == null) {
       List<String> hashes = entry == null ? List.of(file.hash()) : entry.hashes();
-      finalEntries.put(path, new Entry(file.owner(), false, hashes));
+      finalEntries.put(path, new Manifest.Entry(file.owner(), false, hashes));
       return;
     }
-    finalEntries.put(path, new Entry(file.owner(), false, List.of(file.hash())));
+    finalEntries.put(path, new Manifest.Entry(file.owner(), false, List.of(file.hash())));
     List<String> oldHashes = entry == null ? List.of() : entry.hashes();
     Path obstacle = findObstacle(path);
     if (obstacle != null && obstacle.equals(path)) {
@@ -176,7 +175,7 @@ final class VolumeUpdate {
     // The task may still bring back the content that was unpacked.
     List<String> hashes =
         Stream.concat(oldHashes.stream().limit(1), Stream.of(file.hash())).distinct().toList();
-    finalEntries.put(path, new Entry(file.owner(), false, hashes));
+    finalEntries.put(path, new Manifest.Entry(file.owner(), false, hashes));
     if (!oldHashes.contains(file.hash())
         && (entry == null || !entry.owner().equals(file.owner()))) {
       keptFiles.add(path);
@@ -184,10 +183,11 @@ final class VolumeUpdate {
   }
 
   /** After a crash, a version without the path deletes the file, unless it is a removed seed's. */
-  private Entry createInterimEntry(@Nullable Entry old, String owner, List<String> hashes) {
+  private Manifest.Entry createInterimEntry(
+      Manifest.@Nullable Entry old, String owner, List<String> hashes) {
     return old == null || succession.isSuperseded(old.owner())
-        ? new Entry(Succession.getUnfinishedOwner(owner), false, hashes)
-        : new Entry(Manifest.NO_OWNER, true, hashes);
+        ? new Manifest.Entry(Succession.getUnfinishedOwner(owner), false, hashes)
+        : new Manifest.Entry(Manifest.NO_OWNER, true, hashes);
   }
 
   /**

@@ -2,7 +2,6 @@ package dev.tiller.worker.unpacker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tiller.worker.unpacker.Member.Type;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.Charset;
@@ -40,17 +39,17 @@ final class ZipReader {
 
   private static Member convertEntry(ZipArchiveEntry entry, InputStream content)
       throws IOException {
-    Type type =
+    Member.Type type =
         entry.isDirectory()
-            ? Type.DIRECTORY
-            : entry.isUnixSymlink() ? Type.SYMBOLIC_LINK : Type.FILE;
+            ? Member.Type.DIRECTORY
+            : entry.isUnixSymlink() ? Member.Type.SYMBOLIC_LINK : Member.Type.FILE;
     int defaultMode = entry.isDirectory() ? DEFAULT_DIRECTORY_MODE : DEFAULT_FILE_MODE;
     return new Member(
         convertName(entry),
         type,
         entry.getUnixMode() == 0 ? defaultMode : entry.getUnixMode(),
         FileTime.fromMillis(entry.getTime()),
-        type == Type.SYMBOLIC_LINK
+        type == Member.Type.SYMBOLIC_LINK
             ? FileNames.decodePath(content.readNBytes(MAX_LINK_TARGET_BYTES))
             : Member.NO_PATH,
         content);
