@@ -5,6 +5,7 @@ import static dev.tiller.simulator.EventQueue.MILLISECOND;
 import static dev.tiller.simulator.EventQueue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.core.model.CheckFailure;
 import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.Constraint;
 import dev.tiller.core.model.JobSpec;
@@ -49,6 +50,28 @@ class LeaderChangeTest extends DirectedTest {
     assertThat(getRunningCommands()).containsOnly("v2");
     assertThat(getJob("service").job().getRollout().getStatus())
         .isEqualTo(Rollout.Status.SUCCEEDED);
+  }
+
+  /** N713. The first reports of the threshold are lost. */
+  @Test
+  void tasksWhoseChecksFailTogetherRestartOneAtATime() {
+    execute(
+        Jobs.putJob(Jobs.setVariable(createCheckedService(4), SimulatedRuntime.UNHEALTHY_AFTER_MS, 30_000)));
+    cluster.runUntil("all are healthy", 5 * SECOND, () -> countHealthy("service") == 4);
+    checkEveryEntry(
+        () -> assertThat(getJob("service").getSummary().runningCount()).isGreaterThanOrEqualTo(3));
+    for (Machine machine : cluster.machines) {
+      machine.dropsReport = report -> report.getCheckFailure() == CheckFailure.AT_THRESHOLD;
+    }
+    cluster.runFor(35 * SECOND);
+    assertThat(getRuns("service")).hasSize(4);
+    cluster.machines.forEach(machine -> machine.dropsReport = _ -> false);
+
+    cluster.runUntil("the first restart", 10 * SECOND, () -> getRuns("service").size() == 5);
+    changeLeader();
+    cluster.runUntil("all are healthy", 20 * SECOND, () -> countHealthy("service") == 4);
+
+    assertThat(cluster.logChecker.getEndCount(StopReason.UNHEALTHY)).isEqualTo(4);
   }
 
   @Test

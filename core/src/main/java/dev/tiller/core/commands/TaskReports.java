@@ -8,6 +8,7 @@ import dev.tiller.core.decision.TaskEnds;
 import dev.tiller.core.decision.Tip;
 import dev.tiller.core.decision.Work;
 import dev.tiller.core.decision.WorkQueue;
+import dev.tiller.core.model.CheckFailure;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.JobWrite;
 import dev.tiller.core.model.Slot;
@@ -220,6 +221,7 @@ public final class TaskReports {
           task.toBuilder()
               .clearActivity()
               .setHealthy(report.getHealthy())
+              .setCheckFailureValue(report.getCheckFailureValue())
               .setReportNumber(report.getReportNumber())
               .setStartedAtMs(
                   Slots.isStarted(task) ? task.getStartedAtMs() : Math.max(1, tip.getWallMillis()));
@@ -236,6 +238,9 @@ public final class TaskReports {
             changes.job, task, updated, worker != null && worker.isExiting());
       } else if (!task.getHealthy()) {
         faultyWorkers.recordHealthy(changes.job, slot);
+        if (!Slots.isStopping(task)) {
+          updated.clearUnhealthyStopAtMs();
+        }
       }
       changes.slots.put(slot.getIndex(), updated.build());
     }
@@ -270,8 +275,11 @@ public final class TaskReports {
   private JobWrite.Builder finishWrite(JobChanges changes) {
     JobState job = changes.job;
     Lane lane = Lane.RESTARTS;
+    boolean needsPass =
+        changes.write.getEndedTasksCount() > 0 || trackedJobs.findJob(job.name()) != null;
     for (Slot slot : changes.slots.values()) {
       lane = Comparators.min(lane, getLane(slot));
+      needsPass |= slot.getTask().getCheckFailure() == CheckFailure.AT_THRESHOLD;
       boolean needless =
           job.job().getPurged() || slot.getLastEnd().getReason() == StopReason.SCALED_DOWN;
       if (!slot.hasTask() && needless && !slot.hasVolume()) {
@@ -280,7 +288,7 @@ public final class TaskReports {
         changes.write.addPutSlots(slot);
       }
     }
-    if (changes.write.getEndedTasksCount() > 0 || trackedJobs.findJob(job.name()) != null) {
+    if (needsPass) {
       queue.markDirty(job.name(), lane);
     }
     return changes.write;

@@ -20,6 +20,7 @@ final class AvailabilityBudget {
   private final int surgeCount;
   private int stoppedCount;
   private int updatedCount;
+  private int restartedCount;
 
   private AvailabilityBudget(JobGoal goal, SlotTable table) {
     this.goal = goal;
@@ -94,6 +95,18 @@ final class AvailabilityBudget {
   /** Returns whether a drain or a move may stop one more available task. */
   boolean allowsMove() {
     return allowsStop(spec.getMaxUnavailable());
+  }
+
+  /**
+   * Returns whether one more task may be restarted for its failed health check. Such a task is
+   * unavailable already, so only the other restarts count.
+   */
+  boolean allowsRestart() {
+    return table.getCount(SlotFlag.RESTARTING) + restartedCount < spec.getMaxUnavailable();
+  }
+
+  void recordRestart() {
+    restartedCount++;
   }
 
   /** Records that an available task was told to stop. */

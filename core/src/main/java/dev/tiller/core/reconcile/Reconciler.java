@@ -47,6 +47,7 @@ public final class Reconciler {
           SlotFlag.SURPLUS_AVAILABLE,
           SlotFlag.SURPLUS_EXTRA,
           SlotFlag.UPDATE_BLOCKED,
+          SlotFlag.RESTART_DUE,
           SlotFlag.UNREACHABLE);
 
   private static final List<SlotFlag> CHANGE_FLAGS =
@@ -210,6 +211,7 @@ public final class Reconciler {
       if (moves != null) {
         decisions.updateTasks(budget, moves);
       }
+      decisions.restartUnhealthyTasks(budget);
     }
     if (mayStart) {
       decisions.startLocalTasks(vacancyLimit);

@@ -51,6 +51,7 @@ import static dev.tiller.core.reconcile.SlotFlag.VACATED_CANDIDATE;
 import dev.tiller.core.decision.EquivalentRevisions;
 import dev.tiller.core.decision.TaskEnds;
 import dev.tiller.core.decision.Work;
+import dev.tiller.core.model.CheckFailure;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.JobVersion;
@@ -118,6 +119,7 @@ final class SlotClassifier {
       boolean awaitsManualPromotion,
       long rolloutVersion,
       RestartPolicy restart,
+      long progressDeadlineMillis,
       boolean surgesAfterSilence,
       long rebalanceSequence) {}
 
@@ -161,6 +163,7 @@ final class SlotClassifier {
                 && !spec.getUpdate().getAutoPromote(),
             job.job().getRollout().getVersion(),
             spec.getRestart(),
+            spec.getUpdate().getProgressDeadlineMs(),
             spec.getSurgeAfterMs() > 0 && goal.allowsExtraSlots(),
             moves == null ? 0 : job.job().getRebalanceSequence());
   }
@@ -208,6 +211,7 @@ final class SlotClassifier {
     if (!goal.active()) {
       return flags | SURPLUS.maskIf(slot != null && isRemovable(slot, inputs.purged()));
     }
+    flags |= slot == null ? 0 : classifyHealthRestart(slot);
     if (slot != null && slot.hasTask()) {
       flags |= classifyPosition(index, slot.getTask());
       flags |= goal.precedesLastStop(slot.getTask()) ? SURPLUS.mask | OBSOLETE.mask : 0;
@@ -224,6 +228,19 @@ final class SlotClassifier {
       return (flags & ~EXTRA_UNMARKED.mask) | (slot == null ? 0 : classifySurplusSlot(slot));
     }
     return flags | classifyExtraSlot(index, slot);
+  }
+
+  private long classifyHealthRestart(Slot slot) {
+    Task task = slot.getTask();
+    if (task.getCheckFailure() == CheckFailure.AT_THRESHOLD && !Slots.isStopping(task)) {
+      WorkerState worker = state.findWorker(task.getWorkerId());
+      return SlotFlag.RESTART_DUE.maskIf(worker != null && isReachable(worker, task));
+    }
+    long elapsedMillis = wallMillis - slot.getUnhealthyStopAtMs();
+    return SlotFlag.RESTARTING.maskIf(
+        slot.getUnhealthyStopAtMs() != 0
+            && Math.abs(elapsedMillis) < inputs.progressDeadlineMillis()
+            && !isOver(inputs.progressDeadlineMillis() - elapsedMillis));
   }
 
   private long classifyPosition(int index, Task task) {

@@ -222,6 +222,20 @@ final class SlotDecisions {
     }
   }
 
+  /** Restarts the tasks whose health check keeps failing, within the budget. */
+  void restartUnhealthyTasks(AvailabilityBudget budget) {
+    forEachSlot(
+        SlotFlag.RESTART_DUE,
+        Integer.MAX_VALUE,
+        budget::allowsRestart,
+        slot -> {
+          budget.recordRestart();
+          edit.stopTask(
+              slot.toBuilder().setUnhealthyStopAtMs(tip.getWallMillis()).build(),
+              StopReason.UNHEALTHY);
+        });
+  }
+
   /** A draining worker refills no stopped slot, and no system slot whose task has failed. */
   private void updateDrainingTask(Slot slot, AvailabilityBudget budget) {
     boolean isUntried =

@@ -14,6 +14,10 @@ enum SlotFlag {
   STOP_DELAYED,
   /** The same, for a task that the rollout replaces. */
   UPDATE_DELAYED,
+  /** Its task's health check has reached the failure threshold, and the task is reachable. */
+  RESTART_DUE,
+  /** It was restarted for that within the progress deadline, and has not been healthy since. */
+  RESTARTING,
 
   // Regular slots.
   REGULAR,

@@ -1,5 +1,6 @@
 package dev.tiller.core.controller;
 
+import dev.tiller.core.model.CheckFailure;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.DrainWorker;
 import dev.tiller.core.model.JobSpec;
@@ -126,6 +127,10 @@ final class Fleet {
 
   void reportHealth(Task task, boolean healthy) {
     reportTasks(List.of(task), _ -> TaskReport.newBuilder().setHealthy(healthy));
+  }
+
+  void reportCheckFailure(List<Task> tasks, CheckFailure failure) {
+    reportTasks(tasks, _ -> TaskReport.newBuilder().setCheckFailure(failure));
   }
 
   void reportEnds(List<Task> tasks, StopReason reason) {

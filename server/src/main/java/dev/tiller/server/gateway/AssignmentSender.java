@@ -1,5 +1,6 @@
 package dev.tiller.server.gateway;
 
+import dev.tiller.core.model.CheckFailure;
 import dev.tiller.core.model.ChunkIndex;
 import dev.tiller.core.model.ContentId;
 import dev.tiller.core.model.HistoryPosition;
@@ -389,6 +390,9 @@ final class AssignmentSender {
       assignment.addHealthyTaskIds(task.getId());
     } else {
       assignment.addUnhealthyTaskIds(task.getId());
+      if (task.getCheckFailure() != CheckFailure.NO_CHECK_FAILURE) {
+        assignment.putCheckFailuresValue(task.getId(), task.getCheckFailureValue());
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.tiller.server.gateway;
 
 import dev.tiller.core.model.JobSpec;
+import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
@@ -8,6 +9,7 @@ import dev.tiller.core.model.Task;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.Volumes;
 import dev.tiller.core.state.ClusterState;
+import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
 import dev.tiller.protocol.wire.TaskLaunch;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +54,10 @@ final class Launches {
             volumeId != 0 && volumeId != task.getId() && !slot.getVolume().getCreationPending())
         .setNamespaceCreationId(state.getNamespaces().getCreationId(jobName))
         .addAllPorts(task.getPortsList())
+        .setReportsCheckFailures(
+            spec.getTask().hasHealthCheck()
+                && spec.getType() != JobType.BATCH
+                && FeatureLevels.hasLevel4(state))
         .setMinHealthyMs(spec.getUpdate().getMinHealthyMs())
         .build();
   }

@@ -15,6 +15,7 @@ import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.server.http.views.Discovery;
 import dev.tiller.server.http.views.TaskEntry;
+import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -79,14 +80,19 @@ final class ServiceListing {
     job = updatedJob;
     Int2ObjectMap<TaskAddress> healthyBySlot = new Int2ObjectOpenHashMap<>();
     List<TaskAddress> healthy = new ArrayList<>();
-    for (TaskEntry.Live task : discovery.listTasks(job)) {
+    for (TaskEntry.Live task : discovery.listHealthyTasks(job)) {
       healthy.add(getAddress(discovery, task));
       healthyBySlot.put(task.slot().getIndex(), healthy.getLast());
     }
     boolean lackedAddress = lacksAddress();
     updateUnobservedSlots(healthyBySlot.keySet(), nowNanos);
     Int2ObjectMap<Entry> entries = new Int2ObjectLinkedOpenHashMap<>();
-    List<TaskAddress> replaced = new ArrayList<>();
+    Int2ObjectMap<TaskAddress> fallbackBySlot = new Int2ObjectAVLTreeMap<>();
+    if (healthy.isEmpty()) {
+      for (TaskEntry.Live task : discovery.listFailingTasks(job)) {
+        fallbackBySlot.put(task.slot().getIndex(), getAddress(discovery, task));
+      }
+    }
     for (Slot slot : job.slots().toList()) {
       TaskAddress address = healthyBySlot.get(slot.getIndex());
       Entry entry = entriesBySlot == null ? null : entriesBySlot.get(slot.getIndex());
@@ -107,7 +113,7 @@ final class ServiceListing {
       boolean isReplaced =
           (isRecent || slot.hasTask()) && isReplacedInPlace(discovery, slot, entry);
       if (isReplaced) {
-        replaced.add(entry.address());
+        fallbackBySlot.putIfAbsent(slot.getIndex(), entry.address());
       }
       if (isReplaced || isRecent || healthy.isEmpty()) {
         entries.put(slot.getIndex(), entry);
@@ -116,7 +122,7 @@ final class ServiceListing {
     entriesBySlot = entries;
     List<TaskAddress> previous = addresses;
     List<TaskAddress> previousRestart = restartAddresses;
-    addresses = healthy.isEmpty() ? replaced : healthy;
+    addresses = healthy.isEmpty() ? List.copyOf(fallbackBySlot.values()) : healthy;
     restartAddresses =
         omitExtraSlots(discovery, entries.values().stream().map(Entry::restartAddress).toList());
     return !addresses.equals(previous)

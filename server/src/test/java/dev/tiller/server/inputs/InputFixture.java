@@ -10,6 +10,7 @@ import dev.tiller.core.decision.Tip;
 import dev.tiller.core.fairness.ShareMeters;
 import dev.tiller.core.model.Attestation;
 import dev.tiller.core.model.Capabilities;
+import dev.tiller.core.model.CheckFailure;
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.Evaluation;
@@ -207,6 +208,14 @@ final class InputFixture {
   }
 
   void reportTask(Task task, boolean healthy, StopReason reason) {
+    reportTask(task, TaskReport.newBuilder().setHealthy(healthy).setStopReason(reason));
+  }
+
+  void reportCheckFailure(Task task, CheckFailure failure) {
+    reportTask(task, TaskReport.newBuilder().setCheckFailure(failure));
+  }
+
+  private void reportTask(Task task, TaskReport.Builder report) {
     decideBatch(
         WorkerBatch.newBuilder()
             .addReports(
@@ -216,11 +225,7 @@ final class InputFixture {
                             .setWorkerId(task.getWorkerId())
                             .setIncarnation(task.getIncarnation()))
                     .addReports(
-                        TaskReport.newBuilder()
-                            .setTaskId(task.getId())
-                            .setHealthy(healthy)
-                            .setReportNumber(++reportNumber)
-                            .setStopReason(reason))));
+report.setTaskId(task.getId()).setReportNumber(++reportNumber))));
   }
 
   /** Reports one exit or healthy start every 100 ms, until the job has none left. */

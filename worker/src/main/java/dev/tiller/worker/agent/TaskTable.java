@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.tiller.core.model.CheckFailure;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.TaskReport;
 import dev.tiller.protocol.wire.Assignment;
@@ -60,6 +61,7 @@ final class TaskTable {
 
     Phase phase = Phase.WAITING;
     Listing listing = Listing.LAUNCH;
+    CheckFailure listedCheckFailure = CheckFailure.NO_CHECK_FAILURE;
     long listedVersion = -1;
     @Nullable TaskReport report;
     boolean queued;
@@ -92,7 +94,7 @@ final class TaskTable {
       return switch (listing) {
         case LAUNCH -> true;
         case HEALTHY -> phase == Phase.ENDED || !report.getHealthy();
-        case UNHEALTHY -> phase == Phase.ENDED || report.getHealthy();
+        case UNHEALTHY -> phase == Phase.ENDED || report.getHealthy() || report.getCheckFailure() != listedCheckFailure;
         case STOPPING -> phase == Phase.ENDED;
         case ABSENT -> false;
       };
@@ -151,7 +153,10 @@ final class TaskTable {
       recordListing(assignment.getHealthyTaskIds(index), Listing.HEALTHY, version);
     }
     for (int index = 0; index < assignment.getUnhealthyTaskIdsCount(); index++) {
-      recordListing(assignment.getUnhealthyTaskIds(index), Listing.UNHEALTHY, version);
+      long taskId = assignment.getUnhealthyTaskIds(index);
+      recordListing(taskId, Listing.UNHEALTHY, version);
+      requireNonNull(tasksById.get(taskId)).listedCheckFailure =
+          assignment.getCheckFailuresOrDefault(taskId, CheckFailure.NO_CHECK_FAILURE);
     }
     for (int index = 0; index < assignment.getLaunchesCount(); index++) {
       TaskLaunch launch = assignment.getLaunches(index);

@@ -2,6 +2,7 @@ package dev.tiller.worker.driver;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.tiller.core.model.CheckFailure;
 import dev.tiller.core.model.HealthCheck;
 import dev.tiller.protocol.wire.TaskLaunch;
 import dev.tiller.worker.driver.EventLoop.Timer;
@@ -14,6 +15,9 @@ final class HealthMonitor {
     void onHealthChanged(boolean healthy, String detail);
 
     void onFailureThresholdReached(String detail);
+
+    /** Replaces both calls for a failed check, once the controller decides on the task's stop. */
+    void onCheckFailed(CheckFailure failure, String detail);
   }
 
   /** Bounds the check interval until the first pass, so that a rollout notices a quick start. */
@@ -111,9 +115,14 @@ final class HealthMonitor {
     lastCountedFailureNanos = nowNanos;
     passing = false;
     cancelMinHealthyTimer();
-    if (++failureCount >= check.getFailureThreshold()) {
-      listener.onFailureThresholdReached(
-          "health check failed %s times in a row: %s".formatted(failureCount, detail));
+    boolean isAtThreshold = ++failureCount >= check.getFailureThreshold();
+    String summary = "health check failed %s times in a row: %s".formatted(failureCount, detail);
+    // A task that has never been healthy serves nothing, so its stop needs no budget.
+    if (hasBeenHealthy && launch.getReportsCheckFailures()) {
+      listener.onCheckFailed(
+          isAtThreshold ? CheckFailure.AT_THRESHOLD : CheckFailure.BELOW_THRESHOLD, summary);
+    } else if (isAtThreshold) {
+      listener.onFailureThresholdReached(summary);
     } else {
       listener.onHealthChanged(false, detail);
     }

@@ -3,6 +3,7 @@ package dev.tiller.worker.driver;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Maps;
+import dev.tiller.core.model.CheckFailure;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.Leases;
@@ -326,7 +327,9 @@ public final class TaskSupervisor implements Driver {
         return;
       }
       stopReason = reason;
-      stopDetail = detail;
+      boolean isRestart =
+          reason == StopReason.JOB_STOPPED && report.getCheckFailure() == CheckFailure.AT_THRESHOLD;
+      stopDetail = isRestart ? report.getDetail() : detail;
       keepsResult = process.hasResult();
       cancelTimers();
       process.sendStopSignal(reason);
@@ -375,7 +378,7 @@ public final class TaskSupervisor implements Driver {
     }
 
     private void scheduleEndingReport() {
-      if (report.getHealthy()) {
+      if (report.getHealthy() || hasCheckFailure()) {
         loop.scheduleAction(
             ENDING_REPORT_DELAY_NANOS, () -> onHealthChanged(false, "the task is ending"));
       }
@@ -414,8 +417,19 @@ public final class TaskSupervisor implements Driver {
 
     @Override
     public void onHealthChanged(boolean healthy, String detail) {
-      if (healthy != report.getHealthy()) {
+      if (healthy != report.getHealthy() || hasCheckFailure()) {
         publishReport(TaskReport.newBuilder().setHealthy(healthy).setDetail(detail));
+      }
+    }
+
+    private boolean hasCheckFailure() {
+      return report.getCheckFailure() != CheckFailure.NO_CHECK_FAILURE;
+    }
+
+    @Override
+    public void onCheckFailed(CheckFailure failure, String detail) {
+      if (failure != report.getCheckFailure()) {
+        publishReport(TaskReport.newBuilder().setCheckFailure(failure).setDetail(detail));
       }
     }
 

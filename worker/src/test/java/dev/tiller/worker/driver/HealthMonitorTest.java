@@ -2,6 +2,7 @@ package dev.tiller.worker.driver;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.core.model.CheckFailure;
 import dev.tiller.core.model.InlineFile;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.protocol.wire.TaskLaunch;
@@ -69,6 +70,11 @@ class HealthMonitorTest {
 
     @Override
     public void onFailureThresholdReached(String detail) {
+      throw new AssertionError(detail);
+    }
+
+    @Override
+    public void onCheckFailed(CheckFailure failure, String detail) {
       throw new AssertionError(detail);
     }
 

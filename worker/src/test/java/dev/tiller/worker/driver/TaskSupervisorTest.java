@@ -5,6 +5,7 @@ import static dev.tiller.worker.Launches.createLaunch;
 import static dev.tiller.worker.Launches.setLease;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.core.model.CheckFailure;
 import dev.tiller.core.model.HealthCheck;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.StopReason;
@@ -123,6 +124,46 @@ final class TaskSupervisorTest {
     assertThat(reports).map(TaskReport::getHealthy).containsExactly(false, true, false);
     assertEndsAfter(2 * 2000, StopReason.UNHEALTHY);
     assertThat(reports).map(TaskReport::getReportNumber).containsExactly(1, 2, 3, 4);
+  }
+
+  /** N713. */
+  @Test
+  void taskThatHasBeenHealthyAwaitsTheControllersStop() {
+    supervisor.startTask(createCheckedLaunch(1000).toBuilder().setReportsCheckFailures(true).build());
+
+    loop.advanceMillis(12_000);
+    assertThat(reports)
+        .allMatch(report -> report.getStopReason() == StopReason.NONE)
+        .map(TaskReport::getCheckFailure)
+        .endsWith(CheckFailure.BELOW_THRESHOLD, CheckFailure.AT_THRESHOLD)
+        .hasSize(4);
+
+    supervisor.stopTask(1, StopReason.JOB_STOPPED);
+    loop.advanceMillis(1);
+    assertThat(reports.getLast().getStopReason()).isEqualTo(StopReason.JOB_STOPPED);
+    assertThat(reports.getLast().getDetail()).startsWith("health check failed 3 times in a row");
+  }
+
+  @Test
+  void taskThatHasNeverBeenHealthyIsStoppedByItsWorker() {
+    supervisor.startTask(createCheckedLaunch(0).toBuilder().setReportsCheckFailures(true).build());
+
+    assertEndsAfter(4000 + 2 * 2000, StopReason.UNHEALTHY);
+  }
+
+  @Test
+  void endingTaskWithdrawsItsCheckFailure() {
+    supervisor.startTask(
+        ignoreStopSignal(createCheckedLaunch(1000).toBuilder()).setReportsCheckFailures(true).build());
+    loop.advanceMillis(2500);
+    assertThat(reports.getLast().getCheckFailure()).isEqualTo(CheckFailure.BELOW_THRESHOLD);
+
+    supervisor.stopTask(1, StopReason.WORKER_STOPPED);
+    loop.advanceMillis(200);
+
+    assertThat(reports.getLast())
+        .returns(CheckFailure.NO_CHECK_FAILURE, TaskReport::getCheckFailure)
+        .returns(StopReason.NONE, TaskReport::getStopReason);
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.tiller.server.http.views;
 
 import dev.tiller.client.model.TaskAddress;
 import dev.tiller.core.decision.TagChanges;
+import dev.tiller.core.model.CheckFailure;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.Task;
@@ -13,6 +14,7 @@ import dev.tiller.core.state.WorkerState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Which tasks of one state may receive traffic, and where. Not thread-safe. */
@@ -29,18 +31,36 @@ public final class Discovery {
   }
 
   /**
-   * Returns the job's healthy tasks in the order of slots. A task of a worker that is down runs
+   * Returns the job's healthy tasks in the order of slots, or if it has none, those whose health
+   * check fails. A check that fails everywhere usually shows a fault of something else.
+   */
+  public List<TaskEntry.Live> listTasks(JobState job) {
+    List<TaskEntry.Live> healthyTasks = listHealthyTasks(job);
+    return healthyTasks.isEmpty() ? listFailingTasks(job) : healthyTasks;
+  }
+
+  public List<TaskEntry.Live> listHealthyTasks(JobState job) {
+    return listRunningTasks(job, Task::getHealthy);
+  }
+
+  /** Returns the tasks that have been healthy, and whose health check fails now. */
+  public List<TaskEntry.Live> listFailingTasks(JobState job) {
+    return listRunningTasks(job, task -> task.getCheckFailure() != CheckFailure.NO_CHECK_FAILURE);
+  }
+
+  /**
+   * A task of a worker that is down runs
    * until its lease ends, so it is listed if the job has no other, or if most workers are silent,
    * which points to a fault between the servers and the agents.
    */
-  public List<TaskEntry.Live> listTasks(JobState job) {
+  private List<TaskEntry.Live> listRunningTasks(JobState job, Predicate<Task> filter) {
     List<TaskEntry.Live> tasks = new ArrayList<>();
     List<TaskEntry.Live> confirmedTasks = new ArrayList<>();
     job.slots()
         .forEach(slot -> {
           Task task = slot.getTask();
           WorkerState worker =
-              task.getHealthy() && !Slots.isStopping(task)
+              filter.test(task) && !Slots.isStopping(task)
                   ? state.findWorker(task.getWorkerId())
                   : null;
           if (worker == null || worker.incarnation() != task.getIncarnation()) {

@@ -6,6 +6,7 @@ import static dev.tiller.server.http.views.Values.toInstantOrNull;
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.model.TaskInfo;
 import dev.tiller.client.model.TaskState;
+import dev.tiller.core.model.CheckFailure;
 import dev.tiller.core.model.JobVersion;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.model.Rollout;
@@ -106,7 +107,9 @@ public sealed interface TaskEntry {
           null,
           Slots.isStopping(task) ? ApiJson.formatEnum(task.getStopReason()) : null,
           null,
-          emptyToNull(TaskText.ofActivity(task).formatFor(visibility)),
+          task.getCheckFailure() == CheckFailure.AT_THRESHOLD && !Slots.isStopping(task)
+              ? "its health check keeps failing; its restart waits for others (max_unavailable)"
+              : emptyToNull(TaskText.ofActivity(task).formatFor(visibility)),
           slot.getFailureCount(),
           Namespaces.getNamespace(jobName));
     }
