@@ -345,7 +345,7 @@ public final class Reconciler {
       }
     } else if (JobSpecs.isTemplate(job.getSpec())) {
       if (job.getSpec().hasSchedule()) {
-        Templates.launchDueChild(tip, queue, job);
+        Templates.launchDueChild(tip, queue, job, (child, reason) -> finishJob(child, true, reason));
       }
     } else if (idle) {
       String failure = Dependencies.checkDependencies(tip, queue, job);

@@ -25,6 +25,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,8 +46,26 @@ public final class Templates {
         template.getSpec().getSchedule(), Math.max(nowMillis, template.job().getLastLaunchAtMs()));
   }
 
-  /** Launches or skips the oldest scheduled time that is due, or records that it waits. */
-  static void launchDueChild(Tip tip, JobQueue queue, JobState template) {
+  /** Returns the job's {@code blocked_reason}, with the backlog of a template's launches. */
+  public static String explainBlock(Job record) {
+    int count = record.getStopped() ? 0 : record.getWaitingLaunchesAtMsCount();
+    if (count == 0) {
+      return record.getBlockedReason();
+    }
+    String oldestTime = formatSuffix(record.getWaitingLaunchesAtMs(0));
+    return (count == 1
+            ? "the launch at %s waits for an unfinished run".formatted(oldestTime)
+            : "%d launches since %s wait for an unfinished run".formatted(count, oldestTime))
+        + (record.getBlockedReason().isEmpty() ? "" : "; " + record.getBlockedReason());
+  }
+
+  /**
+   * Launches or skips the oldest scheduled time that is due, or records that it waits.
+   *
+   * @param failChild ends a child that is in the way and has not started, with the given reason
+   */
+  static void launchDueChild(
+      Tip tip, JobQueue queue, JobState template, BiConsumer<JobState, String> failChild) {
     long nowMillis = tip.getWallMillis();
     Job adjusted = ClockSteps.adjustRecord(template, nowMillis);
     if (!adjusted.equals(template.job())) {
@@ -69,6 +88,19 @@ public final class Templates {
         unfinishedNames.size() == 0
             ? Schedule.Overlap.ALLOW
             : template.getSpec().getSchedule().getOverlap();
+    JobState blockingChild =
+        launched || overlap == Schedule.Overlap.ALLOW
+            ? null
+            : tip.getState().findVisibleJob(unfinishedNames.nth(0));
+    String failureReason =
+        blockingChild == null
+            ? null
+            : UnstartedRuns.findFailureReason(tip.getState(), template, blockingChild, nowMillis);
+    if (blockingChild != null && failureReason != null) {
+      failChild.accept(blockingChild, failureReason);
+      queue.markDirty(template.name(), Lane.TIMERS);
+      return;
+    }
     if (!launched && overlap == Schedule.Overlap.WAIT) {
       queue.watchJob(unfinishedNames.nth(0), template.name());
       recordWaitingLaunches(tip, queue, template, dueTimes);
@@ -80,10 +112,13 @@ public final class Templates {
             .setLastLaunchAtMs(Math.max(lastLaunchMillis, dueMillis))
             .clearWaitingLaunchesAtMs()
             .addAllWaitingLaunchesAtMs(dueTimes.subList(1, dueTimes.size()));
-    if (launched || overlap != Schedule.Overlap.ALLOW) {
+    if (launched) {
       commitTemplate(tip, queue, template, job);
     } else {
-      String refusal = tryLaunch(tip, queue, template, job.clone(), dueMillis);
+      String refusal =
+          overlap == Schedule.Overlap.ALLOW
+              ? tryLaunch(tip, queue, template, job.clone(), dueMillis)
+              : "an earlier run was unfinished (%s)".formatted(unfinishedNames.nth(0));
       if (refusal != null) {
         commitTemplate(
             tip, queue, template, job.setBlockedReason(describeSkip(dueMillis, refusal)));

@@ -19,6 +19,7 @@ import dev.tiller.core.model.Task;
 import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.model.Transaction;
 import dev.tiller.core.model.Worker;
+import dev.tiller.core.reconcile.Templates;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.server.apply.RemovedWorkers;
 import java.time.Instant;
@@ -246,11 +247,11 @@ public final class EventViews {
     } else if (job.getFinishedAtMs() != 0) {
       type = job.getFailed() ? "job.failed" : "job.completed";
       detail = job.getBlockedReason();
-    } else if (!job.getBlockedReason().isEmpty()
+    } else if (!Templates.explainBlock(job).isEmpty()
         && job.getRollout().getStatus() != Rollout.Status.FAILED) {
       addBlockedRollout(write);
       type = "job.blocked";
-      detail = job.getBlockedReason();
+      detail = Templates.explainBlock(job);
     } else if (job.getRebalanceSequence() != 0
         && job.getRollout().getStatus() == Rollout.Status.SUCCEEDED) {
       type = "job.rebalancing";

@@ -94,7 +94,7 @@ public final class JobViews {
             ends.completedCount(),
             ends.failedCount()),
         job.job().hasRollout() && !job.job().getStopped() ? renderRollout(state, job) : null,
-        emptyToNull(job.job().getBlockedReason()),
+        emptyToNull(Templates.explainBlock(job.job())),
         emptyToNull(job.job().getQuarantineReason()),
         Instant.ofEpochMilli(job.getCurrentVersion().getCreatedAtMs()),
         explainCrashLoop(job, visibility),
