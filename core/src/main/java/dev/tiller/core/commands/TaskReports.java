@@ -185,7 +185,7 @@ public final class TaskReports {
     String detail = truncateText(report.getDetail());
     if (report.getStopReason() != StopReason.NONE) {
       TaskEnd.Builder end =
-          TaskEnds.createEnd(task, getEndReason(changes.job, task, report), tip.getWallMillis())
+          TaskEnds.createEnd(tip, task, getEndReason(changes.job, task, report))
               .setExitCode(report.getExitCode())
               .setDetail(detail);
       if (hasRun(report) && !Slots.isStarted(task)) {

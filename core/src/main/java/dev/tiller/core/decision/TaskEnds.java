@@ -10,6 +10,7 @@ import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.TaskEnd;
 import dev.tiller.core.model.Volumes;
+import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
 import java.util.ArrayList;
 import java.util.List;
@@ -128,6 +129,13 @@ public final class TaskEnds {
     if (!isWorkerExiting && task.getHealthy()) {
       recordInterruption(job, task.toBuilder().setHealthy(false).build(), slot);
     }
+  }
+
+  public static TaskEnd.Builder createEnd(Tip tip, Task task, StopReason reason) {
+    TaskEnd.Builder end = createEnd(task, reason, tip.getWallMillis());
+    return task.getPortsCount() > 0 && FeatureLevels.hasLevel4(tip.getState())
+        ? end.addAllPorts(task.getPortsList())
+        : end;
   }
 
   public static TaskEnd.Builder createEnd(Task task, StopReason reason, long wallMillis) {

@@ -382,10 +382,10 @@ public final class LeaseMonitor {
       }
       int leaseMillis = SlewedClocks.getMaxLeaseMillis(worker, task);
       if (worker.worker().getDeclaredOff()) {
-        ends.add(TaskEnds.createEnd(task, StopReason.WORKER_REMOVED, tip.getWallMillis()).build());
+        ends.add(TaskEnds.createEnd(tip, task, StopReason.WORKER_REMOVED).build());
       } else if (deadlines.checkLease(
           attestations, tip.getState().getRenewalSequence(task), leaseMillis)) {
-        ends.add(TaskEnds.createEnd(task, StopReason.LOST, tip.getWallMillis()).build());
+        ends.add(TaskEnds.createEnd(tip, task, StopReason.LOST).build());
         proof.addAll(attestations.getProof(leaseMillis));
       }
     }

@@ -226,7 +226,11 @@ final class JobEdit {
             .setLeaseMs(spec.getTask().getLeaseMs())
             .setExtra(goal.isExtra(slot.getIndex()))
             .setRequestedAtMs(getRequestTimeMillis(slot, version));
-    if (!Ports.assignPorts(task, job, worker, replaced, resources)) {
+    if (spec.getUpdate().getMinHealthyMs() > 0 && FeatureLevels.hasLevel4(tip.getState())) {
+      task.setMinHealthyMs(spec.getUpdate().getMinHealthyMs())
+          .setProgressDeadlineMs(spec.getUpdate().getProgressDeadlineMs());
+    }
+    if (!Ports.assignPorts(task, job, worker, replaced, slot, resources)) {
       return false;
     }
     if (competes) {

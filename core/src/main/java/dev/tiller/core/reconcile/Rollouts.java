@@ -425,28 +425,32 @@ final class Rollouts {
   }
 
   /**
-   * A task keeps the {@code min_healthy} of its launch. Returns the longest deadline of a version
-   * with a longer one than {@code policy} has, if a starting task may have that, or else 0.
+   * A task keeps the {@code min_healthy} of its launch. Returns the longest deadline of a starting
+   * task with a longer one than {@code policy} has, or else 0.
    */
   private long findLaunchDeadlineMillis(JobState job, UpdatePolicy policy) {
     long revision = job.getCurrentVersion().getRevision();
     tip.addWork(job.slots().size() / 4);
-    long firstVersion =
-        job.slots().toList().stream()
-            .map(Slot::getTask)
-            .filter(task ->
-                task.getRevision() == revision && !task.getHealthy() && !Slots.isStopping(task))
-            .mapToLong(Task::getJobVersion)
-            .min()
-            .orElse(Long.MAX_VALUE);
-    return job.versions().stream()
-        .filter(
-            version -> version.getVersion() >= firstVersion && version.getRevision() == revision)
-        .map(version -> version.getSpec().getUpdate())
+    return job.slots().toList().stream()
+        .map(Slot::getTask)
+        .filter(task ->
+            task.getRevision() == revision && !task.getHealthy() && !Slots.isStopping(task))
+        .map(task -> getLaunchPolicy(job, task))
         .filter(launchPolicy -> launchPolicy.getMinHealthyMs() > policy.getMinHealthyMs())
         .mapToLong(UpdatePolicy::getProgressDeadlineMs)
         .max()
         .orElse(0);
+  }
+
+  /** A task from below feature level 4 stores no policy, but its version may be in the history. */
+  private static UpdatePolicy getLaunchPolicy(JobState job, Task task) {
+    JobVersion version = task.getMinHealthyMs() > 0 ? null : job.findVersion(task.getJobVersion());
+    return version != null
+        ? version.getSpec().getUpdate()
+        : UpdatePolicy.newBuilder()
+            .setMinHealthyMs(task.getMinHealthyMs())
+            .setProgressDeadlineMs(task.getProgressDeadlineMs())
+            .build();
   }
 
   /** Such a task shows that the version works, and is stopped after a deadline of its own. */

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A wait that the job's own settings cause does not fail its rollout. */
 class ExtendedDeadlineTest {
@@ -97,7 +96,6 @@ class ExtendedDeadlineTest {
   }
 
   @Test
-  @ExpectedToFail("N591: the version with the task's min_healthy is deleted from the history")
   void taskKeepsTheDeadlineOfItsVersionAfterFurtherChanges() {
     lowerMinHealthyOfAStartingTask();
     for (int priority = 1; priority <= 7; priority++) {
