@@ -72,6 +72,7 @@ class LeaderChangeTest extends DirectedTest {
     cluster.runUntil("all are healthy", 20 * SECOND, () -> countHealthy("service") == 4);
 
     assertThat(cluster.logChecker.getEndCount(StopReason.UNHEALTHY)).isEqualTo(4);
+    execute(Jobs.stopJob("service", false));
   }
 
   @Test

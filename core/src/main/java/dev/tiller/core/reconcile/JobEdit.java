@@ -19,6 +19,7 @@ import dev.tiller.core.model.Volumes;
 import dev.tiller.core.placement.NewTask;
 import dev.tiller.core.placement.PlacementQueue;
 import dev.tiller.core.planner.Fit;
+import dev.tiller.core.state.FeatureLevels;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.StateBudget;
 import dev.tiller.core.state.WorkerState;
