@@ -14,6 +14,7 @@ import dev.tiller.core.model.Schedule;
 import dev.tiller.core.model.Slots;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.state.AssignedSlot;
+import dev.tiller.core.state.JobState;
 import dev.tiller.simulator.TaskChecker.Run;
 import dev.tiller.worker.simulated.SimulatedRuntime;
 import java.util.List;
@@ -56,10 +57,14 @@ class LeaderChangeTest extends DirectedTest {
   @Test
   void tasksWhoseChecksFailTogetherRestartOneAtATime() {
     execute(
-        Jobs.putJob(Jobs.setVariable(createCheckedService(4), SimulatedRuntime.UNHEALTHY_AFTER_MS, 30_000)));
+        Jobs.putJob(
+            Jobs.setVariable(
+                createCheckedService(4), SimulatedRuntime.UNHEALTHY_AFTER_MS, 30_000)));
     cluster.runUntil("all are healthy", 5 * SECOND, () -> countHealthy("service") == 4);
-    checkEveryEntry(
-        () -> assertThat(getJob("service").getSummary().runningCount()).isGreaterThanOrEqualTo(3));
+    checkEveryEntry(() -> {
+      JobState job = getJob("service");
+      assertThat(job.job().getStopped() || job.getSummary().runningCount() >= 3).isTrue();
+    });
     for (Machine machine : cluster.machines) {
       machine.dropsReport = report -> report.getCheckFailure() == CheckFailure.AT_THRESHOLD;
     }

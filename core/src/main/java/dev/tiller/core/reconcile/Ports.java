@@ -27,7 +27,8 @@ final class Ports {
   /**
    * Returns false if a static port is in use, or the worker has too few others. A successor takes
    * the ports of {@code replaced} where it may, first by their names, so that a slot holds as few
-   * as possible. An empty slot takes the free ports of its last task by their names. Other ports vary, so that a port is reused late.
+   * as possible. An empty slot takes the free ports of its last task by their names. Other ports
+   * vary, so that a port is reused late.
    */
   static boolean assignPorts(
       Task.Builder task,
@@ -59,8 +60,10 @@ final class Ports {
       } else if (keptPorts[index] == 0 && replaced == null && keepsPorts(job, slot, worker)) {
         TaskEnd end = slot.getLastEnd();
         int port =
-            findNamedPort(job, end.getRevision(), end.getPortsList(), resources.getPortNames(index));
-        keptPorts[index] = isInRange(info, port) && claimPort(worker, claimedPorts, port) ? port : 0;
+            findNamedPort(
+                job, end.getRevision(), end.getPortsList(), resources.getPortNames(index));
+        keptPorts[index] =
+            isInRange(info, port) && claimPort(worker, claimedPorts, port) ? port : 0;
       }
     }
     int step = 0;

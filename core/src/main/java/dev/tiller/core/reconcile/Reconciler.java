@@ -345,7 +345,8 @@ public final class Reconciler {
       }
     } else if (JobSpecs.isTemplate(job.getSpec())) {
       if (job.getSpec().hasSchedule()) {
-        Templates.launchDueChild(tip, queue, job, (child, reason) -> finishJob(child, true, reason));
+        Templates.launchDueChild(
+            tip, queue, job, (child, reason) -> finishJob(child, true, reason));
       }
     } else if (idle) {
       String failure = Dependencies.checkDependencies(tip, queue, job);

@@ -433,8 +433,8 @@ final class Rollouts {
     tip.addWork(job.slots().size() / 4);
     return job.slots().toList().stream()
         .map(Slot::getTask)
-        .filter(task ->
-            task.getRevision() == revision && !task.getHealthy() && !Slots.isStopping(task))
+        .filter(
+            task -> task.getRevision() == revision && !task.getHealthy() && !Slots.isStopping(task))
         .map(task -> getLaunchPolicy(job, task))
         .filter(launchPolicy -> launchPolicy.getMinHealthyMs() > policy.getMinHealthyMs())
         .mapToLong(UpdatePolicy::getProgressDeadlineMs)

@@ -64,7 +64,11 @@ class PortRetentionTest {
     job.fixture.advanceBy(60_000);
     job.fleet.reportEnds(List.of(first), StopReason.FAILED);
     JobSpec.Builder other = ControllerFixture.createSpec("other", 1, 100);
-    other.getTaskBuilder().getResourcesBuilder().addPortNames("a").addStaticPorts(first.getPorts(0));
+    other
+        .getTaskBuilder()
+        .getResourcesBuilder()
+        .addPortNames("a")
+        .addStaticPorts(first.getPorts(0));
     job.fleet.runJob(other);
 
     job.fixture.advanceBy(1_000);

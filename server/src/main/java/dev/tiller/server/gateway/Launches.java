@@ -58,7 +58,10 @@ final class Launches {
             spec.getTask().hasHealthCheck()
                 && spec.getType() != JobType.BATCH
                 && FeatureLevels.hasLevel4(state))
-        .setMinHealthyMs(task.getMinHealthyMs() > 0 ? task.getMinHealthyMs() : spec.getUpdate().getMinHealthyMs())
+        .setMinHealthyMs(
+            task.getMinHealthyMs() > 0
+                ? task.getMinHealthyMs()
+                : spec.getUpdate().getMinHealthyMs())
         .build();
   }
 

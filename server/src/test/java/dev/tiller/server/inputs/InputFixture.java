@@ -224,8 +224,7 @@ final class InputFixture {
                         WorkerSession.newBuilder()
                             .setWorkerId(task.getWorkerId())
                             .setIncarnation(task.getIncarnation()))
-                    .addReports(
-report.setTaskId(task.getId()).setReportNumber(++reportNumber))));
+                    .addReports(report.setTaskId(task.getId()).setReportNumber(++reportNumber))));
   }
 
   /** Reports one exit or healthy start every 100 ms, until the job has none left. */

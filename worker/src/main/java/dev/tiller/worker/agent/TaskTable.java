@@ -94,7 +94,10 @@ final class TaskTable {
       return switch (listing) {
         case LAUNCH -> true;
         case HEALTHY -> phase == Phase.ENDED || !report.getHealthy();
-        case UNHEALTHY -> phase == Phase.ENDED || report.getHealthy() || report.getCheckFailure() != listedCheckFailure;
+        case UNHEALTHY ->
+            phase == Phase.ENDED
+                || report.getHealthy()
+                || report.getCheckFailure() != listedCheckFailure;
         case STOPPING -> phase == Phase.ENDED;
         case ABSENT -> false;
       };

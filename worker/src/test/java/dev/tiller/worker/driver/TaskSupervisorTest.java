@@ -129,7 +129,8 @@ final class TaskSupervisorTest {
   /** N713. */
   @Test
   void taskThatHasBeenHealthyAwaitsTheControllersStop() {
-    supervisor.startTask(createCheckedLaunch(1000).toBuilder().setReportsCheckFailures(true).build());
+    supervisor.startTask(
+        createCheckedLaunch(1000).toBuilder().setReportsCheckFailures(true).build());
 
     loop.advanceMillis(12_000);
     assertThat(reports)
@@ -154,7 +155,9 @@ final class TaskSupervisorTest {
   @Test
   void endingTaskWithdrawsItsCheckFailure() {
     supervisor.startTask(
-        ignoreStopSignal(createCheckedLaunch(1000).toBuilder()).setReportsCheckFailures(true).build());
+        ignoreStopSignal(createCheckedLaunch(1000).toBuilder())
+            .setReportsCheckFailures(true)
+            .build());
     loop.advanceMillis(2500);
     assertThat(reports.getLast().getCheckFailure()).isEqualTo(CheckFailure.BELOW_THRESHOLD);
 

@@ -49,9 +49,9 @@ public final class Discovery {
   }
 
   /**
-   * A task of a worker that is down runs
-   * until its lease ends, so it is listed if the job has no other, or if most workers are silent,
-   * which points to a fault between the servers and the agents.
+   * A task of a worker that is down runs until its lease ends, so it is listed if the job has no
+   * other, or if most workers are silent, which points to a fault between the servers and the
+   * agents.
    */
   private List<TaskEntry.Live> listRunningTasks(JobState job, Predicate<Task> filter) {
     List<TaskEntry.Live> tasks = new ArrayList<>();
