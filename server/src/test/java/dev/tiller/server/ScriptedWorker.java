@@ -63,7 +63,8 @@ final class ScriptedWorker implements ConnectionHandler {
             .build();
     connection.sendMessage(
         WorkerMessage.newBuilder()
-            .setRegistration(Registration.newBuilder().setInfo(info).setIncarnation(1))
+            .setRegistration(
+                Registration.newBuilder().setInfo(info).setIncarnation(1).setProtocolLevel(1))
             .build());
   }
 

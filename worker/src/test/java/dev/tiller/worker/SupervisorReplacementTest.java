@@ -82,7 +82,7 @@ final class SupervisorReplacementTest {
     waitUntil("both results", () -> countStoredResults() == 2);
 
     worker.killSupervisor();
-    gateway.setProtocolLevel(1);
+    gateway.enableEarlierResults();
     worker.startAgent(false);
 
     assertThat(gateway.waitForEnd(1).getStopReason()).isEqualTo(StopReason.COMPLETED);

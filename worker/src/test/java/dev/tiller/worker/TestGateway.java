@@ -52,8 +52,8 @@ public final class TestGateway implements AutoCloseable {
   private volatile Registration registration;
   private volatile long lastRenewalNanos;
   private volatile boolean resendsLogRequests;
-  private volatile int protocolLevel;
   private volatile boolean confirmsReports;
+  private volatile boolean recordsEarlierResults;
   private GatewayMessage pendingLogRequest;
 
   public TestGateway() throws IOException {
@@ -96,8 +96,9 @@ public final class TestGateway implements AutoCloseable {
     resendsLogRequests = true;
   }
 
-  public void setProtocolLevel(int protocolLevel) {
-    this.protocolLevel = protocolLevel;
+  /** A server matches these reports by their incarnation, and this gateway only by task id. */
+  public void enableEarlierResults() {
+    recordsEarlierResults = true;
   }
 
   public void enableReportConfirmation() {
@@ -208,10 +209,7 @@ public final class TestGateway implements AutoCloseable {
         sender.sendMessage(
             GatewayMessage.newBuilder()
                 .setStatus(
-                    GatewayStatus.newBuilder()
-                        .setServerId(1)
-                        .setServing(true)
-                        .setProtocolLevel(protocolLevel))
+                    GatewayStatus.newBuilder().setServerId(1).setServing(true).setProtocolLevel(1))
                 .build());
       }
       case RENEW -> {
@@ -230,7 +228,7 @@ public final class TestGateway implements AutoCloseable {
                 .build());
       }
       case REPORTS -> {
-        message.getReports().getReportsList().forEach(r -> reports.put(r.getTaskId(), r));
+        message.getReports().getReportsList().stream().filter(r -> recordsEarlierResults || r.getIncarnation() == 0).forEach(r -> reports.put(r.getTaskId(), r));
         if (confirmsReports) {
           var applied =
               ReportsApplied.newBuilder().setRequestId(message.getReports().getRequestId());

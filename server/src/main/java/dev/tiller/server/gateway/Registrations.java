@@ -23,7 +23,7 @@ final class Registrations {
       return "the certificate is for worker=%s, not %s"
           .formatted(authenticatedName, info.getName());
     }
-    if (SlewedClocks.hasSlewedClock(info)) {
+    if (registration.getProtocolLevel() < 1 || SlewedClocks.hasSlewedClock(info)) {
       return "the agent or its supervisor has a version before 0.3.0; upgrade the agent and restart"
           + " it while it runs no task, which replaces the supervisor";
     }

@@ -77,7 +77,7 @@ class DeclinedRenewalTest {
   void workerThatAMajorityOfLeadersDeclinedCountsAgainstNoLeaderUntilItRenews() {
     recordRenewal(1);
     WorkerMessage.Builder message = WorkerMessage.newBuilder();
-    message.getRegistrationBuilder().setInfo(INFO).setIncarnation(1);
+    message.getRegistrationBuilder().setInfo(INFO).setIncarnation(1).setProtocolLevel(1);
     gateway.onMessage(connection, message.build());
 
     assertThat(List.of(1, 2, 1, 2, 3, 4, 1))

@@ -257,7 +257,8 @@ class GatewayTest implements GatewayHost {
     sendMessage(
         connection,
         WorkerMessage.newBuilder()
-            .setRegistration(Registration.newBuilder().setInfo(info).setIncarnation(1)));
+            .setRegistration(
+                Registration.newBuilder().setInfo(info).setIncarnation(1).setProtocolLevel(1)));
     return connection;
   }
 

@@ -224,9 +224,7 @@ public final class Agent {
     if (exiting) {
       sendReports();
     }
-    if (links.doesPrimarySupportRedundancy()) {
-      earlierResults.sendResults(history.getPosition());
-    }
+    earlierResults.sendResults(history.getPosition());
     inputs.requestUnconfirmedInputs();
     lastRefusal = "";
     if (probeTimer != null) {
@@ -322,7 +320,7 @@ public final class Agent {
     links.sendRenewal(
         Renew.newBuilder()
             .setRequestId(requestId)
-            .setAssignmentVersion(needsLaunchesFromOlderGateway() ? 0 : assignments.getVersion())
+            .setAssignmentVersion(assignments.getVersion())
             .setPosition(history.getPosition())
             .setNeedsFullAssignment(assignments.needsFullAssignment())
             .setRequestsLaunches(hasJoined()));
@@ -331,11 +329,6 @@ public final class Agent {
       timedRequestId = requestId;
       scheduleGrantTimeout();
     }
-  }
-
-  /** A gateway of version 0.2.0 resends its assignment, with all launches, for the version 0. */
-  private boolean needsLaunchesFromOlderGateway() {
-    return !links.doesPrimarySupportRedundancy() && !tasks.getWithheldIds().isEmpty();
   }
 
   /** {@code elapsedNanos} is the part of the interval that has already passed. */
@@ -507,8 +500,7 @@ public final class Agent {
     private void recordGrant(GatewayLink link, Grant grant) {
       HistoryProof proof = HistoryProof.of(grant);
       // An assignment of a later term may have arrived first, on another connection.
-      if (!assignments.isInHistory(link, proof)
-          && !history.containsEarlierPosition(grant.getPosition())) {
+      if (!history.isContinuedBy(proof) && !history.containsEarlierPosition(grant.getPosition())) {
         // The gateway holds a renewal until its state contains the renewal's position.
         if (links.isPrimary(link)) {
           sendRenewal();

@@ -72,7 +72,7 @@ final class AssignmentReceiver {
     }
     if (isNewer) {
       acceptAssignment(link, packed.toBuilder().clearLaunches().addAllLaunches(launches).build());
-    } else if (!launches.isEmpty() && isInHistory(link, HistoryProof.of(packed))) {
+    } else if (!launches.isEmpty() && history.isContinuedBy(HistoryProof.of(packed))) {
       fetcher.addLaunches(launches);
       listener.onLaunches();
     }
@@ -104,7 +104,7 @@ final class AssignmentReceiver {
   private void acceptAssignment(GatewayLink link, Assignment assignment) {
     boolean isDelta = assignment.getBaseVersion() != 0;
     HistoryProof proof = HistoryProof.of(assignment);
-    if (!isInHistory(link, proof)
+    if (!history.isContinuedBy(proof)
         || (isDelta
             && !(listener.acceptsDeltas() && link.assignments.isApplicable(assignment, version)))) {
       links.requestFullAssignment(link);
@@ -119,12 +119,5 @@ final class AssignmentReceiver {
     history.storePosition();
     listener.onAssignment(
         assignment, followsApplied ? Long.MAX_VALUE : link.assignments.getBaseLastTaskId());
-  }
-
-  /**
-   * An older gateway gives no proof, and sends only as the primary, which has checked a renewal.
-   */
-  boolean isInHistory(GatewayLink link, HistoryProof proof) {
-    return !link.supportsRedundancy() || history.isContinuedBy(proof);
   }
 }

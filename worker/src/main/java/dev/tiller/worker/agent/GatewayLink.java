@@ -46,7 +46,6 @@ final class GatewayLink implements GatewayConnector.Listener {
   private boolean serving;
   private boolean awaitingStatus;
   private boolean answered;
-  private int protocolLevel;
   private long observedSequence;
 
   /** Until then the worker returns to this connection only if its primary fails. */
@@ -92,11 +91,6 @@ final class GatewayLink implements GatewayConnector.Listener {
         .setReceivedVersion(assignments.getVersion())
         .setNeedsFullAssignment(assignments.needsFullAssignment);
     sendMessage(WorkerMessage.newBuilder().setStandby(standby).build());
-  }
-
-  /** Returns false for a gateway of version 0.2.0, which serves a worker only as its primary. */
-  boolean supportsRedundancy() {
-    return protocolLevel >= 1;
   }
 
   void requestStatus() {
@@ -157,6 +151,12 @@ final class GatewayLink implements GatewayConnector.Listener {
   public void onMessage(GatewayMessage message) {
     if (connection == null) {
       return;
+    } else if (message.hasStatus() && message.getStatus().getProtocolLevel() < 1) {
+      logger.error(
+          "the server at {} has a version before 0.3.0; upgrade the servers first",
+          gateway.address);
+      onClosed("the server has a version before 0.3.0");
+      return;
     }
     observedSequence =
         Longs.max(
@@ -164,7 +164,6 @@ final class GatewayLink implements GatewayConnector.Listener {
     if (message.hasStatus()) {
       awaitingStatus = false;
       answered = true;
-      protocolLevel = message.getStatus().getProtocolLevel();
       serving = message.getStatus().getServing();
     } else if (message.hasGrant()
         && avoidedUntilNanos - loop.readNanos() > TAKEOVER_AVOIDANCE_NANOS) {

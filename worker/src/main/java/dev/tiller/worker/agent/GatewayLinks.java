@@ -136,10 +136,9 @@ final class GatewayLinks {
     }
   }
 
-  /** Skips the gateways that would not check the message against the worker's history. */
   void sendOnStandbys(WorkerMessage message) {
     for (GatewayLink standby : standbys) {
-      if (standby.supportsRedundancy()) {
+      if (standby.hasAnswered()) {
         standby.sendMessage(message);
       }
     }
@@ -147,9 +146,7 @@ final class GatewayLinks {
 
   void sendRenewal(Renew.Builder renew) {
     if (primary != null) {
-      primary.sendRenewal(
-          renew.setStandbyCount(
-              standbys.countLinks(standby -> standby.isServing() && standby.supportsRedundancy())));
+      primary.sendRenewal(renew.setStandbyCount(standbys.countLinks(GatewayLink::isServing)));
     }
   }
 
@@ -186,10 +183,6 @@ final class GatewayLinks {
 
   boolean isPrimary(GatewayLink link) {
     return link == primary;
-  }
-
-  boolean doesPrimarySupportRedundancy() {
-    return primary != null && primary.supportsRedundancy();
   }
 
   int getPrimaryServerId() {

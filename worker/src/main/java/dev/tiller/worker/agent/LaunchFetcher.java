@@ -107,22 +107,19 @@ final class LaunchFetcher {
   private void sendRequest(GatewayLink link) {
     // An overdue grant may be waiting behind launches, and the running tasks depend on it.
     if (tasks.getWithheldIds().isEmpty()
+        || !link.hasAnswered()
         || link.assignments.awaitsLaunches
         || links.getOverdueGrantCount() > 0) {
       return;
     }
-    if (link.supportsRedundancy()) {
-      List<Long> taskIds = chooseTaskIds();
-      link.assignments.awaitsLaunches = true;
-      link.sendMessage(
-          WorkerMessage.newBuilder()
-              .setLaunchRequest(
-                  LaunchRequest.newBuilder()
-                      .addAllTaskIds(taskIds)
-                      .setPosition(history.getPosition()))
-              .build());
-    } else if (links.isPrimary(link)) {
-      links.requestFullAssignment(link);
-    }
+    List<Long> taskIds = chooseTaskIds();
+    link.assignments.awaitsLaunches = true;
+    link.sendMessage(
+        WorkerMessage.newBuilder()
+            .setLaunchRequest(
+                LaunchRequest.newBuilder()
+                    .addAllTaskIds(taskIds)
+                    .setPosition(history.getPosition()))
+            .build());
   }
 }

@@ -56,7 +56,7 @@ final class RequestHedger {
     WorkerMessage message =
         WorkerMessage.newBuilder().setReports(reports.setRequestId(++lastReportId)).build();
     links.sendOnPrimary(message);
-    if (links.doesPrimarySupportRedundancy()) {
+    if (links.getPrimary() != null) {
       if (timedReportId == 0) {
         timedReportId = lastReportId;
         timedSentNanos = loop.readNanos();

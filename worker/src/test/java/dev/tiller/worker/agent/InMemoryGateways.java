@@ -43,7 +43,7 @@ final class InMemoryGateways implements GatewayConnector {
   int voterCount = 3;
   int reportedWorkerCount;
 
-  /** 0 stands for gateways of version 0.2.0. */
+  /** 0 stands for gateways that the worker refuses. */
   int protocolLevel = 1;
 
   HistoryPosition grantPosition = HistoryPosition.getDefaultInstance();
@@ -75,7 +75,7 @@ final class InMemoryGateways implements GatewayConnector {
       }
       if (message.hasRegistration()) {
         loop.scheduleAction(0, this::sendStatus);
-      } else if (message.hasReports() && protocolLevel > 0) {
+      } else if (message.hasReports()) {
         var applied = ReportsApplied.newBuilder().setRequestId(message.getReports().getRequestId());
         loop.scheduleAction(
             reportDelayNanos,

@@ -120,20 +120,6 @@ final class RedundantDeliveryTest {
   }
 
   @Test
-  void primaryOfTheLastReleaseIsAskedForAWholeAssignmentToGetAWithheldLaunch() {
-    gateways.protocolLevel = 0;
-    primary.sendStatus();
-    sendAssignment(second, createAssignment(11, 0).addWithheldTaskIds(1));
-    loop.advanceMillis(50);
-    assertThat(primary.received.getLast().getRenew().getNeedsFullAssignment()).isTrue();
-    assertThat(primary.received.getLast().getRenew().getAssignmentVersion()).isZero();
-
-    sendAssignment(primary, createAssignment(11, 0).addLaunches(createLaunch(1)));
-
-    assertThat(observer.events).containsExactly("start 1");
-  }
-
-  @Test
   void gatewayThatCheckedOnlyAnEarlierPositionMustProveTheCurrentOne() {
     sendAssignment(primary, createAssignment(20, 0).addLaunches(createLaunch(1)));
     assertThat(getLastStandby(second).getPosition()).isEqualTo(createPosition(1, 10));
@@ -370,27 +356,12 @@ final class RedundantDeliveryTest {
   }
 
   @Test
-  void standbyOfTheLastReleaseGetsNoReports() {
+  void workerLeavesAGatewayOfAVersionBefore030() {
     gateways.protocolLevel = 0;
-    second.sendStatus();
-    gateways.pausedServerIds.add(primary.serverId);
 
-    sendAssignment(third, createAssignment(11, 0).addLaunches(createLaunch(1)));
-    loop.advanceMillis(100);
-
-    assertThat(countMessages(second, WorkerMessage::hasReports)).isZero();
-    assertThat(countMessages(third, WorkerMessage::hasReports)).isOne();
-  }
-
-  @Test
-  void primaryOfTheLastReleaseIsNotExpectedToAnswerReports() {
-    gateways.protocolLevel = 0;
     primary.sendStatus();
 
-    sendAssignment(primary, createAssignment(11, 0).addLaunches(createLaunch(1)));
-    loop.advanceMillis(500);
-
-    assertThat(countMessages(second, WorkerMessage::hasReports)).isZero();
+    assertThat(agent.getPrimaryServerId()).isNotEqualTo(primary.serverId);
   }
 
   private Session getPrimary() {
