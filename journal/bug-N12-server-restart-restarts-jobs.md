@@ -16,10 +16,7 @@ file as changed.
 **Tests.** `InputTableTest.anotherIdOfTheSameSlotMakesNoTaskStale` and `serverThatLacksAnAddressMakesATaskStaleOnlyByALaterChange`; two cases in
 `AddressRetentionTest`.
 
-**Workers of 0.2.0** ignore both hints. So a server that lacks an address omits the file for their running tasks, until the file or one of the
-task's secrets changes. `AddressRetentionTest.runningTaskOfAnOldWorkerGetsAFileThatLacksAnAddressOnlyForANewSecret` failed without that, as did a script
-with a real worker of 0.2.0, which now passes.
+**Workers of 0.2.0** ignored both hints. Version 0.3.0 therefore omitted a file that lacked an address for their running tasks, but such a worker still
+restarted jobs in a cycle whose files have `{{task_id}}`: it reports only that its file differs. Servers [now refuse these workers](old-programs.md), which closed the bug.
 
-**What remains.** A worker of 0.2.0 still restarts jobs in a cycle whose files have `{{task_id}}`; `oldWorkerGetsTheSameTaskIdsFromAnotherServer` is
-expected to fail. It reports only that its file differs, so a server cannot tell an earlier id from a changed address, and omitting the file would lose
-that change for ever. It also gets the file if another task of the revision starts on it meanwhile. A task that starts through a server that lacks an address gets the shorter list.
+**What remains.** A task that starts through a server that lacks an address gets the shorter list.

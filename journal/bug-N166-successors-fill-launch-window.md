@@ -12,5 +12,5 @@ task that has started, which the agent would kill.
 
 **Test.** `AgentTest.largeLaunchesThatWaitForTheirPredecessorsAreReported` failed without the fix. The script on real processes passes.
 
-**Cost.** One report for each such task. Tasks on a worker of 0.2.0, or beyond their namespace's share of the budget, still fill the window;
+**Cost.** One report for each such task. Tasks beyond their namespace's share of the budget still fill the window;
 `AssignmentSenderTest.unreportedSuccessorsHoldBackNoLaterTask` is expected to fail.

@@ -10,8 +10,7 @@
 
 **Test.** `RestartTest.explicitDefaultStopSignalReplacesTheTasksThatHaveTheImagesSignal` and `removalOfTheExplicitDefaultStopSignalAndItsRevertReplaceTheTasks` failed without their fixes.
 
-**Cost.** A rollout, and a field of the spec. Version 0.2.0 stored both forms alike, and an unchanged submission must replace no task. So for a job from that version, until its
-image changes, the removal of `stop_signal: SIGTERM` applies only to new tasks.
+**Jobs of 0.2.0** store both forms alike. Version 0.3.0 dropped the second flag for them, so that an unchanged submission replaced no task. The removal of the
+field then reached only new tasks. That special case is deleted. `RestartTest.removalOfTheExplicitDefaultStopSignalReplacesTheTasksOfALegacyJob` was expected to fail with it.
 
-**Open.** `RestartTest.removalOfTheExplicitDefaultStopSignalReplacesTheTasksOfALegacyJob` shows that case, and is expected to fail: the removal creates no task.
-The third step of `explicitDefaultStopSignalReplacesTheTasksThatHaveTheImagesSignal` asserts today's result for the same submissions, so a fix must change that step.
+**Cost.** A rollout, and a field of the spec. The next submission of a job from 0.2.0 with an image, `stop_signal: SIGTERM` and no `command` replaces its tasks once.

@@ -15,3 +15,5 @@ the fix. After it, only the first one and the one with `--worker` change the slo
 
 **Not changed.** The tester also saw `volume delete` remove only the link if a volume's directory is a symbolic link. Tiller creates no such link, and following it
 would delete a directory outside the worker's own. The documentation now says so.
+
+**Later.** [N608](bug-N608-second-move-is-not-adopted.md) replaced this preference with the 409.

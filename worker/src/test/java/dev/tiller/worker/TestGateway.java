@@ -228,7 +228,9 @@ public final class TestGateway implements AutoCloseable {
                 .build());
       }
       case REPORTS -> {
-        message.getReports().getReportsList().stream().filter(r -> recordsEarlierResults || r.getIncarnation() == 0).forEach(r -> reports.put(r.getTaskId(), r));
+        message.getReports().getReportsList().stream()
+            .filter(r -> recordsEarlierResults || r.getIncarnation() == 0)
+            .forEach(r -> reports.put(r.getTaskId(), r));
         if (confirmsReports) {
           var applied =
               ReportsApplied.newBuilder().setRequestId(message.getReports().getRequestId());
