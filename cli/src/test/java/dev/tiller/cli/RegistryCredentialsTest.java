@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The server and the worker have the registry's password, and offer it to the namespace "ops". */
+/** The server and the worker have the registry's password, and offer it to some namespaces. */
 class RegistryCredentialsTest {
   /** "tester:secret" in base 64. */
   private static final String ENCODED_PASSWORD = "dGVzdGVyOnNlY3JldA==";
@@ -25,6 +25,7 @@ class RegistryCredentialsTest {
 
   private static Process registry;
   private static String host;
+  private static String helperHost;
   private static String taggedImage;
   private static String pinnedImage;
   private static DevCluster cluster;
@@ -42,9 +43,21 @@ class RegistryCredentialsTest {
         new ProcessBuilder("../bin/lib/test-registry.sh", "" + directory, "" + (port + 99), "tools")
             .redirectErrorStream(true)
             .start();
+    helperHost = "localhost:" + (port + 99);
+    writeHelper(
+        "profile",
+        "echo \"{\\\"Username\\\": \\\"$AWS_PROFILE\\\", \\\"Secret\\\": \\\"secret\\\"}\"");
+    writeHelper("hanging", "exec sleep 600");
+    Files.writeString(
+        directory.resolve("config.json"),
+        "{\"credHelpers\": {\"%s\": \"profile\", \"127.0.0.1:1\": \"hanging\"}}"
+            .formatted(helperHost));
     Files.writeString(
         directory.resolve("dev.env"),
-        "export REGISTRY_AUTH_FILE=%s/auth.json TILLER_REGISTRY_NAMESPACES=audit,ops"
+        """
+        export REGISTRY_AUTH_FILE=%1$s/auth.json TILLER_REGISTRY_NAMESPACES=audit,ops,cloud
+        export DOCKER_CONFIG=%1$s PATH=%1$s:$PATH AWS_PROFILE=tester
+        """
             .formatted(directory));
     cluster = new DevCluster(directory, "--servers=1", "--workers=1", "--base-port=" + port);
     cli = cluster.cli;
@@ -132,6 +145,29 @@ class RegistryCredentialsTest {
 
     assertThat(cli.runCommand("secret", "delete", "login", "--namespace=active").stderr())
         .contains("uses secret");
+  }
+
+  @Test
+  void credentialHelperGetsTheMachinesVariables() throws Exception {
+    cli.runSuccessfully("namespace", "put", "cloud");
+
+    Cli.Result result = runJob("cloud", taggedImage.replace(host, helperHost), "");
+
+    assertThat(result.exitCode()).as(result.stderr()).isZero();
+  }
+
+  @Test
+  void lookupEndsAlthoughItsCredentialHelperHangs() throws Exception {
+    Path file = cli.writeFile("hanging.yaml", "{name: hanging, image: '127.0.0.1:1/app:1'}");
+
+    assertThat(
+            cli.runCommand("job", "run", "--namespace=ops", "--request-timeout=25s", file).stderr())
+        .contains("cannot resolve 127.0.0.1:1/app:1", "credential helper");
+  }
+
+  private static void writeHelper(String name, String script) throws Exception {
+    Path file = directory.resolve("docker-credential-" + name);
+    Files.setAttribute(Files.writeString(file, "#!/bin/sh\n" + script + "\n"), "unix:mode", 0755);
   }
 
   private static String formatAuthFile(String fields) {

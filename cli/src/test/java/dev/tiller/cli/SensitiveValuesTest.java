@@ -274,7 +274,8 @@ class SensitiveValuesTest {
             .redirectErrorStream(true)
             .start();
     Files.writeString(
-        directory.resolve("dev.env"), "export REGISTRY_AUTH_FILE=" + directory + "/auth.json");
+        directory.resolve("dev.env"),
+        "export TILLER_REGISTRY_NAMESPACES=team REGISTRY_AUTH_FILE=" + directory + "/auth.json");
     cluster =
         new DevCluster(
             directory,

@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.regex.Pattern;
 
 /** Completes a {@link WorkerConfig} with what this machine offers. */
 final class MachineDetector {
@@ -34,9 +33,6 @@ final class MachineDetector {
   private static final long LOG_SEGMENT_BYTES = 10 << 20;
   private static final int LOG_SEGMENT_COUNT = 5;
   private static final long MAX_RESERVED_MEMORY_MIB = 1024;
-  private static final Pattern DOWNLOAD_VARIABLE =
-      Pattern.compile(
-          "HOME|PATH|XDG_(RUNTIME_DIR|CONFIG_HOME)|REGISTRY_AUTH_FILE|DOCKER_CONFIG|CONTAINERS_REGISTRIES_CONF|SSL_CERT_(FILE|DIR)|(?i:(https?|no)_proxy)");
 
   private MachineDetector() {}
 
@@ -91,7 +87,8 @@ final class MachineDetector {
     }
     System.getenv()
         .forEach((name, value) -> {
-          if (DOWNLOAD_VARIABLE.matcher(name).matches()) {
+          // A credential helper may need any variable, but not Tiller's tokens.
+          if (!name.startsWith("TILLER_")) {
             settings.addDownloadEnv(Variable.newBuilder().setName(name).setValue(value));
           }
         });

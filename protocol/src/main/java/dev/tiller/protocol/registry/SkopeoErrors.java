@@ -53,11 +53,16 @@ public final class SkopeoErrors {
     return Optional.empty();
   }
 
-  /** Removes the time and the quoting of skopeo's log format. */
+  /** Returns the error in {@code output}, without the time and quoting of skopeo's log format. */
   public static String extractMessage(String output) {
     Matcher matcher = FATAL_RECORD.matcher(output);
-    return matcher.find()
-        ? matcher.group(1).replace("\\\"", "\"").replace("\\n", " ").strip()
-        : output.strip();
+    String message =
+        matcher.find() ? matcher.group(1).replace("\\\"", "\"").replace("\\n", " ") : output;
+    // skopeo sleeps after a 429 until its timeout, and says so only with --debug.
+    return output.contains("Too many requests to ")
+        ? message
+            .replace("context deadline exceeded", "too many requests (HTTP status 429)")
+            .strip()
+        : message.strip();
   }
 }

@@ -13,6 +13,7 @@ import dev.tiller.client.model.JobDefinition;
 import dev.tiller.core.fairness.Flow;
 import dev.tiller.core.fairness.ShareMeters;
 import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.NetServer;
@@ -23,7 +24,9 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -39,6 +42,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Submissions of tagged images, with the real skopeo and a registry that answers as it is told. */
@@ -51,6 +55,7 @@ class RegistryOutageApiTest {
   private final Semaphore manifestRequests = new Semaphore(0);
   private volatile CompletableFuture<Boolean> manifestDelivery =
       CompletableFuture.completedFuture(true);
+  private final Set<HttpMethod> manifestMethods = ConcurrentHashMap.newKeySet();
   private volatile int manifestStatus = 200;
   private volatile String manifest = "{\"schemaVersion\": 2, \"layers\": []}";
 
@@ -83,6 +88,7 @@ class RegistryOutageApiTest {
       request.response().end("{}");
       return;
     }
+    manifestMethods.add(request.method());
     request.response().setStatusCode(manifestStatus);
     String body = manifestStatus == 200 ? manifest : "no";
     manifestRequests.release();
@@ -254,6 +260,24 @@ class RegistryOutageApiTest {
     assertThat(parseBody(response).at("/detail").asString())
         .contains("cannot resolve " + repository, "--keep-digests", "keep_digests=true");
     assertThat(api.cluster.execute(Api.getJob(name)).definition().env()).containsEntry("A", "a");
+  }
+
+  @Test
+  void rateLimitIsNamed() {
+    manifestStatus = 429;
+
+    HttpResponse<String> response = putJob("limited", "1", "a");
+
+    assertThat(response.statusCode()).isEqualTo(503);
+    assertThat(response.body()).contains("too many requests");
+  }
+
+  @Test
+  @ExpectedToFail("N735: skopeo reads a digest only with GET, which Docker Hub counts as a pull")
+  void lookupDownloadsNoManifest() {
+    putJob("uncounted", "1", "a");
+
+    assertThat(manifestMethods).containsOnly(HttpMethod.HEAD);
   }
 
   @Test

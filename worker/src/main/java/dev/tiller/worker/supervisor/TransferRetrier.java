@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tiller.protocol.registry.ProcessTrees;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -101,7 +101,8 @@ final class TransferRetrier {
     Process process = transfer.startProcess();
     try (InputStream input = process.getInputStream()) {
       if (!waitWhileProgressing(process)) {
-        killProcessTree(process);
+        ProcessTrees.killProcessTree(process);
+        process.onExit().join();
         checkCancellation();
         String cause = "%d s without progress".formatted(stallTimeout.toSeconds());
         stallTimeout = stallTimeout.multipliedBy(2);
@@ -156,13 +157,6 @@ final class TransferRetrier {
     if (cancellation.isDone()) {
       throw new CancellationException();
     }
-  }
-
-  private static void killProcessTree(Process process) {
-    List<ProcessHandle> descendants = process.descendants().toList();
-    process.toHandle().destroyForcibly();
-    descendants.forEach(ProcessHandle::destroyForcibly);
-    process.onExit().join();
   }
 
   /** With {@link File}, an entry that the program renames meanwhile has size 0, and is no error. */

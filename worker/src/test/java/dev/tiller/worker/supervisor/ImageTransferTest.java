@@ -1,7 +1,9 @@
 package dev.tiller.worker.supervisor;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tiller.core.model.ImageReference;
 import dev.tiller.core.model.Variable;
@@ -13,6 +15,7 @@ import dev.tiller.worker.wire.ExecSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -93,6 +96,25 @@ final class ImageTransferTest {
     assertThat(builder.command() + " " + builder.environment()).doesNotContain("PASSWORD");
     Path authFile = Path.of(builder.environment().get("REGISTRY_AUTH_FILE"));
     TestGateway.waitUntil("the deletion", () -> !Files.exists(authFile.getParent()));
+  }
+
+  @Test
+  void loginOfTheMachinesRootBreaksNoOtherUsersLookup() throws IOException {
+    assumeTrue(Linux.isRoot(), "the tests do not run as root");
+    String script =
+        """
+        mount -t tmpfs tmpfs /run && mkdir -m 700 /run/containers &&
+        exec setpriv --reuid=65534 --regid=65534 --clear-groups skopeo inspect --tls-verify=false "docker://$0"
+        """;
+    var builder =
+        new ProcessBuilder("unshare", "--mount", "sh", "-c", script, mirrorHost + "/test/tools");
+    builder.environment().clear();
+    builder.environment().putAll(Map.of("PATH", Programs.SYSTEM_PATH, "HOME", "/nonexistent"));
+
+    Process process =
+        RegistryCredentials.select("", "default", "").startSkopeo(builder, "--no-creds");
+
+    assertThat(process.getErrorStream()).asString(UTF_8).contains("unauthorized");
   }
 
   private void checkOnlyOfferedNamespaceCanPull() throws IOException {

@@ -1,12 +1,14 @@
 package dev.tiller.server.http.endpoints;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Ascii;
 import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingInputStream;
 import com.google.common.io.ByteStreams;
 import dev.tiller.core.model.ImageReference;
+import dev.tiller.protocol.registry.ProcessTrees;
 import dev.tiller.protocol.registry.RegistryCredentials;
 import dev.tiller.protocol.registry.SkopeoErrors;
 import dev.tiller.server.http.routing.Exchange;
@@ -31,6 +33,7 @@ final class RegistryLookups {
   private record RunningLookup(long startNanos, CompletableFuture<Lookup> result) {}
 
   private static final int MAX_ERROR_LENGTH = 400;
+  private static final int KILL_TIMEOUT_SECONDS = 10;
 
   /**
    * Simultaneous requests of a namespace share a lookup. No result is kept, since a tag can move at
@@ -70,19 +73,29 @@ final class RegistryLookups {
   /** The digest of a multi-platform image is that of its index, from which each worker chooses. */
   private static Lookup lookUpDigest(ImageReference image, RegistryCredentials credentials) {
     List<String> command =
-        new ArrayList<>(List.of("skopeo", "--command-timeout=8s", "inspect", "--raw"));
+        new ArrayList<>(List.of("skopeo", "--debug", "--command-timeout=8s", "inspect", "--raw"));
     command.addAll(image.listSkopeoArguments("--tls-verify"));
     String error;
     try {
       Process process = credentials.startSkopeo(new ProcessBuilder(command), "--no-creds");
+      CompletableFuture<Process> exit = process.onExit().orTimeout(KILL_TIMEOUT_SECONDS, SECONDS);
+      var _ =
+          exit.exceptionallyAsync(_ -> {
+            ProcessTrees.killProcessTree(process);
+            return process;
+          });
       var manifest = new HashingInputStream(Hashing.sha256(), process.getInputStream());
       ByteStreams.exhaust(manifest);
       error = new String(process.getErrorStream().readAllBytes(), UTF_8).strip();
       if (process.onExit().join().exitValue() == 0) {
         return new Found(image.withSha256(manifest.hash().toString()).toString());
+      } else if (exit.isCompletedExceptionally()) {
+        String cause = "skopeo or its credential helper did not exit within %d s";
+        return new Failed(describeError(image, cause.formatted(KILL_TIMEOUT_SECONDS)), true);
       }
-      String reason = describeError(image, SkopeoErrors.extractMessage(error));
-      return SkopeoErrors.findTransientCause(error).isPresent()
+      String message = SkopeoErrors.extractMessage(error);
+      String reason = describeError(image, message);
+      return SkopeoErrors.findTransientCause(message).isPresent()
           ? new Failed(reason, true)
           : new Failed(reason + credentials.describeRemedy(), false);
     } catch (IOException e) {
