@@ -35,6 +35,11 @@ A name that does not resolve counts as transient, since curl does not tell a mis
 | A new stop reason | Needs a feature level and new rules in the controller |
 | End the task as `WORKER_STOPPED` after 5 minutes without getting further | Chosen. That reason already uses no attempt and prefers another worker, also on servers of 0.3.0 |
 
+On real processes, a batch job with `attempts: 1` whose worker had a broken proxy completed on another worker after 327 s.
+
+**Open: N840.** With `restart.at_most_once`, every `WORKER_STOPPED` gives the slot up, so an outage of over 5 minutes fails such a job. No fix was tried: a report without `started` does not
+prove that no command ran, as an init command may have, and a wrong exemption would break that option's promise. It needs a field in the report.
+
 A rollout still fails at its `progress_deadline`: the revert then restores the slots from a cached image.
 
 A task also waited for its items in order, so a wrong checksum stayed unreported behind an image that was still being pulled. Any permanent failure now ends the wait.

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When the slot of a batch job runs again after its task has ended. */
 class BatchCompletionTest {
@@ -144,6 +145,19 @@ class BatchCompletionTest {
     fleet.reportEnds(List.of(job.getTask(0)), reason);
 
     assertFailedWithoutAnotherTask();
+  }
+
+  @Test
+  @ExpectedToFail("N840: the report does not prove that the task ran no command")
+  void atMostOnceRepeatsATaskThatOnlyWaitedForADownload() {
+    spec.setCount(1).getRestartBuilder().setAtMostOnce(true);
+    fixture.putJob(spec);
+    fixture.runUntilSettled();
+
+    fleet.reportEnds(List.of(job.getTask(0)), StopReason.WORKER_STOPPED);
+    job.runSeconds(5);
+
+    assertThat(listLiveIndexes()).containsExactly(0);
   }
 
   @Test

@@ -90,8 +90,10 @@ final class RegistryLookups {
       if (process.onExit().join().exitValue() == 0) {
         return new Found(image.withSha256(manifest.hash().toString()).toString());
       } else if (exit.isCompletedExceptionally()) {
-        String cause = "skopeo or its credential helper did not exit within %d s";
-        return new Failed(describeError(image, cause.formatted(KILL_TIMEOUT_SECONDS)), true);
+        String cause =
+            "skopeo or its credential helper did not exit within %d s"
+                .formatted(KILL_TIMEOUT_SECONDS);
+        return new Failed(describeError(image, cause), true);
       }
       String message = SkopeoErrors.extractMessage(error);
       String reason = describeError(image, message);
