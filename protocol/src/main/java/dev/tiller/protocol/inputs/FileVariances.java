@@ -9,6 +9,11 @@ public final class FileVariances {
 
   private FileVariances() {}
 
+  /** Returns the start of the keys under which the lists of the file {@code path} have digests. */
+  public static String getListKeyPrefix(String path) {
+    return path + MARK;
+  }
+
   public static String markTaskId(long taskId) {
     return MARK + Long.toString(taskId) + MARK;
   }

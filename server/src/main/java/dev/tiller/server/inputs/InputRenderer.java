@@ -156,6 +156,12 @@ final class InputRenderer {
         hasMarks |= marksTaskIds;
         if (restarts && services.lacksAddress(jobName)) {
           variance.setLacksAddress(true);
+        } else if (restarts && template.getServiceNames().size() > 1) {
+          String key = FileVariances.getListKeyPrefix(file.getPath()) + name;
+          addSourceDigest(key, ListDigests.hashAddresses(addresses, template.getFieldNames()));
+          if (template.usesTaskId() && !marksTaskIds) {
+            addSourceDigest(key + "\0task_id", ListDigests.hashTaskIds(addresses));
+          }
         }
         values.put(
             FileTemplate.SERVICE_PREFIX + name,
@@ -171,15 +177,18 @@ final class InputRenderer {
       if (restarts
           && !template.getServiceNames().isEmpty()
           && !template.getSecretNames().isEmpty()) {
-        byte[] secretDigest = hashSecrets(template);
-        inputs.putSecretDigests(file.getPath(), ByteString.copyFrom(secretDigest));
-        digest.putBytes(secretDigest);
+        addSourceDigest(file.getPath(), ByteString.copyFrom(hashSecrets(template)));
       }
       HashCode hash = hashContent(content);
       digest.putUnencodedChars(file.getPath()).putBytes(hash.asBytes());
       inputs.addFiles(
           file.toBuilder()
               .setContentBytes(contentsByHash.asMap().computeIfAbsent(hash, _ -> content)));
+    }
+
+    private void addSourceDigest(String key, ByteString sourceDigest) {
+      inputs.putSecretDigests(key, sourceDigest);
+      digest.putBytes(sourceDigest.asReadOnlyByteBuffer());
     }
 
     private byte[] hashSecrets(FileTemplate template) {

@@ -34,7 +34,7 @@ public final class FileTemplate {
   private final String text;
   private final SortedSet<String> secretNames = new TreeSet<>();
   private final SortedSet<String> serviceNames = new TreeSet<>();
-  private boolean usesTaskId;
+  private final SortedSet<String> fieldNames = new TreeSet<>();
 
   /** Throws an {@link IllegalArgumentException} that names the cause if {@code text} is invalid. */
   public FileTemplate(String text) {
@@ -54,8 +54,13 @@ public final class FileTemplate {
     return serviceNames;
   }
 
+  /** Returns the fields of a listed task that any section names, such as {@code ports.http}. */
+  public SortedSet<String> getFieldNames() {
+    return fieldNames;
+  }
+
   public boolean usesTaskId() {
-    return usesTaskId;
+    return fieldNames.contains("task_id");
   }
 
   /** Throws an {@link IllegalArgumentException} if a value is missing or a limit is exceeded. */
@@ -82,10 +87,11 @@ public final class FileTemplate {
     @Override
     public void visitVariable(String name) {
       checkLength(name);
-      usesTaskId |= name.equals("task_id");
       if (name.startsWith(SECRET_PREFIX)) {
         secretNames.add(name.substring(SECRET_PREFIX.length()));
-      } else if (!TASK_FIELDS.contains(name) && !name.startsWith("ports.")) {
+      } else if (TASK_FIELDS.contains(name) || name.startsWith("ports.")) {
+        fieldNames.add(name);
+      } else {
         throw new IllegalArgumentException(
             ("unknown name {{%s}}; expected secrets.NAME, or inside {{#services.JOB}} one of address,"
                     + " ports.NAME, task_id, slot, worker and datacenter")

@@ -357,8 +357,17 @@ final class InputTable {
         entry.inputs != null && file.equals(FileDeltas.findFile(entry.inputs, file.getPath()));
     return (variance.getLacksAddress()
             && !hasNewSecret(entry, inputs, file, written)
+            && !hasChangedList(entry, inputs, file)
             && (entry.awaitsPrimary || isUnchanged))
         || FileVariances.equalsExceptTaskIds(file.getContent(), variance, written.getContent());
+  }
+
+  /** A job has no digest if the server that rendered the file lacked one of its addresses. */
+  private static boolean hasChangedList(Entry entry, TaskInputs inputs, InlineFile file) {
+    String prefix = FileVariances.getListKeyPrefix(file.getPath());
+    return entry.secretDigests.entrySet().stream()
+        .filter(start -> start.getKey().startsWith(prefix))
+        .anyMatch(start -> !inputs.getSecretDigestsOrDefault(start.getKey(), start.getValue()).equals(start.getValue()));
   }
 
   private static boolean hasNewSecret(
