@@ -17,6 +17,7 @@ import java.util.List;
 final class HealthPolicy {
   private final int serverId;
   private final HealthTable table;
+  private final ExclusionLimit exclusionLimit;
   private final SlowExclusion exclusion;
   private final LeaderReplacementBackoff backoff = new LeaderReplacementBackoff();
   private int leaderId;
@@ -24,9 +25,10 @@ final class HealthPolicy {
   private List<Integer> silentIds = List.of();
   private List<Integer> slowIds = List.of();
 
-  HealthPolicy(int serverId, HealthTable table, long nowNanos) {
+  HealthPolicy(int serverId, HealthTable table, ExclusionLimit exclusionLimit, long nowNanos) {
     this.serverId = serverId;
     this.table = table;
+    this.exclusionLimit = exclusionLimit;
     silenceHoldEndNanos = nowNanos;
     exclusion = new SlowExclusion(nowNanos);
   }
@@ -65,7 +67,8 @@ final class HealthPolicy {
     }
     silentIds = newSilentIds;
     slowIds = newSlowIds;
-    exclusion.updateExclusion(isReportedSlow(serverId), nowNanos);
+    exclusion.updateExclusion(isReportedSlow(serverId), exclusionLimit.permitsExclusion(serverId), nowNanos);
+    exclusionLimit.recordExclusions(exclusion.isExcluded(), nowNanos);
   }
 
   private boolean isLeaderSuspected() {
@@ -96,6 +99,7 @@ final class HealthPolicy {
         .addAllSilentServerIds(silentIds)
         .addAllSlowServerIds(slowIds)
         .setIsIsolated(table.isIsolated())
+        .setMaxWorkerConnectionCount(exclusionLimit.getMaxConnectionCount())
         .setIsExcluded(exclusion.isExcluded());
   }
 
@@ -139,7 +143,7 @@ final class HealthPolicy {
         unresponsiveIds.add(peer.id);
       }
       if (isStuck(peer.report, timeouts)
-          || isReportedSlow(peer.id)
+          || (isReportedSlow(peer.id) && exclusionLimit.permitsExclusion(peer.id))
           || table.isSharedByMajority(
               silentIds.contains(peer.id),
               other -> other.report.getSilentServerIdsList().contains(peer.id))) {

@@ -30,6 +30,7 @@ public final class PeerMonitor {
 
   private final NodeContext context;
   private final HealthTable table;
+  private final ExclusionLimit exclusionLimit;
   private final HealthPolicy policy;
   private final QuorumDelays delays;
   private final long startNanos;
@@ -59,7 +60,8 @@ public final class PeerMonitor {
     ownTransferEndNanos = startNanos;
     saturationEndNanos = startNanos;
     table = new HealthTable(context.serverId(), startNanos);
-    policy = new HealthPolicy(context.serverId(), table, startNanos);
+    exclusionLimit = new ExclusionLimit(context.serverId(), table, context.environment().getMaxWorkerConnectionCount());
+    policy = new HealthPolicy(context.serverId(), table, exclusionLimit, startNanos);
     delays = new QuorumDelays(table, startNanos);
     replica = new ReplicaSample(startNanos, 1, false, 0);
   }
@@ -77,6 +79,11 @@ public final class PeerMonitor {
   /** Thread-safe. */
   public void setMembers(List<Member> newMembers) {
     members = newMembers;
+  }
+
+  /** Thread-safe. */
+  public void setWorkerCount(int workerCount) {
+    exclusionLimit.setWorkerCount(workerCount);
   }
 
   /**

@@ -9,6 +9,9 @@ public final class SlowExclusion {
 
   private static final int MAX_BACKOFF_COUNT = 5;
 
+  /** An exclusion within this time of the previous one is a relapse. */
+  static final long RELAPSE_NANOS = Timeouts.SLOW_RECOVERY_NANOS << (MAX_BACKOFF_COUNT + 1);
+
   private boolean isExcluded;
   private boolean wasExcluded;
   private int backoffCount;
@@ -22,16 +25,16 @@ public final class SlowExclusion {
     return isExcluded;
   }
 
-  void updateExclusion(boolean isReportedSlow, long nowNanos) {
+  /** {@code isPermitted} is the verdict of the {@link ExclusionLimit}. */
+  void updateExclusion(boolean isReportedSlow, boolean isPermitted, long nowNanos) {
     long healthyNanos = nowNanos - reportedNanos;
-    if (!isReportedSlow) {
-      isExcluded &= healthyNanos < Timeouts.SLOW_RECOVERY_NANOS << backoffCount;
+    if (!isReportedSlow || !isPermitted) {
+      isExcluded &= isPermitted && healthyNanos < Timeouts.SLOW_RECOVERY_NANOS << backoffCount;
       return;
     }
     if (!isExcluded) {
       // Some servers are slow only under load, so each relapse doubles the time out of service.
-      boolean isRelapse =
-          wasExcluded && healthyNanos < Timeouts.SLOW_RECOVERY_NANOS << (MAX_BACKOFF_COUNT + 1);
+      boolean isRelapse = wasExcluded && healthyNanos < RELAPSE_NANOS;
       backoffCount = isRelapse ? Math.min(backoffCount + 1, MAX_BACKOFF_COUNT) : 0;
       isExcluded = true;
       wasExcluded = true;

@@ -406,6 +406,7 @@ final class PeerProtocol {
             barriers.hasPassed(),
             reason,
             servers);
+    health.setWorkerCount(replica.getApplied().state().getWorkers().size());
     gateway.setView(new Gateway.View(reason.isEmpty(), peers.getMembers(), peers.getFailedIds()));
   }
 
