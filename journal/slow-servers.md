@@ -35,6 +35,8 @@ That tolerance had no end: a successor that was slow for a moment stayed for as 
 of 2, 8, 32 and 128 s for slow leaders in a row, and ends early after 4 s without a report. In the simulator, slowness that follows the leadership moves it 4 times in
 169 s instead of once; doubling would move it 7 times. That is the price of replacing a successor that really is slow within 2.5 s.
 
+An exclusion now also needs room on the other servers; see [N703](bug-N703-exclusion-fills-other-servers.md).
+
 ## Results
 
 `slow-leader` at a tenth of full size, one run, on a shared machine with a load average of about 70. These are for

@@ -29,7 +29,8 @@ class ExclusionLimitTest extends DirectedTest {
     maxConnectionCount = connectionLimit;
     startCluster(3, 0);
     for (int count = 0; count < 5; count++) {
-      cluster.runUntil("the server serves", 20 * SECOND, cluster.operator.addServer(0, false)::isServing);
+      cluster.runUntil(
+          "the server serves", 20 * SECOND, cluster.operator.addServer(0, false)::isServing);
     }
     nonVoters = List.copyOf(cluster.servers.subList(3, 8));
     for (int index = 0; index < WORKER_COUNT; index++) {
@@ -92,7 +93,8 @@ class ExclusionLimitTest extends DirectedTest {
 
   private List<Server> listExcludedServers() {
     return cluster.servers.stream()
-        .filter(server -> server.getNode().getStatus().unavailableReason().equals(SlowExclusion.REASON))
+        .filter(
+            server -> server.getNode().getStatus().unavailableReason().equals(SlowExclusion.REASON))
         .toList();
   }
 }

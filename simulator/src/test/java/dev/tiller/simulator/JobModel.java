@@ -184,7 +184,10 @@ final class JobModel {
     return false;
   }
 
-  /** Follows the changes that no user asks for: damage, collection, automatic reverts, and restarts for a changed template. */
+  /**
+   * Follows the changes that no user asks for: damage, collection, automatic reverts, and restarts
+   * for a changed template.
+   */
   private void followWrite(
       Transaction transaction, JobWrite write, boolean byUser, Job oldRecord, long nowMillis) {
     ExpectedJob job = jobs.get(write.getName());
@@ -214,7 +217,8 @@ final class JobModel {
                 : job.buildRevertedSpec(restoredVersion, version.getSpec()),
             false);
       } else if (version.getSpec().getRestartId() == version.getVersion()
-          && job.getSpec().getTask().getFilesList().stream().anyMatch(file -> file.getOnChange().equals("restart"))) {
+          && job.getSpec().getTask().getFilesList().stream()
+              .anyMatch(file -> file.getOnChange().equals("restart"))) {
         job.addVersion(job.getSpec().toBuilder().setRestartId(job.version + 1).build(), false);
       }
     }

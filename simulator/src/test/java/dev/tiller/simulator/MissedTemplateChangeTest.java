@@ -54,7 +54,8 @@ class MissedTemplateChangeTest extends DirectedTest {
     switch (change) {
       case NONE -> {}
       case SCALING -> execute(Jobs.scaleJob("cache", 2));
-      case RESTART_IN_PLACE -> execute(Jobs.putJob(setCommand(createPinnedService("cache", 1), "v2")));
+      case RESTART_IN_PLACE ->
+          execute(Jobs.putJob(setCommand(createPinnedService("cache", 1), "v2")));
     }
     cluster.runFor(3 * SECOND);
     machine.start();

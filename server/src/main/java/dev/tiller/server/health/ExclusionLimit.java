@@ -11,7 +11,9 @@ import java.util.Map;
  * would only make them slow too. See journal/bug-N703-exclusion-fills-other-servers.md.
  */
 final class ExclusionLimit {
-  /** Exclusions may raise a server's connections to this multiple of its share among all servers. */
+  /**
+   * Exclusions may raise a server's connections to this multiple of its share among all servers.
+   */
   private static final int MAX_LOAD_FACTOR = 2;
 
   private final int serverId;
@@ -48,7 +50,8 @@ final class ExclusionLimit {
       int id = member.getId();
       if (!isExcluded(id)) {
         startNanosById.remove(id);
-      } else if (nowNanos - startNanosById.computeIfAbsent(id, _ -> nowNanos) >= Timeouts.SLOW_RECOVERY_NANOS / 2) {
+      } else if (nowNanos - startNanosById.computeIfAbsent(id, _ -> nowNanos)
+          >= Timeouts.SLOW_RECOVERY_NANOS / 2) {
         // A shorter exclusion was undone, because several had begun at once.
         excludedNanosById.put(id, nowNanos);
       }
@@ -83,7 +86,9 @@ final class ExclusionLimit {
     } else if (isExcluded(slowId)) {
       return !isExcluded(id) || id > slowId;
     }
-    return !isExcluded(id) && !excludedNanosById.containsKey(id) && (peer == null || !peer.report.getIsUnfitToLead());
+    return !isExcluded(id)
+        && !excludedNanosById.containsKey(id)
+        && (peer == null || !peer.report.getIsUnfitToLead());
   }
 
   private boolean isExcluded(int id) {

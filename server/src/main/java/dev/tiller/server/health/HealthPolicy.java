@@ -67,7 +67,8 @@ final class HealthPolicy {
     }
     silentIds = newSilentIds;
     slowIds = newSlowIds;
-    exclusion.updateExclusion(isReportedSlow(serverId), exclusionLimit.permitsExclusion(serverId), nowNanos);
+    exclusion.updateExclusion(
+        isReportedSlow(serverId), exclusionLimit.permitsExclusion(serverId), nowNanos);
     exclusionLimit.recordExclusions(exclusion.isExcluded(), nowNanos);
   }
 

@@ -60,7 +60,9 @@ public final class PeerMonitor {
     ownTransferEndNanos = startNanos;
     saturationEndNanos = startNanos;
     table = new HealthTable(context.serverId(), startNanos);
-    exclusionLimit = new ExclusionLimit(context.serverId(), table, context.environment().getMaxWorkerConnectionCount());
+    exclusionLimit =
+        new ExclusionLimit(
+            context.serverId(), table, context.environment().getMaxWorkerConnectionCount());
     policy = new HealthPolicy(context.serverId(), table, exclusionLimit, startNanos);
     delays = new QuorumDelays(table, startNanos);
     replica = new ReplicaSample(startNanos, 1, false, 0);

@@ -187,7 +187,7 @@ final class InputRenderer {
     }
 
     private void addSourceDigest(String key, ByteString sourceDigest) {
-      inputs.putSecretDigests(key, sourceDigest);
+      inputs.putSourceDigests(key, sourceDigest);
       digest.putBytes(sourceDigest.asReadOnlyByteBuffer());
     }
 

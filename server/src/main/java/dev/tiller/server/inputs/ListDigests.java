@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** Hashes what a template can show of one job's tasks. Running tasks keep these hashes, so a later
- * version that computes them differently must give them other keys. */
+/**
+ * Hashes what a template can show of one job's tasks. Running tasks keep these hashes, so a later
+ * version that computes them differently must give them other keys.
+ */
 final class ListDigests {
   private ListDigests() {}
 

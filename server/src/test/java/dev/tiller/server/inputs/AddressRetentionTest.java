@@ -194,7 +194,7 @@ class AddressRetentionTest {
 
     assertThat(client.getContents()).containsExactly("older ", "older up", "old up");
     var digests =
-        client.messages.stream().map(inputs -> inputs.getSecretDigestsOrThrow("a")).toList();
+        client.messages.stream().map(inputs -> inputs.getSourceDigestsOrThrow("a")).toList();
     assertThat(digests.get(1)).isEqualTo(digests.get(0)).isNotEqualTo(digests.get(2));
   }
 

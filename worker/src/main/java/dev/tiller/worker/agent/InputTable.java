@@ -42,7 +42,7 @@ final class InputTable {
     @Nullable Map<String, InlineFile> writtenFiles;
 
     /** Those with which the task started. */
-    Map<String, ByteString> secretDigests = Map.of();
+    Map<String, ByteString> sourceDigests = Map.of();
 
     boolean stale;
 
@@ -93,7 +93,7 @@ final class InputTable {
     if (JobSpecs.hasInputs(launch.getTemplate())) {
       var entry = new Entry(launch);
       entry.writtenFiles = started ? indexFiles(launch.getTemplate().getFilesList()) : null;
-      entry.secretDigests = launch.getSecretDigestsMap();
+      entry.sourceDigests = launch.getSourceDigestsMap();
       entriesByTask.put(launch.getTaskId(), entry);
       unrequestedIds.add(launch.getTaskId());
       if (!started) {
@@ -207,12 +207,12 @@ final class InputTable {
         template.setFiles(index, renderedFiles.getOrDefault(file.getPath(), file));
       }
       entry.writtenFiles = renderedFiles;
-      entry.secretDigests = inputs.getSecretDigestsMap();
+      entry.sourceDigests = inputs.getSourceDigestsMap();
       rendered =
           SharedContent.internLaunch(
               launch.toBuilder()
                   .setTemplate(template)
-                  .putAllSecretDigests(entry.secretDigests)
+                  .putAllSourceDigests(entry.sourceDigests)
                   .setRegistryAuth(inputs.getRegistryAuth())
                   .build());
     }
@@ -365,16 +365,19 @@ final class InputTable {
   /** A job has no digest if the server that rendered the file lacked one of its addresses. */
   private static boolean hasChangedList(Entry entry, TaskInputs inputs, InlineFile file) {
     String prefix = FileVariances.getListKeyPrefix(file.getPath());
-    return entry.secretDigests.entrySet().stream()
+    return entry.sourceDigests.entrySet().stream()
         .filter(start -> start.getKey().startsWith(prefix))
-        .anyMatch(start -> !inputs.getSecretDigestsOrDefault(start.getKey(), start.getValue()).equals(start.getValue()));
+        .anyMatch(start ->
+            !inputs
+                .getSourceDigestsOrDefault(start.getKey(), start.getValue())
+                .equals(start.getValue()));
   }
 
   private static boolean hasNewSecret(
       Entry entry, TaskInputs inputs, InlineFile file, InlineFile written) {
-    ByteString startDigest = entry.secretDigests.get(file.getPath());
+    ByteString startDigest = entry.sourceDigests.get(file.getPath());
     if (startDigest != null) {
-      return !startDigest.equals(inputs.getSecretDigestsMap().get(file.getPath()));
+      return !startDigest.equals(inputs.getSourceDigestsMap().get(file.getPath()));
     }
     return inputs.getSecretValuesList().stream()
         .anyMatch(

@@ -181,7 +181,7 @@ final class InputTableTest {
     return TaskInputs.newBuilder()
         .addTaskIds(1)
         .addSecretValues(secret)
-        .putSecretDigests("conf", ByteString.copyFromUtf8("digest of " + secret))
+        .putSourceDigests("conf", ByteString.copyFromUtf8("digest of " + secret))
         .addFiles(createRestartFile("db=%s password=%s".formatted(address, secret)));
   }
 
