@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** N724: a file lists a job that is down, and another that changes while the agent is away. */
 class MissedTemplateChangeTest extends DirectedTest {
-  private enum Change {
+  enum Change {
     NONE,
     SCALING,
     RESTART_IN_PLACE
