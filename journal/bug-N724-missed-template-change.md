@@ -16,7 +16,7 @@ compares the hashes that both its launch and the rendering have. They share N38'
 | Testing whether the new text is a subsequence of the old | An inverted section, such as "no database", would restart the job, which is N12 again |
 | A hash of all fields | A restart in place changes the task id, which most templates do not show |
 
-**Test.** `MissedTemplateChangeTest` failed for a scaling and for a new task id, and checks two cases that must restart nothing. With real processes, a paused agent and a restarted server, 0.3.0 kept the old file. The simulator's job model now expects a server's restart of a job with such a file.
+**Test.** `MissedTemplateChangeTest` failed for a scaling and for a new task id, and checks two cases that must restart nothing. With real processes, a paused agent and a restarted server, 0.3.0 kept the old file, and the fix restarted the client. The simulator's job model now expects a server's restart of a job with such a file.
 
-**Cost.** 32 bytes and a key for each list. The fields are those of the whole template, so while one address is missing, a change of another job's field that only a different section shows also restarts the job.
+**Cost.** The restarted task gets the shorter list of `db`, as after any other change through that server. 32 bytes and a key for each list. The fields are those of the whole template, so while one address is missing, a change of another job's field that only a different section shows also restarts the job.
 A task that started through a server of 0.3.0 has no such hashes, and behaves as before.
