@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the segments that continue the snapshot, and removes all others but the detached ones.
@@ -27,7 +26,6 @@ final class SegmentScanner {
   // Reused, because an array of a segment's size is allocated in the old generation.
   private ByteBuffer buffer = ByteBuffer.allocate(0);
   private String damage = "";
-  private @Nullable String emptyFile;
   private long lastNonEmptyNumber;
 
   private SegmentScanner(long snapshotIndex, DetachedSegments detachedSegments) {
@@ -88,7 +86,6 @@ final class SegmentScanner {
     lastNonEmptyNumber = segment.isEmpty() ? lastNonEmptyNumber : segment.getFileNumber();
     if (segment.isEmpty()) {
       segment.close();
-      emptyFile = file;
     } else if (!segments.isEmpty() && segment.getFirstIndex() == getNextIndex()) {
       // No record is missing, whatever lay between the two segments.
       damage = "";
@@ -129,12 +126,12 @@ final class SegmentScanner {
   private void removeOtherData(DurableFiles directory, List<String> files) throws IOException {
     Set<String> keptFiles = new HashSet<>(segments.stream().map(Segment::getName).toList());
     keptFiles.addAll(detachedSegments.listFiles());
-    if (keptFiles.isEmpty() && damage.isEmpty() && emptyFile != null) {
-      // Its header stays, so that an empty log is distinguishable from lost files.
-      try (Segment empty = Segment.scanFile(directory.getDisk(), emptyFile, this::resetBuffer)) {
-        empty.sealAtIndex(0);
+    if (keptFiles.isEmpty() && damage.isEmpty() && !files.isEmpty()) {
+      // One header stays, so that an empty log is distinguishable from lost files.
+      try (Segment last = Segment.scanFile(directory.getDisk(), files.getLast(), this::resetBuffer)) {
+        last.sealAtIndex(0);
       }
-      keptFiles.add(emptyFile);
+      keptFiles.add(files.getLast());
     }
     for (String file : files.reversed()) {
       if (keptFiles.contains(file)) {

@@ -235,6 +235,25 @@ class DataDirectoryTest {
     assertThat(storage.getLog().getLastPosition()).isEqualTo(Positions.of(2, 4));
   }
 
+  /** A server whose log writes have stalled still applies entries and takes snapshots. */
+  @Test
+  void logThatEndsBeforeTheSnapshotIsNoDamageWithoutASpareSegment() throws IOException {
+    appendBatch(1, 5, 20);
+    saveSnapshot(1, 9);
+    Files.delete(
+        readFiles(dataDirectory).keySet().stream()
+            .filter(file -> file.toString().endsWith(Segment.SUFFIX))
+            .max(Path::compareTo)
+            .orElseThrow());
+
+    for (int startCount = 0; startCount < 2; startCount++) {
+      rebootMachine();
+
+      assertThat(storage.getDamage()).isEmpty();
+      assertThat(storage.getLog().getLastPosition()).isEqualTo(Positions.of(1, 9));
+    }
+  }
+
   @Test
   void logStaysInPlaceWhileItsSnapshotIsLost() throws IOException {
     Path snapshotFile = writeLogAfterSnapshot();
