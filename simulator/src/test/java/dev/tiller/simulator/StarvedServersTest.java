@@ -85,6 +85,23 @@ class StarvedServersTest extends DirectedTest {
     cluster.servers.forEach(server -> server.replicaSlowdown = () -> 1);
   }
 
+  /** The leader's timestamp in a renewal is then over 4 s old when the leader decides it. */
+  @Test
+  void renewalsThatTakeSecondsOnEveryServerExtendTheDefaultLease() {
+    startCluster(5, 4);
+    runJob(Jobs.createService("service", 4));
+    requireAllLeases();
+    long endNanos = cluster.events.getNowNanos() + 60 * SECOND;
+
+    cluster.servers.forEach(server -> pauseRepeatedly(server, 1500 * MILLISECOND, endNanos));
+    Runnable undo =
+        faults.impairPackets(faults.getServerIds(), faults.getServerIds(), 0, 1500 * MILLISECOND);
+    cluster.runFor(60 * SECOND);
+
+    assertThat(getRuns("service")).hasSize(4);
+    undo.run();
+  }
+
   /** Lets {@code server} run for 20 ms between pauses of random lengths. */
   private void pauseRepeatedly(Server server, long maxPauseNanos, long endNanos) {
     if (cluster.events.getNowNanos() < endNanos) {

@@ -14,6 +14,7 @@ import dev.tiller.protocol.wire.ForwardedCommands;
 import dev.tiller.protocol.wire.PeerMessage;
 import dev.tiller.protocol.wire.PeerStatus;
 import dev.tiller.server.concurrent.CoalescedTask;
+import dev.tiller.server.config.AdaptiveTimeouts;
 import dev.tiller.server.config.Timeouts;
 import dev.tiller.server.leader.EarlyPlanner;
 import dev.tiller.server.leader.MembershipChanges;
@@ -298,12 +299,15 @@ public final class CommandForwarder {
   }
 
   /** Times commands out, and resends those whose message or decision was lost. */
-  public void handleTimers(long nowNanos) {
+  public void handleTimers(AdaptiveTimeouts timeouts, long nowNanos) {
     earlyPlanner.handleTimers();
+    // Frequent copies would only lengthen the queue of a leader that is short of CPU.
+    long urgentResendNanos =
+        Math.min(Timeouts.RETRY_NANOS, timeouts.computeReplicaTimeoutNanos(Timeouts.RESEND_NANOS));
     List<Pending> expired = new ArrayList<>();
     for (Pending pending : pendingById.values()) {
       Command command = pending.message.getCommand();
-      long resendNanos = isUrgent(command) ? Timeouts.RESEND_NANOS : Timeouts.RETRY_NANOS;
+      long resendNanos = isUrgent(command) ? urgentResendNanos : Timeouts.RETRY_NANOS;
       if (pending.windowBytes > 0) {
         resendNanos = Timeouts.MAX_QUEUE_WAIT_NANOS;
       }

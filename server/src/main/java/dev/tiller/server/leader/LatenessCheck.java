@@ -8,11 +8,12 @@ import dev.tiller.server.config.Timeouts;
  * changes that they would undo. See journal/delayed-messages.md.
  */
 final class LatenessCheck {
-  private long oldestAcceptedSequence;
+  private AgeLimit commandLimit = new AgeLimit(Timeouts.MAX_COMMAND_DELAY_NANOS, 0);
+  private AgeLimit batchLimit = commandLimit;
 
-  /** {@code sequence} had applied {@link Timeouts#MAX_COMMAND_DELAY_NANOS} ago. */
-  void setOldestAcceptedSequence(long sequence) {
-    oldestAcceptedSequence = sequence;
+  void setLimits(AgeLimit newCommandLimit, AgeLimit newBatchLimit) {
+    commandLimit = newCommandLimit;
+    batchLimit = newBatchLimit;
   }
 
   /**
@@ -20,18 +21,17 @@ final class LatenessCheck {
    * the log does, so the timestamp is checked too.
    */
   boolean isLate(ForwardedCommand message, long nowNanos) {
-    return message.getAcceptedSequence() < oldestAcceptedSequence
-        || exceedsMaxDelay(message, message.getWaitedNanos(), nowNanos);
+    AgeLimit limit = message.getCommand().hasWorkerBatch() ? batchLimit : commandLimit;
+    return message.getAcceptedSequence() < limit.sequence()
+        || exceedsAge(message, limit.nanos() - message.getWaitedNanos(), nowNanos);
   }
 
   /** Returns whether the origin has stopped sending copies, of which this one is the latest. */
   static boolean isAbandoned(ForwardedCommand message, long nowNanos) {
-    return exceedsMaxDelay(message, 0, nowNanos);
+    return exceedsAge(message, Timeouts.MAX_COMMAND_DELAY_NANOS, nowNanos);
   }
 
-  private static boolean exceedsMaxDelay(
-      ForwardedCommand message, long waitedNanos, long nowNanos) {
-    return message.hasLeaderNanos()
-        && nowNanos - message.getLeaderNanos() + waitedNanos >= Timeouts.MAX_COMMAND_DELAY_NANOS;
+  private static boolean exceedsAge(ForwardedCommand message, long maxNanos, long nowNanos) {
+    return message.hasLeaderNanos() && nowNanos - message.getLeaderNanos() >= maxNanos;
   }
 }

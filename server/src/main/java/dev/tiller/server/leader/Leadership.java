@@ -121,9 +121,12 @@ public final class Leadership {
     return controller;
   }
 
-  /** A command that was accepted before {@code sequence} counts as delayed, and has no effect. */
-  public void setOldestAcceptedSequence(long sequence) {
-    lateness.setOldestAcceptedSequence(sequence);
+  /**
+   * Sets the ages beyond which a user's command and a batch's renewals have no effect. No client
+   * relies on {@code batchLimit}, so it may grow on a slow cluster.
+   */
+  public void setAgeLimits(AgeLimit commandLimit, AgeLimit batchLimit) {
+    lateness.setLimits(commandLimit, batchLimit);
   }
 
   public void endTerm() {

@@ -22,8 +22,10 @@ import dev.tiller.server.health.FailoverTimer;
 import dev.tiller.server.health.LeaderStallDetector;
 import dev.tiller.server.health.PeerMonitor;
 import dev.tiller.server.health.PeerTable;
+import dev.tiller.server.health.RenewalTimeout;
 import dev.tiller.server.health.ServiceMonitor;
 import dev.tiller.server.health.SlowExclusion;
+import dev.tiller.server.leader.AgeLimit;
 import dev.tiller.server.leader.Leadership;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,6 +52,7 @@ final class PeerProtocol {
   private final Attester attester;
   private final PeerMonitor health;
   private final FailoverTimer failoverTimer = new FailoverTimer();
+  private final RenewalTimeout renewalTimeout = new RenewalTimeout();
   private final long stateBudgetBytes;
   private long leaderTerm;
   // The term that the log says this server leads, whether or not its controller runs.
@@ -239,6 +242,7 @@ final class PeerProtocol {
 
   void handleTick() {
     long nowNanos = context.readNanos();
+    renewalTimeout.advanceTime(nowNanos - tickNanos, getTimeouts());
     detectOwnPause(nowNanos);
     failoverTimer.recordProgress(
         replica.getApplied().state().getHead(), forwarder.getOldestWaitNanos(nowNanos), nowNanos);
@@ -254,7 +258,7 @@ final class PeerProtocol {
     // A follower too needs a confirmed time, in case its clock steps just before it is elected.
     peers.correctWallMillis(context.environment().readWallMillis(), nowNanos);
     replica.handleTimers(nowNanos);
-    forwarder.handleTimers(nowNanos);
+    forwarder.handleTimers(getTimeouts(), nowNanos);
     if (!nodeStatus.hasQuorum()) {
       forwarder.abandonMembershipCommands();
     }
@@ -287,10 +291,16 @@ final class PeerProtocol {
 
   private void expireDelayedCommands() {
     Leadership leadership = replica.getLeadership();
-    Attestation applied = replica.createAttestation(Timeouts.MAX_COMMAND_DELAY_NANOS / 1_000_000);
-    if (leadership != null && applied != null) {
-      leadership.setOldestAcceptedSequence(applied.getSequence());
+    if (leadership != null) {
+      leadership.setAgeLimits(
+          createAgeLimit(Timeouts.MAX_COMMAND_DELAY_NANOS),
+          createAgeLimit(renewalTimeout.getNanos()));
     }
+  }
+
+  private AgeLimit createAgeLimit(long nanos) {
+    Attestation applied = replica.createAttestation(nanos / 1_000_000);
+    return new AgeLimit(nanos, applied == null ? 0 : applied.getSequence());
   }
 
   /** A member that has not been heard from may be the one that set the recorded budget. */

@@ -128,7 +128,8 @@ final class SegmentScanner {
     keptFiles.addAll(detachedSegments.listFiles());
     if (keptFiles.isEmpty() && damage.isEmpty() && !files.isEmpty()) {
       // One header stays, so that an empty log is distinguishable from lost files.
-      try (Segment last = Segment.scanFile(directory.getDisk(), files.getLast(), this::resetBuffer)) {
+      try (Segment last =
+          Segment.scanFile(directory.getDisk(), files.getLast(), this::resetBuffer)) {
         last.sealAtIndex(0);
       }
       keptFiles.add(files.getLast());
