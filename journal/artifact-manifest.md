@@ -44,6 +44,7 @@ The same applies to a task's file that an update newly contains. I first planned
 
 - The task's user may be unable to read the installation, and an upgrade replaces it under a running supervisor. The supervisor therefore opens four jars (3 MB) at its start, and copies them to `run/unpacker` for the first task that needs them.
 - The JDK is too large to copy. The sandbox mounts the agent's, because the supervisor's may be deleted ([W9](bug-W9-java-upgrade.md)).
+  On real processes, a task unpacked after the supervisor's JDK and its installation, which only root could read, had been deleted.
 - Decompression stays with the machine's programs. Commons Compress lacks lzip and lzop, and needs a native library for zstd. `tar` and `unzip` are no longer needed.
 - Java decodes file names, and a tar archive may have names that are not UTF-8. `Path.of(URI)` keeps any bytes. Such a name in a PAX header is refused, because the library has already replaced its bytes.
 - The library takes a truncated header for the end of the archive, and verifies neither tar's header checksum nor zip's CRC. The readers add these checks.
@@ -64,9 +65,10 @@ A check in the supervisor would also save the sandbox, but root would then parse
 | 0.3.0, with another artifact | The files that 0.3.0's rule of times calls unchanged. If only the mtime says so, the file is first linked into `.tiller-artifacts/unverified` |
 | 0.2.0, which has no records | Its downloads in the cache. Without them, one file with the member's content and mtime shows that the artifact is not an added one |
 
-Four volumes that release 0.3.0 had unpacked on real processes were updated correctly: after a restart, directly, after a `chown`, and after the artifact's removal. Volumes of 0.2.0 were only simulated in tests.
+Four volumes that release 0.3.0 had unpacked on real processes were updated correctly: after a restart, directly, after a `chown`, and after the artifact's removal. So were three of four that release 0.2.0 had unpacked. The fourth is N860.
 
-**Open (N860).** If a volume last ran under 0.2.0, its download has left the cache, and tasks have changed every file of the artifact, nothing distinguishes it from N723, and the start fails.
+**Open (N860).** If a volume last ran under 0.2.0, its download has left the cache, and no file still equals the current artifact's, nothing distinguishes it from N723, and the start fails.
+That happens if tasks have changed every file, or if the first start is also an update, for which 0.3.0 silently ran the old files.
 Accepting every conflict in a volume without records would leave N723 open for each first artifact. The missing `.user-NAME` beside a volume of 0.2.0 would tell, but neither a host volume nor a worker that is not root has that file. I built neither.
 `LegacyRecordsTest.volumeOfRelease020WhoseFilesHaveAllChangedStarts` is expected to fail.
 
@@ -118,3 +120,5 @@ Each of these asserted a mechanism of the script, or the behaviour that N723 cal
 | `taskWithoutArtifactsWaitsForAnUnpackingIntoASecondVolume` | The same, with a FIFO as the download in place of a blocked `cmp` |
 
 `TaskArtifactsTest` injected shell functions into the script. `VolumeLocksTest` replaces it.
+
+`RandomHistoriesTest` mixes additions, updates, reverts, interrupted renames and a task's writes. 150 seeds of 12 steps passed; the suite runs five.

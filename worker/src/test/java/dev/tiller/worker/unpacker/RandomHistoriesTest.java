@@ -20,8 +20,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Adds, updates, removes and reverts artifacts while tasks write and delete files. No file of a task
- * may change, and each other file of a started task's artifacts must have their content.
+ * Adds, updates, removes and reverts artifacts while tasks write and delete files. No file of a
+ * task may change, and each other file of a started task's artifacts must have their content.
  */
 final class RandomHistoriesTest {
   private record Release(Artifact artifact, Map<String, String> contentsByName) {}
@@ -54,8 +54,10 @@ final class RandomHistoriesTest {
         fixture.unpackArtifacts(current.stream().map(Release::artifact).toArray(Artifact[]::new));
         current.reversed().forEach(release -> expectedFiles.putAll(release.contentsByName()));
       } catch (IOException e) {
-        if (current.stream().noneMatch(release -> release.contentsByName().containsKey(OVERLONG_NAME))) {
-          assertThat(taskFiles.keySet()).anyMatch(name -> e.toString().contains(name + " that differs"));
+        if (current.stream()
+            .noneMatch(release -> release.contentsByName().containsKey(OVERLONG_NAME))) {
+          assertThat(taskFiles.keySet())
+              .anyMatch(name -> e.toString().contains(name + " that differs"));
           assertThat(fixture.readVolume()).isEqualTo(before);
         }
       }
