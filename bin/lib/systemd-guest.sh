@@ -80,6 +80,10 @@ check_containers() {
   local fields="{image: \"$image\", constraints: [{attribute: \"name\", value: \"$1\"}]}"
   check_batch_job "container-memory-limit-$1" 'dd if=/dev/zero of=/dev/null bs=200M count=1' \
     "$fields + {resources: {cpu: \"2\", memory: \"64MiB\"}}" '.stop_reason == "out_of_memory"'
+  check_batch_job "container-cgroup-$1" \
+    'cd /sys/fs/cgroup; cat memory.max /proc/self/cgroup
+      grep -qx 67108864 memory.max && grep -qx 0::/ /proc/self/cgroup && ! echo max >memory.max' \
+    "$fields + {resources: {cpu: \"2\", memory: \"64MiB\"}}" '.stop_reason == "completed"'
   submit_job "container-$1" 'exec httpd -f -p 80 -h /etc' "$fields + {
     resources: {cpu: \"2\", ports: [{name: \"http\", to: 80}]},
     health_check: {type: \"command\", command: [\"true\"], timeout: \"1m\", interval: \"1m\"}}"

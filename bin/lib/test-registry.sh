@@ -54,6 +54,7 @@ for image; do
       options+=(--config.entrypoint= --config.cmd=pwd --config.workingdir=srv)
       ;;
     groups) echo ssl:x:103:app >>"$root/etc/group" ;;
+    declared-volumes) options+=(--config.volume={/data,/var/lib/db/,/../../outside,/etc,/tmp}) ;;
     missing-user) options+=(--config.user=missing) ;;
     large-id) options+=(--config.user=1000650000:70000) ;;
     other-architecture) options+=(--architecture=mips) ;;

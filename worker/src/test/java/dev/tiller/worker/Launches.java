@@ -1,6 +1,7 @@
 package dev.tiller.worker;
 
 import dev.tiller.core.model.AuxiliaryCommand;
+import dev.tiller.core.model.PortMapping;
 import dev.tiller.core.model.Resources;
 import dev.tiller.core.model.TaskTemplate;
 import dev.tiller.core.model.Variable;
@@ -31,6 +32,17 @@ public final class Launches {
       TaskLaunch.Builder launch, String name, Object value) {
     launch.getTemplateBuilder().addEnv(Variable.newBuilder().setName(name).setValue("" + value));
     return launch;
+  }
+
+  /** Adds the port "http", which forwards {@code workerPort} to {@code taskPort}. */
+  public static TaskLaunch.Builder addMappedPort(
+      TaskLaunch.Builder launch, int workerPort, int taskPort) {
+    launch
+        .getTemplateBuilder()
+        .getResourcesBuilder()
+        .addPortNames("http")
+        .addPortMappings(PortMapping.newBuilder().setName("http").setTaskPort(taskPort));
+    return launch.addPorts(workerPort);
   }
 
   public static TaskLaunch.Builder setLease(TaskLaunch.Builder launch, int leaseMs) {

@@ -1,12 +1,12 @@
 package dev.tiller.worker;
 
+import static dev.tiller.worker.Launches.addMappedPort;
 import static dev.tiller.worker.Launches.createLaunch;
 import static dev.tiller.worker.TestGateway.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tiller.core.model.HealthCheck;
-import dev.tiller.core.model.PortMapping;
 import dev.tiller.core.model.TaskReport;
 import dev.tiller.protocol.transport.FreePorts;
 import dev.tiller.protocol.wire.TaskLaunch;
@@ -45,13 +45,8 @@ final class MappedPortCheckTest {
   private static void startServer(
       TestGateway gateway, long taskId, String address, boolean ipv6Only) throws Exception {
     TaskLaunch.Builder launch =
-        createLaunch(taskId, "perl", "-e", SERVER_SCRIPT, address, ipv6Only ? "1" : "0")
-            .addPorts(FreePorts.findBasePort(1));
-    launch
-        .getTemplateBuilder()
-        .getResourcesBuilder()
-        .addPortNames("http")
-        .addPortMappings(PortMapping.newBuilder().setName("http").setTaskPort(80));
+        createLaunch(taskId, "perl", "-e", SERVER_SCRIPT, address, ipv6Only ? "1" : "0");
+    addMappedPort(launch, FreePorts.findBasePort(1), 80);
     launch
         .getTemplateBuilder()
         .getHealthCheckBuilder()

@@ -31,6 +31,11 @@ final class ContainerSandbox implements Sandbox {
 
   private static final Path TASK_DIRECTORY = Path.of(TaskPaths.CONTAINER_TASK_DIRECTORY);
 
+  private static final Path CGROUP_DIRECTORY = Path.of("/sys/fs/cgroup");
+
+  /** Bounds the directories that an image makes each of its starts create. */
+  private static final int MAX_VOLUME_DIRECTORY_COUNT = 1000;
+
   /** Where runc sees the bundle. The container's root could not search the data directory. */
   private static final String BUNDLE = "/tmp";
 
@@ -114,8 +119,7 @@ final class ContainerSandbox implements Sandbox {
     addRootFileSystem();
     addMounts();
     // runc then creates no cgroup, and the container stays in that of its task.
-    Path cgroups = Path.of("/sys/fs/cgroup");
-    table.addBind(bundle.resolve("mounts/0/fs/cgroup"), cgroups, false);
+    table.addBind(bundle.resolve("mounts/0/fs/cgroup"), CGROUP_DIRECTORY, false);
     table.addBind(bundle, Path.of(BUNDLE), false);
     table.writeFile(directory);
     JsonMapper.shared().writeValue(bundle.resolve("config.json"), config);
@@ -222,13 +226,19 @@ final class ContainerSandbox implements Sandbox {
   }
 
   private void describeNamespaces(ObjectNode linux) {
-    for (String type : List.of("user", "pid", "mount", "ipc")) {
-      linux.withArrayProperty("namespaces").addObject().put("type", type);
+    List.of("user", "pid", "mount", "ipc").forEach(this::addNamespace);
+    if (task.hasOwnNetwork()) {
+      addNamespace("uts");
+      config.put("hostname", ContainerNameFiles.getOwnHostName(task));
     }
     describeMappings(linux.putArray("uidMappings"), users.userMappings());
     describeMappings(linux.putArray("gidMappings"), users.groupMappings());
     // The worker's volumes may contain mounts that the machine adds later.
     linux.put("rootfsPropagation", "rslave");
+  }
+
+  private void addNamespace(String type) {
+    config.withArray("/linux/namespaces").addObject().put("type", type);
   }
 
   private static void describeMappings(ArrayNode array, List<IdMapping> mappings) {
@@ -246,17 +256,36 @@ final class ContainerSandbox implements Sandbox {
     Files.createSymbolicLink(directory.resolve("lower"), imageDirectory.resolve("rootfs"));
     Path upper = Directories.createPublic(directory.resolve("upper"));
     users.mapToHost(new UserIds(0, 0)).changeOwner(task.settings(), upper);
+    createVolumeLayer(Files.createDirectory(directory.resolve("volumes")));
     Files.createDirectory(directory.resolve("overlay"));
     // Without "volatile", the end of the task would wait for a sync of the whole file system.
     table.addFileSystem(
         "overlay",
         Directories.createPublic(bundle.resolve("rootfs")),
-        "lowerdir=lower,"
+        "lowerdir=lower:volumes,"
             + OVERLAY_DIRECTORIES
             + ",volatile,nodev"
             + (task.settings().getRootless() ? ",userxattr" : ""));
     table.addFileSystem("tmpfs", Files.createDirectory(bundle.resolve("state")), "mode=711");
     table.addFileSystem("proc", Path.of("/proc"), "nosuid,nodev,noexec");
+  }
+
+  /** This layer lies below the image, so it adds only the directories that the image lacks. */
+  private void createVolumeLayer(Path layer) throws IOException {
+    UserIds owner = users.mapToHost(new UserIds(0, 0));
+    int directoryCount = 0;
+    for (String volumePath : image.getVolumePaths()) {
+      Path current = layer;
+      for (Path name : Path.of("/", volumePath).normalize()) {
+        if (++directoryCount > MAX_VOLUME_DIRECTORY_COUNT) {
+          throw new IOException(
+              "the paths of the image's volumes have more than %d components"
+                  .formatted(MAX_VOLUME_DIRECTORY_COUNT));
+        }
+        current = current.resolve(name);
+        owner.changeOwner(task.settings(), Directories.createPublic(current));
+      }
+    }
   }
 
   private void addMounts() throws IOException {
@@ -267,10 +296,15 @@ final class ContainerSandbox implements Sandbox {
     addMount("devpts", "devpts", "/dev/pts", "nosuid", "newinstance", "ptmxmode=666", "mode=620");
     addMount("tmpfs", "shm", "/dev/shm", "nosuid", "nodev", "mode=1777");
     addMount("mqueue", "mqueue", "/dev/mqueue", "nosuid", "nodev", "noexec");
-    for (Path file : List.of(Path.of("/etc/hosts"), Path.of("/etc/resolv.conf"))) {
-      Path source = task.hasOwnNetwork() ? TaskNetwork.createSubstitute(file, directory) : file;
-      if (Files.exists(source)) {
-        addBind(source.toRealPath(), file, true);
+    Path cgroup = new TaskCgroup(task.settings().getCgroups(), task.getId()).findUnifiedDirectory();
+    if (cgroup != null) {
+      // Programs find their limits at the root of the hierarchy, or by /proc/self/cgroup.
+      addNamespace("cgroup");
+      addBind(cgroup, CGROUP_DIRECTORY, true);
+    }
+    for (var file : ContainerNameFiles.prepareFiles(task, directory).entrySet()) {
+      if (Files.exists(file.getValue())) {
+        addBind(file.getValue().toRealPath(), file.getKey(), true);
       }
     }
     addBind(task.getWorkDirectory(), TASK_DIRECTORY, false);

@@ -30,6 +30,7 @@ final class ImageConfiguration {
   private final String user;
   private final JsonNode variables;
   private final String stopSignal;
+  private final List<String> volumePaths;
 
   ImageConfiguration(Path imageDirectory) {
     JsonNode root = JsonMapper.shared().readTree(imageDirectory.resolve(FILE_NAME));
@@ -45,6 +46,7 @@ final class ImageConfiguration {
     user = root.at("/config/User").asString("");
     variables = root.at("/config/Env");
     stopSignal = root.at("/config/StopSignal").asString("");
+    volumePaths = List.copyOf(root.at("/config/Volumes").propertyNames());
   }
 
   /** Copies the configuration of the only image of an OCI {@code layout}. */
@@ -89,6 +91,11 @@ final class ImageConfiguration {
   /** Returns "[USER][:GROUP]". */
   String getUser() {
     return user;
+  }
+
+  /** Returns the paths of the image's VOLUME instructions, as it wrote them. */
+  List<String> getVolumePaths() {
+    return volumePaths;
   }
 
   /** Each element is "NAME=VALUE". */

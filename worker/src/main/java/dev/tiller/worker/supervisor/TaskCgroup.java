@@ -128,6 +128,11 @@ public final class TaskCgroup {
     }
   }
 
+  /** Returns the task's one directory in version 2, and otherwise null. */
+  @Nullable Path findUnifiedDirectory() {
+    return version == 2 ? memoryDirectory : null;
+  }
+
   void addProcess(long pid) throws IOException {
     for (Path directory : directories) {
       Files.writeString(directory.resolve("cgroup.procs"), Long.toString(pid));
