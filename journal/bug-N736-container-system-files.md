@@ -14,6 +14,6 @@
 A container with `to` has `/etc/hosts` and `/etc/resolv.conf` as they were at its start.
 
 **Tests.** The three of `ContainerSystemFilesTest` failed before. `ContainerNameFilesTest` covers the resolvers, and was written with the fix.
-The guest of `bin/check-systemd` has cgroup version 2, so it checks `memory.max`, and failed before.
+The guest of `bin/check-systemd` has cgroup version 2, so it checks `memory.max`, and failed before. That check now passes for root on Debian 12 and 13, and for an ordinary user on 13.
 
 **Cost.** One or two more mounts, and one to three small files, for each container.
