@@ -23,14 +23,15 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /**
  * Collects sessions' renewals and reports into batches for the leader. Renewals go first, so that
- * no backlog of reports outlasts a lease. A session waits in each queue at most once, so memory is
- * bounded by the number of workers and tasks.
+ * no backlog of reports or probe results outlasts a lease. A session waits in each queue at most
+ * once, so memory is bounded by the number of workers and tasks.
  */
 final class BatchSender {
   private static final int MAX_BATCHES_IN_FLIGHT = 4;
@@ -77,6 +78,7 @@ final class BatchSender {
   private final Listener listener;
   private final CoalescedTask flushTask;
   private final SequencedSet<Session> renewalQueue = new LinkedHashSet<>();
+  private final SequencedMap<Session, ProbeResult> probeResults = new LinkedHashMap<>();
   private final SequencedSet<Session> reportQueue = new LinkedHashSet<>();
 
   /** Since when each session's reports have been ahead of this server's state. */
@@ -102,12 +104,18 @@ final class BatchSender {
     this.flushedNanos = host.readNanos();
   }
 
-  /** Queues the session's renewal, disconnection or probe result. */
+  /** Queues the session's renewal or disconnection. */
   void queueRenewal(Session session, boolean isUrgent) {
     renewalQueue.add(session);
     if (isUrgent) {
       scheduleFlush();
     }
+  }
+
+  /** Replaces the session's queued result. The batch adds the ids of the worker and the server. */
+  void queueProbeResult(Session session, ProbeResult result) {
+    probeResults.put(session, result);
+    scheduleFlush();
   }
 
   void queueReports(Session session) {
@@ -155,7 +163,7 @@ final class BatchSender {
         && inFlightCount < (lastBatchFull ? MAX_FULL_BATCHES_IN_FLIGHT : MAX_BATCHES_IN_FLIGHT)) {
       flushedNanos = host.readNanos();
       sendBatch(stateSupplier.get());
-      urgent = !renewalQueue.isEmpty() || !reportQueue.isEmpty();
+      urgent = !renewalQueue.isEmpty() || !probeResults.isEmpty() || !reportQueue.isEmpty();
     }
   }
 
@@ -166,6 +174,10 @@ final class BatchSender {
     int weight = 0;
     while (weight < MAX_RENEWAL_WEIGHT && !renewalQueue.isEmpty()) {
       weight += addRenewal(renewalQueue.removeFirst(), state, batch, renewals);
+    }
+    while (weight < MAX_RENEWAL_WEIGHT && !probeResults.isEmpty()) {
+      Map.Entry<Session, ProbeResult> first = probeResults.pollFirstEntry();
+      weight += addProbeResult(first.getKey(), first.getValue(), state, batch);
     }
     while (weight < MAX_BATCH_WEIGHT && !reportQueue.isEmpty()) {
       Session session = reportQueue.removeFirst();
@@ -245,18 +257,24 @@ final class BatchSender {
       addDisconnection(session, worker, batch);
       weight += BatchWeights.STATUS_CHANGE_WEIGHT;
     }
-    ProbeResult result = session.probe.result;
-    if (worker != null && result != null) {
-      batch.addProbeResults(
-          result.toBuilder().mergeSession(session.toMessage(worker).build()).setServerId(serverId));
-      weight += BatchWeights.STATUS_CHANGE_WEIGHT;
-    }
-    session.probe.result = null;
     session.disconnected = false;
     session.lost = false;
     return weight == 0
         ? 0
         : weight + session.registration.getSerializedSize() / ATTRIBUTE_BYTES_PER_WEIGHT;
+  }
+
+  /** Returns the weight that was added. */
+  private int addProbeResult(
+      Session session, ProbeResult result, ClusterState state, WorkerBatch.Builder batch) {
+    WorkerState worker = session.findWorker(state);
+    if (worker == null) {
+      return 0;
+    }
+    batch.addProbeResults(
+        result.toBuilder().mergeSession(session.toMessage(worker).build()).setServerId(serverId));
+    return BatchWeights.STATUS_CHANGE_WEIGHT
+        + session.registration.getSerializedSize() / ATTRIBUTE_BYTES_PER_WEIGHT;
   }
 
   private void addDisconnection(Session session, WorkerState worker, WorkerBatch.Builder batch) {

@@ -1,8 +1,5 @@
 package dev.tiller.server.gateway;
 
-import dev.tiller.core.model.ProbeResult;
-import org.jspecify.annotations.Nullable;
-
 /** What {@link WorkerProbes} knows about one session. */
 final class ProbeState {
   static final long UNMEASURED = Long.MAX_VALUE;
@@ -21,7 +18,4 @@ final class ProbeState {
 
   /** The leader is to hear of the next answer, even a late one. */
   boolean isAnswerAwaited;
-
-  /** The result that is not in a batch yet, without the session's identity. */
-  @Nullable ProbeResult result;
 }

@@ -38,7 +38,7 @@ final class WorkerProbes {
   private static final long OVERDUE_RENEWAL_NANOS = MILLISECONDS.toNanos(2_500);
 
   /** An overloaded cluster confirms every launch late, and must not get a probe for each. */
-  private static final int LAUNCH_PROBES_PER_SECOND = 500;
+  private static final int LAUNCH_PROBES_PER_SECOND = 100;
 
   /** A longer round trip may have been measured under load, so it is measured again. */
   private static final long SHORT_ROUND_TRIP_NANOS = GRACE_NANOS / 4;
@@ -205,11 +205,11 @@ final class WorkerProbes {
   }
 
   private void reportResult(Session session, boolean answered, long sequence) {
-    session.probe.result =
+    batches.queueProbeResult(
+        session,
         ProbeResult.newBuilder()
             .setSession(WorkerSession.newBuilder().setObservedSequence(sequence))
             .setAnswered(answered)
-            .build();
-    batches.queueRenewal(session, true);
+            .build());
   }
 }

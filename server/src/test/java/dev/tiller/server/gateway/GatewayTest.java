@@ -3,6 +3,7 @@ package dev.tiller.server.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.core.model.Incident;
+import dev.tiller.core.model.ProbeResult;
 import dev.tiller.core.model.Registration;
 import dev.tiller.core.model.TaskReport;
 import dev.tiller.core.model.Transaction;
@@ -70,6 +71,30 @@ class GatewayTest implements GatewayHost {
 
   @Override
   public void recordAssignmentLatency(long nanos) {}
+
+  /** The probes of a whole datacenter are answered at once. */
+  @Test
+  void renewalOvertakesABacklogOfProbeResults() {
+    var sender = new BatchSender(1, this, Runnable::run, () -> state, (_, _, _) -> {});
+    Session session = null;
+    for (int workerId = 0; workerId < 1000; workerId++) {
+      Connection connection = connectWorker(workerId);
+      Registration.Builder registration =
+          Registration.newBuilder().setInfo(state.findWorker(workerId).info()).setIncarnation(1);
+      session = new Session(connection, registration.build(), new LaunchVerifier());
+      sender.queueProbeResult(session, ProbeResult.newBuilder().setAnswered(true).build());
+    }
+    int sentCount = batches.size();
+
+    session.queuedRenewal = new Renewal(session, 1, 0, new Acceptance(0, nowNanos));
+    sender.queueRenewal(session, true);
+    while (!batchesInFlight.isEmpty()) {
+      applyOldestBatch();
+    }
+
+    assertThat(batches.get(sentCount).getRenewalsCount()).isEqualTo(1);
+    assertThat(batches.stream().mapToInt(WorkerBatch::getProbeResultsCount).sum()).isEqualTo(1000);
+  }
 
   /** After a quorum loss, every task's report is queued at once. */
   @Test
