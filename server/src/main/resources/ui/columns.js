@@ -16,10 +16,11 @@ export function createTaskProgress(job) {
   }
   const [count, label] =
     job.type === "batch" ? [job.tasks.completed, "done"] : [job.tasks.running, "running"];
+  const unknown = job.tasks.unknown ? `, ${formatCount(job.tasks.unknown)} unknown` : "";
   return createProgress(
     count,
     job.count,
-    `${formatCount(count)}/${formatCount(job.count)} ${label}`,
+    `${formatCount(count)}/${formatCount(job.count)} ${label}${unknown}`,
   );
 }
 
@@ -53,8 +54,15 @@ export function describeTaskEnd(task) {
   return [...new Set([reason, exitCode, task.detail])].filter(Boolean).join(", ");
 }
 
-export const createTaskBadge = (task) =>
-  createBadge(task.state === "running" && task.healthy ? "healthy" : task.state);
+const describeLease = (task) =>
+  task.lease_ends_at && `Its worker is silent; the lease ends ${formatDateTime(task.lease_ends_at)}`;
+
+export function createTaskBadge(task) {
+  if (task.state_unknown) {
+    return createBadge("unknown");
+  }
+  return createBadge(task.state === "running" && task.healthy ? "healthy" : task.state);
+}
 
 export const listWorkerConditions = (worker) =>
   [
@@ -91,6 +99,7 @@ export const TASK_COLUMNS = [
   {
     title: "Detail",
     style: "wide",
-    render: (task) => createMutedText(describeTaskEnd(task) || formatPorts(task.ports)),
+    render: (task) =>
+      createMutedText(describeLease(task) || describeTaskEnd(task) || formatPorts(task.ports)),
   },
 ];

@@ -18,6 +18,7 @@ const STATUSES_BY_TONE = {
     "not_serving",
     "reverting",
     "reverted",
+    "unknown",
   ],
   bad: ["failed", "crash_looping", "down", "quarantined", "revoked", "unreachable"],
 };

@@ -23,6 +23,7 @@ export function createTaskPage(_context, taskId) {
       Worker: createWorkerLink(task.worker),
       Ports: formatPorts(task.ports),
       Started: formatDateTime(task.started_at),
+      "Lease ends": formatDateTime(task.lease_ends_at),
       Ended: formatDateTime(task.ended_at),
       "Stop reason": describeTaskEnd(task),
       "Consecutive failures": task.failure_count || null,

@@ -22,12 +22,14 @@ import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
 import dev.tiller.core.state.WorkerState;
 import dev.tiller.server.http.views.JobViews;
+import dev.tiller.server.http.views.LeaseEnds;
 import dev.tiller.server.http.views.Visibility;
 import dev.tiller.server.http.views.WorkerViews;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Function;
 
 /** What users do to jobs. Each method returns a description of what it chose. */
@@ -158,7 +160,13 @@ final class JobActions {
           "read_worker",
           worker.info().getName(),
           () ->
-              WorkerViews.renderDetail(now.state(), worker, Visibility.REDACTED, _ -> true, true));
+              WorkerViews.renderDetail(
+                  now.state(),
+                  worker,
+                  Visibility.REDACTED,
+                  new LeaseEnds(TreeMap::new, () -> 0L),
+                  _ -> true,
+                  true));
     }
     return "read %d jobs and some workers".formatted(jobs.size());
   }

@@ -100,7 +100,7 @@ record JobProgress(Phase phase, String description) {
           "rebalancing (%s)%s"
               .formatted(describeTasks(job), describeWait(job.rebalance().waitReason())));
     }
-    if (awaitsPromotion) {
+    if (awaitsPromotion && (job.status() == JobStatus.RUNNING || job.tasks().unknown() == 0)) {
       String prefix =
           job.crashLoopReason() == null
               ? ""
@@ -145,6 +145,7 @@ record JobProgress(Phase phase, String description) {
     String counts =
         Stream.of(
                 Map.entry("running", tasks.running()),
+                Map.entry("in an unknown state", tasks.unknown()),
                 Map.entry("starting", tasks.starting()),
                 Map.entry("stopping", tasks.stopping()),
                 Map.entry("completed", tasks.completed()),

@@ -192,7 +192,12 @@ final class JobWatcher {
     JobProgress progress = evaluateChange(watch, detail);
     JobSummary job = detail == null ? null : detail.summary();
     int placedCount =
-        job == null ? 0 : job.tasks().starting() + job.tasks().running() + job.tasks().completed();
+        job == null
+            ? 0
+            : job.tasks().starting()
+                + job.tasks().running()
+                + job.tasks().unknown()
+                + job.tasks().completed();
     if (progress.phase() != watch.progress.phase() || placedCount > watch.maxPlacedCount) {
       watch.progressNanos = System.nanoTime();
       watch.maxPlacedCount = placedCount;

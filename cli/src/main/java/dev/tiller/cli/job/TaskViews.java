@@ -1,5 +1,6 @@
 package dev.tiller.cli.job;
 
+import dev.tiller.cli.support.Formats;
 import dev.tiller.cli.support.Table;
 import dev.tiller.client.model.TaskInfo;
 import dev.tiller.client.model.TaskState;
@@ -16,16 +17,27 @@ public final class TaskViews {
         .addColumn("Slot", TaskInfo::slot)
         .addColumn("Version", TaskInfo::jobVersion)
         .addColumn("Worker", TaskInfo::worker)
+        .addColumn("State", TaskViews::describeState)
         .addColumn(
-            "State",
-            task ->
-                task.state() == TaskState.STARTING && task.detail() != null
-                    ? "starting: " + task.detail()
-                    : task.state())
-        .addColumn("Healthy", task -> task.state() == TaskState.RUNNING ? task.healthy() : null)
+            "Healthy",
+            task -> (task.state() == TaskState.RUNNING && !isUnknown(task)) ? task.healthy() : null)
         .addColumn("Ports", TaskInfo::ports)
         .addColumn("Started", TaskInfo::startedAt)
         .addColumn("Stop reason", TaskViews::describeEnd);
+  }
+
+  private static boolean isUnknown(TaskInfo task) {
+    return Boolean.TRUE.equals(task.stateUnknown());
+  }
+
+  private static String describeState(TaskInfo task) {
+    String state = isUnknown(task) ? "unknown" : Formats.formatValue(task.state());
+    if (task.leaseEndsAt() != null) {
+      return state + ": lease ends " + Formats.formatValue(task.leaseEndsAt());
+    }
+    return (task.state() == TaskState.STARTING && task.detail() != null)
+        ? state + ": " + task.detail()
+        : state;
   }
 
   static String renderTask(TaskInfo task) {

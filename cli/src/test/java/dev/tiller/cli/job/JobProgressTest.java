@@ -82,7 +82,7 @@ class JobProgressTest {
             2,
             50,
             3,
-            new JobSummary.TaskCounts(0, 1, 1, 0, 0, 0),
+            new JobSummary.TaskCounts(0, 1, 1, 0, 0, 0, 0),
             new RolloutProgress(RolloutStatus.AWAITING_PROMOTION, 2, 3, 1, 1, null, null, null),
             null,
             null,
@@ -93,6 +93,31 @@ class JobProgressTest {
 
     assertThat(JobProgress.evaluateJob(job, 2, Goal.DEPLOYED))
         .returns(Phase.SUCCEEDED, JobProgress::phase);
+  }
+
+  /** N531. */
+  @ParameterizedTest
+  @CsvSource({"SUCCEEDED", "AWAITING_PROMOTION"})
+  void jobWithATaskInAnUnknownStateHasNotSucceeded(RolloutStatus rolloutStatus) {
+    var job =
+        new JobSummary(
+            "job",
+            JobType.SERVICE,
+            JobStatus.PENDING,
+            2,
+            50,
+            2,
+            new JobSummary.TaskCounts(0, 1, 1, 0, 0, 0, 1),
+            new RolloutProgress(rolloutStatus, 2, 2, 1, 0, null, null, null),
+            null,
+            null,
+            Instant.EPOCH,
+            null,
+            null,
+            "default");
+
+    assertThat(JobProgress.evaluateJob(job, 2, Goal.DEPLOYED))
+        .isEqualTo(new JobProgress(Phase.IN_PROGRESS, "1 running, 1 in an unknown state"));
   }
 
   private static JobSummary createCanaryJob(RebalanceProgress rebalance, String namespace) {
@@ -128,7 +153,7 @@ class JobProgressTest {
         2,
         50,
         count,
-        new JobSummary.TaskCounts(0, count, count, 0, 0, 0),
+        new JobSummary.TaskCounts(0, count, count, 0, 0, 0, 0),
         rollout == null ? null : new RolloutProgress(rollout, 2, 1, 1, 1, null, null, null),
         null,
         null,

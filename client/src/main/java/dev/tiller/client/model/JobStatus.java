@@ -2,7 +2,7 @@ package dev.tiller.client.model;
 
 /** The condition of a job as a whole. */
 public enum JobStatus {
-  /** Some slots have no started task yet. */
+  /** Some slots have no task that is known to have started and to run. */
   PENDING,
   /** Some slots cannot be placed; see {@link JobSummary#blockedReason}. */
   BLOCKED,

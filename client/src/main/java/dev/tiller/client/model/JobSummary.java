@@ -1,5 +1,7 @@
 package dev.tiller.client.model;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +24,16 @@ public record JobSummary(
 
   /**
    * Counts of tasks by state. {@code healthy} is a subset of {@code running}. {@code completed} and
-   * {@code failed} count slots without a live task, by how their last task ended.
+   * {@code failed} count slots without a live task, by how their last task ended. {@code unknown}
+   * counts the tasks that were starting or running when their worker stopped renewing their lease;
+   * a server of version 0.3.0 omits it.
    */
   public record TaskCounts(
-      int starting, int running, int healthy, int stopping, int completed, int failed) {}
+      int starting,
+      int running,
+      int healthy,
+      int stopping,
+      int completed,
+      int failed,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) int unknown) {}
 }

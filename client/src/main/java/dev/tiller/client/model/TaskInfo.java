@@ -11,6 +11,10 @@ import org.jspecify.annotations.Nullable;
  * @param slot the index in the job; for a system job, the worker's id
  * @param stopReason such as "completed", "failed", "updated" or "lost"
  * @param failureCount the slot's consecutive failures
+ * @param stateUnknown true if the task was last known to be starting or running, as {@code state}
+ *     says, and its worker no longer renews its lease; otherwise absent
+ * @param leaseEndsAt set while its worker does not renew its lease. The task has ended by then,
+ *     unless the worker returns
  */
 public record TaskInfo(
     long id,
@@ -27,4 +31,6 @@ public record TaskInfo(
     @Nullable Integer exitCode,
     @Nullable String detail,
     int failureCount,
-    String namespace) {}
+    String namespace,
+    @Nullable Boolean stateUnknown,
+    @Nullable Instant leaseEndsAt) {}

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * When this server had applied which sequence, by its own monotonic clock. Every age that it gives
  * is a lower bound, also after {@link #encode} and {@link #decode}, which leave out the time
- * between.
+ * between. Thread-safe.
  */
 public final class ApplyTimeline {
   private static final int FORMAT_VERSION = 1;
@@ -52,7 +52,7 @@ public final class ApplyTimeline {
     return timeline;
   }
 
-  byte[] encode(long nowNanos) {
+  synchronized byte[] encode(long nowNanos) {
     ByteBuffer buffer = ByteBuffer.allocate(HEADER_BYTES + sequencesByTime.size() * SAMPLE_BYTES);
     buffer.putInt(0).putInt(FORMAT_VERSION);
     sequencesByTime.forEach(
@@ -65,7 +65,7 @@ public final class ApplyTimeline {
   }
 
   /** Records that {@code sequence} had applied by {@code nowNanos}. */
-  public void recordSequence(long sequence, long nowNanos) {
+  public synchronized void recordSequence(long sequence, long nowNanos) {
     Map.Entry<Long, Long> last = sequencesByTime.lastEntry();
     if (last == null || last.getValue() < sequence) {
       sequencesByTime.put(nowNanos - originNanos, sequence);
@@ -93,7 +93,7 @@ public final class ApplyTimeline {
   }
 
   /** Returns, for each sampled sequence, how many milliseconds ago it had applied. */
-  public NavigableMap<Long, Long> getAgesBySequence(long nowNanos) {
+  public synchronized NavigableMap<Long, Long> getAgesBySequence(long nowNanos) {
     TreeMap<Long, Long> ages = new TreeMap<>();
     sequencesByTime.forEach(
         (time, sequence) -> ages.put(sequence, (nowNanos - originNanos - time) / 1_000_000));
@@ -101,7 +101,8 @@ public final class ApplyTimeline {
   }
 
   /** Attests the highest sequence that had applied {@code elapsedMillis} ago, if there is one. */
-  public @Nullable Attestation createAttestation(int serverId, long elapsedMillis, long nowNanos) {
+  public synchronized @Nullable Attestation createAttestation(
+      int serverId, long elapsedMillis, long nowNanos) {
     Map.Entry<Long, Long> sample =
         sequencesByTime.floorEntry(nowNanos - originNanos - elapsedMillis * 1_000_000);
     return sample == null
@@ -113,7 +114,7 @@ public final class ApplyTimeline {
             .build();
   }
 
-  void clear() {
+  synchronized void clear() {
     sequencesByTime.clear();
   }
 }

@@ -29,6 +29,7 @@ import dev.tiller.server.replica.ServerEnvironment.Stage;
 import dev.tiller.server.tracing.Hop;
 import java.io.IOException;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -99,6 +100,11 @@ public final class Replica {
     return timeline
         .getTimeline()
         .createAttestation(context.serverId(), elapsedMillis, context.environment().readRawNanos());
+  }
+
+  /** See {@link ApplyTimeline#getAgesBySequence}. Thread-safe. */
+  public NavigableMap<Long, Long> getAgesBySequence() {
+    return timeline.getTimeline().getAgesBySequence(context.environment().readRawNanos());
   }
 
   public @Nullable Leadership getLeadership() {

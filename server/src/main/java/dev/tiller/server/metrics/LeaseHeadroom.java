@@ -21,7 +21,7 @@ final class LeaseHeadroom {
 
   private final ApplyTimeline timeline = new ApplyTimeline(0);
 
-  synchronized void recordSequence(long sequence, long nowMillis) {
+  void recordSequence(long sequence, long nowMillis) {
     timeline.recordSequence(sequence, nowMillis * 1_000_000);
   }
 
@@ -52,7 +52,7 @@ final class LeaseHeadroom {
     return sample == null ? 0 : sample.getValue();
   }
 
-  private synchronized NavigableMap<Long, Long> getAgesBySequence(long nowMillis) {
+  private NavigableMap<Long, Long> getAgesBySequence(long nowMillis) {
     return timeline.getAgesBySequence(nowMillis * 1_000_000);
   }
 }

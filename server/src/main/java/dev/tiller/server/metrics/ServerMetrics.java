@@ -206,6 +206,10 @@ public final class ServerMetrics implements AutoCloseable {
         "Workers that are avoided because tasks fail on them that succeed elsewhere",
         () -> counts.faultyWorkerCount);
     registerStateGauge(
+        "unresponsive.workers",
+        "Ready workers that new tasks avoid because they answer no probe",
+        () -> counts.unresponsiveWorkerCount);
+    registerStateGauge(
         "quarantined.jobs",
         "Jobs with damage that could not be repaired",
         () -> counts.quarantinedJobCount);

@@ -15,6 +15,7 @@ import dev.tiller.server.http.views.JobViews;
 final class StateCounts {
   final Multiset<Worker.Status> workersByStatus = EnumMultiset.create(Worker.Status.class);
   int faultyWorkerCount;
+  int unresponsiveWorkerCount;
   int jobCount;
   int blockedJobCount;
   int quarantinedJobCount;
@@ -27,10 +28,16 @@ final class StateCounts {
         .forEach(worker -> {
           workersByStatus.add(worker.worker().getStatus());
           faultyWorkerCount += Fit.isFaulty(worker) ? 1 : 0;
+          unresponsiveWorkerCount += worker.isUnresponsive() ? 1 : 0;
         });
     for (JobState job : state.getJobs()) {
       jobCount += job.isVisible() ? 1 : 0;
-      blockedJobCount += job.isVisible() && JobViews.getStatus(job) == JobStatus.BLOCKED ? 1 : 0;
+      blockedJobCount +=
+          job.isVisible()
+                  && !job.job().getBlockedReason().isEmpty()
+                  && JobViews.getStatus(state, job) == JobStatus.BLOCKED
+              ? 1
+              : 0;
       quarantinedJobCount += job.job().getQuarantineReason().isEmpty() ? 0 : 1;
       crashLoopingJobCount += CrashLoops.isCrashLooping(job) ? 1 : 0;
       JobSummary summary = job.getSummary();

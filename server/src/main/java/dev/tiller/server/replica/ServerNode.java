@@ -45,6 +45,7 @@ import dev.tiller.server.replica.ServerEnvironment.Component;
 import dev.tiller.server.replica.ServerEnvironment.Stage;
 import dev.tiller.server.tracing.Hop;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -354,6 +355,11 @@ public final class ServerNode implements ReplicatedLog.Listener {
 
   public StartLatencies getStartLatencies() {
     return startLatencies;
+  }
+
+  /** Returns how many milliseconds ago this server applied each of some sequences. */
+  public NavigableMap<Long, Long> getAgesBySequence() {
+    return replica.getAgesBySequence();
   }
 
   public ChangeLog getChangeLog() {

@@ -20,6 +20,7 @@ import dev.tiller.server.health.SlowExclusion;
 import dev.tiller.server.replica.ServerNode;
 import dev.tiller.worker.agent.GatewayConnector.GatewayAddress;
 import dev.tiller.worker.simulated.SimulatedFleet;
+import dev.tiller.worker.simulated.SimulatedWorker;
 import dev.tiller.worker.simulated.TaskObserver;
 import java.io.IOException;
 import java.net.URI;
@@ -87,6 +88,10 @@ final class ApiFixture implements AutoCloseable {
                     .build())
             .toList());
     fleet.awaitReady(serverCount, TestCluster.TIMEOUT);
+  }
+
+  SimulatedWorker getWorker(String name) {
+    return fleet.getWorker(name);
   }
 
   static JobDefinitionBuilder defineJob(String name) {

@@ -94,7 +94,7 @@ public final class JobReadEndpoints {
               .filter(job -> inScope.test(job.name()) && job.isVisible())
               .filter(job -> names.matchesJobName(job.name()))
               .filter(job -> type == null || JobSpecFormatter.formatType(job.getSpec()) == type)
-              .filter(job -> status == null || matchesStatus(job, status));
+              .filter(job -> status == null || matchesStatus(state, job, status));
       return paging.selectByName(
           jobs,
           JobState::name,
@@ -105,10 +105,10 @@ public final class JobReadEndpoints {
   }
 
   /** A crash-looping job shows another status while it is blocked or its rollout has failed. */
-  private static boolean matchesStatus(JobState job, JobStatus status) {
+  private static boolean matchesStatus(ClusterState state, JobState job, JobStatus status) {
     return status == JobStatus.CRASH_LOOPING
         ? CrashLoops.isCrashLooping(job)
-        : JobViews.getStatus(job) == status;
+        : JobViews.getStatus(state, job) == status;
   }
 
   private static CompletableFuture<JobDetail> getJob(Exchange exchange) {

@@ -31,6 +31,7 @@ import dev.tiller.server.http.routing.Paging;
 import dev.tiller.server.http.routing.Parameter;
 import dev.tiller.server.http.routing.ProblemException;
 import dev.tiller.server.http.routing.Route;
+import dev.tiller.server.http.views.LeaseEnds;
 import dev.tiller.server.http.views.TaskEntry;
 import dev.tiller.server.http.views.Visibility;
 import dev.tiller.server.network.TaskLogSource;
@@ -167,12 +168,13 @@ public final class TaskEndpoints {
           if (jobName != null) {
             JobVerifier.verifyJob(state, jobName, verifiedJobNames);
           }
+          LeaseEnds leaseEnds = exchange.createLeaseEnds();
           return paging.selectByNumber(
               tasks,
               task -> sign * task.getId(),
               task -> {
                 JobVerifier.verifyJob(state, task.jobName(), verifiedJobNames);
-                return task.renderTask(state, visibility);
+                return task.renderTask(state, visibility, leaseEnds);
               });
         });
   }
@@ -202,7 +204,7 @@ public final class TaskEndpoints {
                               && exchange.getScope().isTaskPermitted(state, task.jobName(), taskId))
                   .findAny()
                   .orElseThrow(() -> createNotFound(taskId))
-                  .renderTask(state, exchange.getVisibility());
+                  .renderTask(state, exchange.getVisibility(), exchange.createLeaseEnds());
           JobVerifier.verifyJob(state, getJobName(found), new HashSet<>());
           foundTasksById.put(taskId, found);
           return found;

@@ -198,6 +198,7 @@ public final class WorkerEndpoints {
                 state,
                 verifyWorker(state, requireWorker(state, exchange.getPathName()), new HashSet<>()),
                 exchange.getVisibility(),
+                exchange.createLeaseEnds(),
                 task -> exchange.getScope().isTaskPermitted(state, task.jobName(), task.getId()),
                 Namespaces.hasAllNamespaces(exchange.getToken())));
   }

@@ -19,6 +19,7 @@ import dev.tiller.core.model.RecordAudit;
 import dev.tiller.core.model.Token;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.server.config.Timeouts;
+import dev.tiller.server.http.views.LeaseEnds;
 import dev.tiller.server.http.views.Visibility;
 import dev.tiller.server.replica.ServerNode;
 import io.vertx.core.MultiMap;
@@ -161,6 +162,10 @@ public final class Exchange {
   /** See {@link ServerNode#readWallMillis}. */
   public long readWallMillis() {
     return node.readWallMillis();
+  }
+
+  public LeaseEnds createLeaseEnds() {
+    return new LeaseEnds(node::getAgesBySequence, node::readWallMillis);
   }
 
   public Token getToken() {

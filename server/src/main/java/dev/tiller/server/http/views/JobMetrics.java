@@ -3,13 +3,12 @@ package dev.tiller.server.http.views;
 import com.google.common.collect.Comparators;
 import dev.tiller.client.json.ApiJson;
 import dev.tiller.client.model.JobStatus;
-import dev.tiller.core.decision.BatchRuns;
+import dev.tiller.client.model.JobSummary.TaskCounts;
 import dev.tiller.core.model.JobSpecs;
 import dev.tiller.core.model.Namespace;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
-import dev.tiller.core.state.JobSummary;
 import dev.tiller.core.state.NamespaceUsage;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -32,31 +31,31 @@ public final class JobMetrics {
     long startingCount;
     long runningCount;
     long healthyCount;
+    long unknownCount;
     long failedCount;
     boolean hasProblem;
 
-    Row(JobState job) {
+    Row(ClusterState state, JobState job) {
       this.job = job;
-      this.status = JobViews.getStatus(job);
+      this.status = JobViews.getStatus(state, job);
     }
 
-    void addTasks(JobState source) {
-      JobSummary summary = source.getSummary();
+    void addTasks(ClusterState state, JobState source) {
+      TaskCounts tasks = LeaseStates.countTasks(state, source);
       boolean active =
           !source.job().getStopped()
               && source.job().getFinishedAtMs() == 0
               && !JobSpecs.isTemplate(source.getSpec());
       desiredCount += active ? JobViews.getSlotCount(source) : 0;
-      startingCount += summary.pendingCount();
-      runningCount += summary.runningCount();
-      healthyCount += summary.healthyCount();
-      int failedSlotCount =
-          BatchRuns.mayHaveFailedSlot(source) ? BatchRuns.countEnds(source).failedCount() : 0;
-      failedCount += failedSlotCount;
+      startingCount += tasks.starting();
+      runningCount += tasks.running();
+      healthyCount += tasks.healthy();
+      unknownCount += tasks.unknown();
+      failedCount += tasks.failed();
       hasProblem |=
-          switch (JobViews.getStatus(source)) {
+          switch (JobViews.getStatus(source, tasks)) {
             case BLOCKED, CRASH_LOOPING, FAILED, QUARANTINED -> true;
-            default -> failedSlotCount > 0;
+            default -> tasks.failed() > 0 || tasks.unknown() > 0;
           };
     }
 
@@ -87,7 +86,7 @@ public final class JobMetrics {
       if (job.isVisible()
           && (templateName == null || job.job().getFinishedAtMs() == 0)
           && isCovered.test(Namespaces.getNamespace(job.name()))) {
-        rowsByName.computeIfAbsent(owner.name(), _ -> new Row(owner)).addTasks(job);
+        rowsByName.computeIfAbsent(owner.name(), _ -> new Row(state, owner)).addTasks(state, job);
       }
     }
     List<Row> rows = rowsByName.values().stream().collect(Comparators.least(jobLimit, IMPORTANCE));
@@ -129,6 +128,12 @@ public final class JobMetrics {
         rows,
         labels,
         row -> row.healthyCount);
+    addGauge(
+        "job_unknown_tasks",
+        "Tasks that were starting or running when their worker stopped renewing their lease",
+        rows,
+        labels,
+        row -> row.unknownCount);
     addGauge(
         "job_failed_tasks",
         "Slots whose last task failed and has no successor",

@@ -43,7 +43,11 @@ public final class JobViews {
 
   private JobViews() {}
 
-  public static JobStatus getStatus(JobState job) {
+  public static JobStatus getStatus(ClusterState state, JobState job) {
+    return getStatus(job, LeaseStates.countTasks(state, job));
+  }
+
+  static JobStatus getStatus(JobState job, TaskCounts tasks) {
     Job record = job.job();
     JobSpec spec = job.getSpec();
     var counts = job.getSummary();
@@ -65,7 +69,7 @@ public final class JobViews {
     } else if (CrashLoops.isCrashLooping(job)) {
       return JobStatus.CRASH_LOOPING;
     }
-    int startedCount = counts.runningCount();
+    int startedCount = tasks.running();
     if (spec.getType() == JobType.BATCH) {
       BatchRuns.EndCounts ends = BatchRuns.countEnds(job);
       // Without a running task, a job with an abandoned slot is about to fail.
@@ -76,9 +80,8 @@ public final class JobViews {
 
   public static JobSummary renderSummary(ClusterState state, JobState job, Visibility visibility) {
     JobSpec spec = job.getSpec();
-    JobStatus status = getStatus(job);
-    var counts = job.getSummary();
-    BatchRuns.EndCounts ends = BatchRuns.countEnds(job);
+    TaskCounts tasks = LeaseStates.countTasks(state, job);
+    JobStatus status = getStatus(job, tasks);
     return new JobSummary(
         Namespaces.getLocalName(job.name()),
         JobSpecFormatter.formatType(spec),
@@ -86,13 +89,7 @@ public final class JobViews {
         job.job().getVersion(),
         spec.getPriority(),
         getSlotCount(job),
-        new TaskCounts(
-            counts.pendingCount(),
-            counts.runningCount(),
-            countHealthyTasks(state, job),
-            counts.stoppingCount(),
-            ends.completedCount(),
-            ends.failedCount()),
+        tasks,
         job.job().hasRollout() && !job.job().getStopped() ? renderRollout(state, job) : null,
         emptyToNull(Templates.explainBlock(job.job())),
         emptyToNull(job.job().getQuarantineReason()),
@@ -102,16 +99,6 @@ public final class JobViews {
             ? renderRebalance(state, job)
             : null,
         Namespaces.getNamespace(job.name()));
-  }
-
-  private static int countHealthyTasks(ClusterState state, JobState job) {
-    return job.getSummary().healthyCount() == 0
-        ? 0
-        : (int)
-            job.slots().toList().stream()
-                .map(Slot::getTask)
-                .filter(task -> !Slots.isStopping(task) && state.isReportedHealthy(task))
-                .count();
   }
 
   /** Returns the cost of {@link #renderDetail}, in rendered records. */
@@ -233,7 +220,7 @@ public final class JobViews {
       }
       if (task.getRevision() == revision) {
         updatedCount++;
-        healthyCount += state.isReportedHealthy(task) ? 1 : 0;
+        healthyCount += LeaseStates.isHealthy(state, task) ? 1 : 0;
       } else {
         hasOutdatedTask = true;
       }

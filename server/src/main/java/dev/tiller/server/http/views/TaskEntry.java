@@ -33,7 +33,7 @@ public sealed interface TaskEntry {
 
   String jobName();
 
-  TaskInfo renderTask(ClusterState state, Visibility visibility);
+  TaskInfo renderTask(ClusterState state, Visibility visibility, LeaseEnds leaseEnds);
 
   /**
    * Visits the live tasks of {@code job}, the last task that ended in each slot, and the task that
@@ -93,7 +93,7 @@ public sealed interface TaskEntry {
     }
 
     @Override
-    public TaskInfo renderTask(ClusterState state, Visibility visibility) {
+    public TaskInfo renderTask(ClusterState state, Visibility visibility, LeaseEnds leaseEnds) {
       return new TaskInfo(
           task.getId(),
           Namespaces.getLocalName(jobName),
@@ -101,7 +101,7 @@ public sealed interface TaskEntry {
           task.getJobVersion(),
           getWorkerName(state, task.getWorkerId(), task.getId()),
           getState(),
-          state.isReportedHealthy(task),
+          LeaseStates.isHealthy(state, task),
           getPorts(state),
           toInstantOrNull(task.getStartedAtMs()),
           null,
@@ -111,7 +111,9 @@ public sealed interface TaskEntry {
               ? "its health check keeps failing; its restart waits for others (max_unavailable)"
               : emptyToNull(TaskText.ofActivity(task).formatFor(visibility)),
           slot.getFailureCount(),
-          Namespaces.getNamespace(jobName));
+          Namespaces.getNamespace(jobName),
+          LeaseStates.isUnknown(state, task) ? true : null,
+          LeaseStates.isRenewed(state, task) ? null : leaseEnds.estimateEnd(state, task));
     }
 
     public Map<String, Integer> getPorts(ClusterState state) {
@@ -167,7 +169,7 @@ public sealed interface TaskEntry {
     }
 
     @Override
-    public TaskInfo renderTask(ClusterState state, Visibility visibility) {
+    public TaskInfo renderTask(ClusterState state, Visibility visibility, LeaseEnds leaseEnds) {
       boolean hasExitCode = end.getExitCode() != 0 || end.getReason() == StopReason.COMPLETED;
       return new TaskInfo(
           end.getTaskId(),
@@ -184,7 +186,9 @@ public sealed interface TaskEntry {
           hasExitCode ? end.getExitCode() : null,
           emptyToNull(TaskText.ofDetail(end).formatFor(visibility)),
           failureCount,
-          Namespaces.getNamespace(jobName));
+          Namespaces.getNamespace(jobName),
+          null,
+          null);
     }
   }
 }

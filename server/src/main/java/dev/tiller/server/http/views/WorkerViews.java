@@ -60,6 +60,7 @@ public final class WorkerViews {
       ClusterState state,
       WorkerState worker,
       Visibility visibility,
+      LeaseEnds leaseEnds,
       Predicate<TaskEntry> isPermitted,
       boolean hasAllNamespaces) {
     List<TaskEntry.Live> tasks =
@@ -79,13 +80,13 @@ public final class WorkerViews {
                         task.getId(),
                         Namespaces.getLocalName(task.jobName()),
                         task.slot().getIndex(),
-                        explainBlocking(state, worker, task, visibility, reasonsByJob)))
+                        explainBlocking(state, task, visibility, reasonsByJob)))
                 .toList()
             : List.of();
     return new WorkerDetail(
         renderSummary(worker),
         JobSpecFormatter.formatVariables(worker.info().getAttributesList()),
-        tasks.stream().map(task -> task.renderTask(state, visibility)).toList(),
+        tasks.stream().map(task -> task.renderTask(state, visibility, leaseEnds)).toList(),
         Values.toInstantOrNull(worker.worker().getDrainDeadlineAtMs()),
         blockingTasks,
         renderFault(worker, hasAllNamespaces),
@@ -110,7 +111,6 @@ public final class WorkerViews {
 
   private static String explainBlocking(
       ClusterState state,
-      WorkerState worker,
       TaskEntry.Live task,
       Visibility visibility,
       Map<String, String> reasonsByJob) {
@@ -121,8 +121,7 @@ public final class WorkerViews {
     if (!job.job().getQuarantineReason().isEmpty()) {
       return "its job is quarantined";
     }
-    if (task.task().getIncarnation() != worker.incarnation()
-        || worker.status() != Worker.Status.READY) {
+    if (!LeaseStates.isRenewed(state, task.task())) {
       return "the worker does not renew the task's lease";
     }
     return reasonsByJob.computeIfAbsent(job.name(), _ -> explainMoveWait(state, job, visibility));

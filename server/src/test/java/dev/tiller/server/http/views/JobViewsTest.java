@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.client.model.JobStatus;
 import dev.tiller.client.model.JobSummary;
+import dev.tiller.core.decision.Tip;
 import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
@@ -12,6 +13,8 @@ import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
 import dev.tiller.core.model.TaskEnd;
+import dev.tiller.core.model.Transaction;
+import dev.tiller.core.model.Worker;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.IntTrie;
 import dev.tiller.core.state.JobState;
@@ -75,6 +78,12 @@ class JobViewsTest {
     var job =
         new JobState("job", Job.newBuilder().setVersion(1).build(), List.of(version), slots, null);
 
-    assertThat(JobViews.getStatus(job)).isEqualTo(status);
+    var tip = new Tip(ClusterState.EMPTY, 1, 1);
+    tip.commitTransaction(
+        Transaction.newBuilder()
+            .addPutWorkers(Worker.newBuilder().setStatus(Worker.Status.READY))
+            .build());
+
+    assertThat(JobViews.getStatus(tip.getState(), job)).isEqualTo(status);
   }
 }

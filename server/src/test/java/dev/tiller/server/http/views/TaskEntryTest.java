@@ -3,6 +3,7 @@ package dev.tiller.server.http.views;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.client.model.JobSummary;
+import dev.tiller.client.model.TaskInfo;
 import dev.tiller.core.decision.Tip;
 import dev.tiller.core.model.Job;
 import dev.tiller.core.model.JobSpec;
@@ -18,13 +19,18 @@ import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.IntTrie;
 import dev.tiller.core.state.JobState;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class TaskEntryTest {
+  private static final LeaseEnds LEASE_ENDS = new LeaseEnds(TreeMap::new, () -> 0L);
+
   @ParameterizedTest
   @EnumSource(names = "UNRECOGNIZED", mode = EnumSource.Mode.EXCLUDE)
   void detailOfAFailedCheckIsRedactedWhateverTheStopReason(StopReason reason) {
@@ -32,9 +38,9 @@ class TaskEntryTest {
         TaskEnd.newBuilder().setReason(reason).setDetail("health check failed: PASSWORD").build();
     var task = new TaskEntry.Ended("job", 0, end, 0);
 
-    assertThat(task.renderTask(ClusterState.EMPTY, Visibility.FULL).toString())
+    assertThat(task.renderTask(ClusterState.EMPTY, Visibility.FULL, LEASE_ENDS).toString())
         .contains("PASSWORD");
-    assertThat(task.renderTask(ClusterState.EMPTY, Visibility.REDACTED).toString())
+    assertThat(task.renderTask(ClusterState.EMPTY, Visibility.REDACTED, LEASE_ENDS).toString())
         .doesNotContain("PASSWORD");
   }
 
@@ -44,7 +50,7 @@ class TaskEntryTest {
     Task task = Task.newBuilder().setActivity(activity).build();
     var live = new TaskEntry.Live("job", Slot.getDefaultInstance(), task);
 
-    assertThat(live.renderTask(ClusterState.EMPTY, Visibility.REDACTED).toString())
+    assertThat(live.renderTask(ClusterState.EMPTY, Visibility.REDACTED, LEASE_ENDS).toString())
         .contains(activity);
   }
 
@@ -53,7 +59,7 @@ class TaskEntryTest {
     Task task = Task.newBuilder().setActivity("downloading artifact KEY").build();
     var live = new TaskEntry.Live("job", Slot.getDefaultInstance(), task);
 
-    assertThat(live.renderTask(ClusterState.EMPTY, Visibility.REDACTED).toString())
+    assertThat(live.renderTask(ClusterState.EMPTY, Visibility.REDACTED, LEASE_ENDS).toString())
         .contains("downloading artifact <redacted>")
         .doesNotContain("KEY");
   }
@@ -64,7 +70,9 @@ class TaskEntryTest {
   void taskIsHealthyOnlyOnItsWorkersCurrentIncarnation(long incarnation, int expectedCount) {
     var tip = new Tip(ClusterState.EMPTY, 1, 1);
     tip.commitTransaction(
-        Transaction.newBuilder().addPutWorkers(Worker.newBuilder().setIncarnation(2)).build());
+        Transaction.newBuilder()
+            .addPutWorkers(Worker.newBuilder().setIncarnation(2).setStatus(Worker.Status.READY))
+            .build());
     Task task =
         Task.newBuilder()
             .setId(1)
@@ -88,10 +96,44 @@ class TaskEntryTest {
     JobSummary summary = JobViews.renderSummary(tip.getState(), job, Visibility.FULL);
     var live = new TaskEntry.Live("job", slot, task);
 
-    assertThat(live.renderTask(tip.getState(), Visibility.FULL).healthy())
+    assertThat(live.renderTask(tip.getState(), Visibility.FULL, LEASE_ENDS).healthy())
         .isEqualTo(expectedCount == 1);
     assertThat(summary.tasks().healthy()).isEqualTo(expectedCount);
     assertThat(summary.rollout().healthyCount()).isEqualTo(expectedCount);
+  }
+
+  /** The time is 100 s, and the first sample after the renewal is 7.5 s old. */
+  @ParameterizedTest
+  @CsvSource({
+    "READY, NONE, , ",
+    "DISCONNECTED, NONE, true, 113",
+    "DOWN, NONE, true, 113",
+    "DOWN, JOB_STOPPED, , 113"
+  })
+  void taskOfASilentWorkerShowsWhenItsLeaseEnds(
+      Worker.Status status, StopReason stopReason, Boolean expectedUnknown, Long expectedSecond) {
+    var tip = new Tip(ClusterState.EMPTY, 1, 1);
+    tip.commitTransaction(
+        Transaction.newBuilder()
+            .addPutWorkers(Worker.newBuilder().setStatus(status))
+            .addRenewedWorkerIds(0)
+            .setRenewalSequence(tip.getSequence())
+            .build());
+    long sequence = tip.getState().getRenewalSequence(0);
+    var leaseEnds =
+        new LeaseEnds(
+            () ->
+                new TreeMap<>(Map.of(sequence - 1, 9_000L, sequence + 1, 7_500L, sequence + 2, 0L)),
+            () -> 100_000L);
+    Task task = Task.newBuilder().setId(1).setLeaseMs(20_000).setStopReason(stopReason).build();
+
+    TaskInfo info =
+        new TaskEntry.Live("job", Slot.newBuilder().setTask(task).build(), task)
+            .renderTask(tip.getState(), Visibility.FULL, leaseEnds);
+
+    assertThat(info.stateUnknown()).isEqualTo(expectedUnknown);
+    assertThat(info.leaseEndsAt())
+        .isEqualTo(expectedSecond == null ? null : Instant.ofEpochSecond(expectedSecond));
   }
 
   @ParameterizedTest
@@ -108,7 +150,8 @@ class TaskEntryTest {
 
     var task = new TaskEntry.Ended("job", 0, TaskEnd.newBuilder().setTaskId(taskId).build(), 0);
 
-    assertThat(task.renderTask(tip.getState(), Visibility.FULL).worker()).isEqualTo(expectedName);
+    assertThat(task.renderTask(tip.getState(), Visibility.FULL, LEASE_ENDS).worker())
+        .isEqualTo(expectedName);
     assertThat(task.isOnWorker(tip.getState().findWorker(0))).isEqualTo(!expectedName.isEmpty());
   }
 }

@@ -11,6 +11,7 @@ import dev.tiller.core.model.WorkerFault;
 import dev.tiller.core.model.WorkerInfo;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.server.apply.RemovedWorkers;
+import java.util.TreeMap;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -36,7 +37,12 @@ class WorkerViewsTest {
 
     var detail =
         WorkerViews.renderDetail(
-            state, state.findWorker(0), Visibility.FULL, _ -> true, hasAllNamespaces);
+            state,
+            state.findWorker(0),
+            Visibility.FULL,
+            new LeaseEnds(TreeMap::new, () -> 0L),
+            _ -> true,
+            hasAllNamespaces);
     var events =
         EventViews.renderEvents(
             state,
