@@ -55,7 +55,8 @@ export function describeTaskEnd(task) {
 }
 
 const describeLease = (task) =>
-  task.lease_ends_at && `Its worker is silent; the lease ends ${formatDateTime(task.lease_ends_at)}`;
+  task.lease_ends_at &&
+  `Its worker is silent; the lease ends ${formatDateTime(task.lease_ends_at)}`;
 
 export function createTaskBadge(task) {
   if (task.state_unknown) {
