@@ -218,7 +218,7 @@ class SensitiveValuesTest {
             "artifact-hash", "expected 1111", SLEEP + formatArtifact("slow", "1".repeat(64))),
         new Failure(
             "artifact-unpack",
-            "tar:",
+            "cannot unpack the artifact",
             SLEEP + formatArtifact("slow", "" + Hashing.sha256().hashBytes(ARCHIVE))),
         new Failure("exit", "\"exit_code\":4", "command: [sh, -c, 'exit 4', '${SECRET}']"),
         new Failure("signal", "signal 9", "command: [sh, -c, 'kill -9 $$']"),
