@@ -19,6 +19,7 @@ import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.IntTrie;
 import dev.tiller.core.state.JobState;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -59,6 +60,23 @@ class JobViewsTest {
     assertThat(summary.tasks().completed()).isEqualTo(completedCount);
     assertThat(summary.tasks().failed()).isEqualTo(failedCount);
     assertThat(summary.status()).isEqualTo(status);
+  }
+
+  /** N715. */
+  @Test
+  void templateShowsItsWaitingLaunches() {
+    Job record =
+        Job.newBuilder()
+            .setVersion(1)
+            .addAllWaitingLaunchesAtMs(List.of(60_000L, 120_000L))
+            .build();
+    JobSpec.Builder spec = JobSpec.newBuilder().setType(JobType.BATCH);
+    spec.getScheduleBuilder().setCron("* * * * *");
+    JobVersion version = JobVersion.newBuilder().setVersion(1).setSpec(spec).build();
+    var job = new JobState("job", record, List.of(version), IntTrie.empty(), null);
+
+    assertThat(JobViews.renderSummary(ClusterState.EMPTY, job, Visibility.FULL).blockedReason())
+        .isEqualTo("2 launches since 19700101T000100Z wait for an unfinished run");
   }
 
   /** N532. Slot 0 has failed once, and slot 1 runs. */
