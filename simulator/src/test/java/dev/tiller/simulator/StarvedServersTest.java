@@ -87,10 +87,11 @@ class StarvedServersTest extends DirectedTest {
 
   /** The leader's timestamp in a renewal is then over 4 s old when the leader decides it. */
   @Test
-  void renewalsThatTakeSecondsOnEveryServerExtendTheDefaultLease() {
+  void requestsThatTakeSecondsOnEveryServerKeepTheLeaderAndTheDefaultLease() {
     startCluster(5, 4);
     runJob(Jobs.createService("service", 4));
     requireAllLeases();
+    int leaderCount = cluster.committedLog.getLeaderCount();
     long endNanos = cluster.events.getNowNanos() + 60 * SECOND;
 
     cluster.servers.forEach(server -> pauseRepeatedly(server, 1500 * MILLISECOND, endNanos));
@@ -99,6 +100,28 @@ class StarvedServersTest extends DirectedTest {
     cluster.runFor(60 * SECOND);
 
     assertThat(getRuns("service")).hasSize(4);
+    assertThat(cluster.committedLog.getLeaderCount()).isLessThanOrEqualTo(leaderCount + 1);
+    undo.run();
+  }
+
+  /** A barrier then takes 6 s, which exceeds the timeout of a user's command. */
+  @Test
+  void serversServeWithARoundTripOfThreeSeconds() {
+    startCluster(5, 1);
+    cluster.runFor(10 * SECOND);
+    int leaderCount = cluster.committedLog.getLeaderCount();
+    Runnable undo = () -> {};
+
+    // A sudden delay would be a silence.
+    for (long delayMillis = 20; delayMillis <= 1500; delayMillis += 20) {
+      undo.run();
+      undo = faults.impairPackets(faults.getServerIds(), faults.getServerIds(), 0, delayMillis * MILLISECOND);
+      cluster.runFor(SECOND / 2);
+    }
+    cluster.runFor(30 * SECOND);
+
+    assertThat(cluster.servers).allMatch(Server::isServing);
+    assertThat(cluster.committedLog.getLeaderCount()).isEqualTo(leaderCount);
     undo.run();
   }
 

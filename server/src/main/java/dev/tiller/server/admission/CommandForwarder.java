@@ -311,7 +311,7 @@ public final class CommandForwarder {
       if (pending.windowBytes > 0) {
         resendNanos = Timeouts.MAX_QUEUE_WAIT_NANOS;
       }
-      if (!command.hasWorkerBatch() && hasExpired(pending, nowNanos)) {
+      if (!command.hasWorkerBatch() && hasExpired(pending, timeouts, nowNanos)) {
         expired.add(pending);
       } else if (pending.decisions == null && nowNanos - pending.sentNanos >= resendNanos) {
         queueCommand(pending);
@@ -323,8 +323,13 @@ public final class CommandForwarder {
     }
   }
 
-  private static boolean hasExpired(Pending pending, long nowNanos) {
-    return nowNanos - pending.acceptance.nanos() >= pending.timeoutNanos
+  private static boolean hasExpired(Pending pending, AdaptiveTimeouts timeouts, long nowNanos) {
+    // A barrier is never late, and one that cannot pass in time would show a stalled leader.
+    long timeoutNanos =
+        pending.message.getCommand().hasReadBarrier()
+            ? timeouts.computeProgressTimeoutNanos(pending.timeoutNanos)
+            : pending.timeoutNanos;
+    return nowNanos - pending.acceptance.nanos() >= timeoutNanos
         || (MembershipChanges.isMembershipCommand(pending.message.getCommand())
             && !pending.acceptance.isClientWaiting().getAsBoolean());
   }

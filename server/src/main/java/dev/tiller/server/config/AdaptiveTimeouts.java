@@ -19,6 +19,9 @@ public record AdaptiveTimeouts(
 
   private static final int STALL_RATIO = 4;
 
+  /** A request passes the leader's replica thread up to three times, and its origin's too. */
+  private static final int STALLS_PER_REQUEST = 3 * STALL_RATIO + 3;
+
   /** Returns for how long one server's replica thread may be late before that is its own fault. */
   public long computeReplicaTimeoutNanos(long minNanos) {
     return Math.max(minNanos, STALL_RATIO * replicaStallNanos);
@@ -26,7 +29,7 @@ public record AdaptiveTimeouts(
 
   /** Returns the timeout for a request to be applied, or for a log write. */
   public long computeProgressTimeoutNanos(long minNanos) {
-    return Math.max(minNanos, COMMITS_PER_REQUEST * (commitNanos + replicaStallNanos));
+    return Math.max(minNanos, COMMITS_PER_REQUEST * commitNanos + STALLS_PER_REQUEST * replicaStallNanos);
   }
 
   /** Returns for how long a leader may apply no request before it is replaced. */

@@ -27,12 +27,6 @@ final class HealthTable {
   private static final int LOSS_RATIO = 4;
   private static final int PAUSE_RATIO = 3;
 
-  /**
-   * An idle thread has too little work to measure its slowdown. One whose timers are late by a
-   * multiple of this counts as slowed by that factor.
-   */
-  private static final long STALL_PER_SLOWDOWN_NANOS = 2 * Timeouts.TICK_NANOS;
-
   /** TCP also retransmits some segments that were not lost, as probes. */
   private static final double MIN_LOSS = 0.04;
 
@@ -214,6 +208,7 @@ final class HealthTable {
     }
     isolatedNanos = isIsolated() ? nowNanos : isolatedNanos;
     double quorumLossRatio = selectQuorumValue(PeerHealth::getLossRatio);
+    long stuckNanos = timeouts.computeReplicaTimeoutNanos(Timeouts.REPLICA_STALL_NANOS);
     var limits =
         new Limits(
             isSaturated,
@@ -221,11 +216,8 @@ final class HealthTable {
             Math.max(
                 (double) Math.max(Timeouts.SLOW_DELAY_NANOS, DELAY_RATIO * timeouts.pauseNanos()),
                 DELAY_RATIO * selectQuorumValue(peer -> (double) peer.getDelayNanos())),
-            timeouts.computeReplicaTimeoutNanos(Timeouts.REPLICA_STALL_NANOS),
-            SLOWDOWN_RATIO
-                * Math.max(
-                    selectQuorumValue(PeerHealth::getSlowdown),
-                    (double) timeouts.replicaStallNanos() / STALL_PER_SLOWDOWN_NANOS),
+            stuckNanos,
+            computeSlowdownLimit(stuckNanos),
             computeLossLimit(quorumLossRatio),
             computeLossLimit(Math.min(quorumLossRatio, findBestFollowerLossRatio(leaderId))),
             isSharedByMajority(true, peer -> !peer.report.getIsIsolated()));
@@ -239,6 +231,16 @@ final class HealthTable {
               && isSharedByMajority(true, other -> other.reportsFaulty(leaderId));
       peer.updateScore(limits.findExceeded(peer, isLeader, isCorroborated), isLeader, nowNanos);
     }
+  }
+
+  /**
+   * An idle thread has too little work to show its slowdown. So once a majority's stalls have
+   * lengthened {@code stuckNanos}, a busy server is compared by its stalls alone.
+   */
+  private double computeSlowdownLimit(long stuckNanos) {
+    return stuckNanos > Timeouts.REPLICA_STALL_NANOS
+        ? Double.POSITIVE_INFINITY
+        : SLOWDOWN_RATIO * selectQuorumValue(PeerHealth::getSlowdown);
   }
 
   private double computeLossLimit(double referenceRatio) {
