@@ -50,3 +50,8 @@ in both rows, tasks with a lease of 10 s still stopped. `LeaseLimitsTest.leaseOf
 The handshakes of `large-fleet`, which took six cores, were not examined again; [L24](bug-L24-handshakes-under-overload.md) has what is known.
 
 **Cost.** A stalled leader can have 16 small batches from each gateway in place of four. A third leader in a row that is stuck for good stays for 8 s instead of 2 s.
+
+## The default lease
+
+With five servers on one busy core, tasks with the default lease stopped too. [Timeouts that follow the quorum](timeouts-follow-the-quorum.md) fixes that, and replaces the counters described above with one.
+The case of a lease of 10 s beside healthy followers stays open.
