@@ -115,7 +115,9 @@ class StarvedServersTest extends DirectedTest {
     // A sudden delay would be a silence.
     for (long delayMillis = 20; delayMillis <= 1500; delayMillis += 20) {
       undo.run();
-      undo = faults.impairPackets(faults.getServerIds(), faults.getServerIds(), 0, delayMillis * MILLISECOND);
+      undo =
+          faults.impairPackets(
+              faults.getServerIds(), faults.getServerIds(), 0, delayMillis * MILLISECOND);
       cluster.runFor(SECOND / 2);
     }
     cluster.runFor(30 * SECOND);

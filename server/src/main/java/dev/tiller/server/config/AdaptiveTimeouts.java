@@ -29,7 +29,8 @@ public record AdaptiveTimeouts(
 
   /** Returns the timeout for a request to be applied, or for a log write. */
   public long computeProgressTimeoutNanos(long minNanos) {
-    return Math.max(minNanos, COMMITS_PER_REQUEST * commitNanos + STALLS_PER_REQUEST * replicaStallNanos);
+    return Math.max(
+        minNanos, COMMITS_PER_REQUEST * commitNanos + STALLS_PER_REQUEST * replicaStallNanos);
   }
 
   /** Returns for how long a leader may apply no request before it is replaced. */
