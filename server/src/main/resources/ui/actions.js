@@ -11,6 +11,22 @@ const isOutcomeUnknown = (error) => error.status === 0 || error.status >= 500;
 function createDialog(label, { question, fields = {}, send }, onSuccess) {
   const failure = createElement("div", { class: "contents" });
   const confirmButton = createElement("button", { class: "primary" }, label);
+  const closeButton = createElement(
+    "button",
+    { type: "button", click: () => dialog.close() },
+    "Close",
+  );
+
+  /** The user may have closed the dialog, or left its page, while the request was in flight. */
+  function reopenDialog() {
+    if (!dialog.matches(":modal")) {
+      dialog.close();
+      document.body.append(dialog);
+      dialog.showModal();
+      // A key that was meant for the page must not repeat the request.
+      closeButton.focus();
+    }
+  }
 
   async function submitForm(event) {
     event.preventDefault();
@@ -23,24 +39,21 @@ function createDialog(label, { question, fields = {}, send }, onSuccess) {
       const title = isOutcomeUnknown(error) ? "The change is not confirmed:" : "Refused:";
       patchChildren(failure, createNotice("bad", title, formatMessage(error.message)));
       confirmButton.disabled = false;
+      reopenDialog();
     }
   }
 
   const dialog = createElement(
     "dialog",
-    { class: "card", "aria-label": label, close: () => dialog.remove() },
+    // The close event is queued, so it can arrive after `reopenDialog`.
+    { class: "card", "aria-label": label, close: () => dialog.open || dialog.remove() },
     createElement(
       "form",
       { submit: submitForm },
       createElement("p", {}, question),
       Object.entries(fields).map(([title, input]) => createElement("label", {}, title, input)),
       failure,
-      createElement(
-        "footer",
-        {},
-        createElement("button", { type: "button", click: () => dialog.close() }, "Close"),
-        confirmButton,
-      ),
+      createElement("footer", {}, closeButton, confirmButton),
     ),
   );
   return dialog;

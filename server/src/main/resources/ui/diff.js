@@ -6,8 +6,10 @@ const CONTEXT_LINE_COUNT = 2;
 const MAX_TABLE_CELL_COUNT = 4_000_000;
 const MARKERS = { kept: " ", removed: "-", added: "+" };
 
-/** A list, such as `command`, is one line of JSON, in which a line ends with the escape "\n". */
-export const splitLines = (text) => text?.split(/\n|(?<=\\n)/) ?? [];
+export const splitTextLines = (text) => text?.split("\n") ?? [];
+
+/** Splits after each escape "\n". The "n" after an escaped backslash is not part of one. */
+export const splitJsonLines = (json) => json?.match(/(?=.)(?:[^\\]|\\[^n])*(?:\\n)?/gs) ?? [];
 
 /** Returns `getLength(oldIndex, newIndex)`: the longest common subsequence from those indexes. */
 function computeCommonLengths(oldLines, newLines) {
@@ -67,9 +69,8 @@ function compareLines(oldLines, newLines) {
   return lines;
 }
 
-/** Either text may be absent. */
-export function createDiff(oldText, newText) {
-  const lines = compareLines(splitLines(oldText), splitLines(newText));
+export function createDiff(oldLines, newLines) {
+  const lines = compareLines(oldLines, newLines);
   const isNearChange = (_line, index) =>
     lines
       .slice(Math.max(0, index - CONTEXT_LINE_COUNT), index + CONTEXT_LINE_COUNT + 1)

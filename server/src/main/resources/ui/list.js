@@ -18,10 +18,11 @@ const PAGE_SIZE = 50;
  * Returns `{element, poller}`. A filter is `{name, label, options, fetchOptions}`, and is a text
  * input if it has no options. A filter's value overrides the one in `parameters`. The values are
  * kept in the URL, and the page tokens in its history entry, so a page has at most one list.
+ * `retention` tells which items the server keeps, for a list whose total counts only those.
  */
 export function createPagedList(
   context,
-  { title, path, parameters = {}, columns, filters = [], emptyText, intervalMs = 2000 },
+  { title, path, parameters = {}, columns, filters = [], emptyText, retention, intervalMs = 2000 },
 ) {
   const values = Object.fromEntries(
     filters.map(({ name }) => [name, context.query.get(name) ?? ""]),
@@ -98,10 +99,12 @@ export function createPagedList(
     nextButton.disabled = !nextPageToken;
     const offset = (pageTokens.length - 1) * PAGE_SIZE;
     const indexes = `${formatCount(offset + 1)}–${formatCount(offset + page.items.length)}`;
-    patchChildren(range, page.items.length > 0 && `${indexes} of ${formatCount(page.total)}`);
+    const total = `${formatCount(page.total)}${retention ? " retained" : ""}`;
+    patchChildren(range, page.items.length > 0 && `${indexes} of ${total}`);
     patchChildren(body, createTable(columns, page.items, emptyText));
   }
 
-  const element = createCard(title, body, inputs, range, previousButton, nextButton);
+  const caption = retention && createElement("p", { class: "caption muted" }, retention);
+  const element = createCard(title, [caption, body], inputs, range, previousButton, nextButton);
   return { element, poller: { refresh, elements: [element], intervalMs } };
 }

@@ -19,57 +19,17 @@ import {
   createHeading,
   createJobLink,
   createLink,
-  createMutedText,
   createNotice,
   createProgress,
   createProperties,
   createSelect,
-  createTable,
   createTaskLink,
   formatJobName,
 } from "../components.js";
-import { createDiff, splitLines } from "../diff.js";
 import { createElement, patchChildren } from "../dom.js";
 import { formatDateTime, formatMessage } from "../format.js";
+import { createHistoryTable } from "../job-history.js";
 import { createPagedList } from "../list.js";
-
-function createFieldChange({ field, old_value: oldValue, new_value: newValue }) {
-  const isMultiline = [oldValue, newValue].some((value) => splitLines(value).length > 1);
-  return createElement(
-    "div",
-    {},
-    `${field} `,
-    isMultiline
-      ? createDiff(oldValue, newValue)
-      : createMutedText(`${oldValue ?? "unset"} → ${newValue ?? "unset"}`),
-  );
-}
-
-const VERSION_COLUMNS = [
-  {
-    title: "Version",
-    render: (revision) => [revision.version, " ", revision.stable && createBadge("stable")],
-  },
-  { title: "Submitted", render: (revision) => formatDateTime(revision.created_at) },
-  { title: "Token", render: (revision) => revision.token ?? createMutedText("none") },
-  {
-    title: "Changes",
-    style: "wide",
-    render: (revision) => [
-      revision.restart && createElement("div", {}, "Restarts the tasks"),
-      revision.reverted_to_version &&
-        createElement("div", {}, `Restores version ${revision.reverted_to_version}`),
-      revision.deleted_version_count > 0 &&
-        createElement(
-          "div",
-          {},
-          `${revision.deleted_version_count} earlier versions are no longer kept; ` +
-            "these changes include theirs, by any token",
-        ),
-      revision.changes.map(createFieldChange),
-    ],
-  },
-];
 
 /** The odd parts of the split are the ids that follow "task". */
 const linkTaskIds = (text) =>
@@ -138,6 +98,17 @@ function createJobSummary(detail, revisions) {
   ];
 }
 
+const isStopped = (job) => job.status === "stopped" || job.status === "stopping";
+
+function describeRevertEffect(job) {
+  if (isStopped(job)) {
+    return "The job is stopped, and a revert starts it again.";
+  }
+  return job.type === "batch" && job.tasks.completed + job.tasks.failed > 0
+    ? "Tasks that have finished may run again."
+    : "";
+}
+
 /** A child keeps running when its template stops. */
 async function stopChildren({ name, namespace }) {
   const children = await fetchAllPages("/v1/jobs", { namespace, prefix: `${name}@` });
@@ -156,7 +127,6 @@ function defineJobActions(path, title) {
       headers: { "if-match": job.entityTag },
       body,
     });
-  const isStopped = (job) => job.status === "stopped" || job.status === "stopping";
   const prepareRevert = ({ job, revisions }) => {
     const earlier = revisions.slice(1);
     const versions = ["", ...earlier.map(({ version }) => String(version))];
@@ -166,7 +136,9 @@ function defineJobActions(path, title) {
     const select = createSelect("version", versions, String(preferred), () => {}, "Select a version");
     select.required = true;
     return {
-      question: `Replace version ${job.version} of ${title} with an earlier definition?`,
+      question:
+        `Replace version ${job.version} of ${title} with an earlier definition? ` +
+        describeRevertEffect(job),
       fields: { Version: select },
       send: ({ version }) => sendChange(job, "POST", "/revert", { version: Number(version) }),
     };
@@ -212,16 +184,16 @@ function defineJobActions(path, title) {
       isAvailable: ({ job, hasChildren }) => !isStopped(job) || hasChildren,
       prepare: ({ job, hasChildren }) => {
         let { entityTag } = job;
+        const includesChildren = job.status === "template" || hasChildren;
         return {
           question:
-            `Stop every task of ${title}` +
-            `${job.status === "template" || hasChildren ? " and of its children" : ""}? ` +
+            `Stop every task of ${title}${includesChildren ? " and of its children" : ""}? ` +
             "Its definition and history are kept.",
           send: async () => {
             const response = await sendChange({ ...job, entityTag }, "DELETE", "");
             // A second confirmation, after a child's stop has failed, expects the stopped version.
             entityTag = entityTag.replace(/\d+/, (await response.json()).version);
-            if (job.type === "batch") {
+            if (includesChildren) {
               await stopChildren(job);
             }
           },
@@ -274,7 +246,7 @@ export function createJobPage(context, name) {
     const historyKey = revisions.map((item) => [item.version, item.created_at, item.stable]).join();
     if (historyKey !== shownHistory) {
       shownHistory = historyKey;
-      patchChildren(versions, createTable(VERSION_COLUMNS, revisions));
+      patchChildren(versions, createHistoryTable(revisions));
     }
   }
 

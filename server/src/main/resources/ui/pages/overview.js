@@ -75,6 +75,28 @@ function createServerTable(cluster, repairs) {
   return createTable(columns, cluster.servers, "This server knows no members yet.");
 }
 
+/** A server also fails a linearizable read while it lags behind a quorum that works. */
+function createStalenessNotice({ server_id: serverId, servers, job_count: jobCount }) {
+  const totals =
+    jobCount === undefined
+      ? `Server ${serverId} has not been up to date since it started or for 5 minutes, so it shows no totals.`
+      : `The totals in grey are the last that server ${serverId} knew.`;
+  const voters = servers.filter((server) => server.role !== "non_voter");
+  const reachesMajority = 2 * voters.filter((server) => server.reachable).length > voters.length;
+  const servingIds = servers
+    .filter((server) => server.id !== serverId && getServerStatus(server) === "serving")
+    .map((server) => server.id);
+  if (!reachesMajority && servingIds.length === 0) {
+    return createNotice("bad", "No quorum.", totals);
+  }
+  const reason = servers.find((server) => server.id === serverId)?.unavailable_reason;
+  return createNotice(
+    "warning",
+    `Server ${serverId} is not up to date${reason ? `: ${formatMessage(reason)}` : ""}.`,
+    [totals, servingIds.length > 0 && ` Servers that are serving: ${servingIds.join(", ")}.`],
+  );
+}
+
 function createClusterStatistics(cluster) {
   const servingCount = cluster.servers.filter(
     (server) => getServerStatus(server) === "serving",
@@ -145,14 +167,7 @@ export function createOverviewPage() {
           "Placements are held.",
           "After a restore or a forced recovery, no task is placed until every earlier lease has ended.",
         ),
-      !cluster.linearizable &&
-        createNotice(
-          "bad",
-          "No quorum.",
-          cluster.job_count === undefined
-            ? `Server ${cluster.server_id} has had none since it started or for 5 minutes, so it shows no totals.`
-            : `The totals in grey are the last that server ${cluster.server_id} knew.`,
-        ),
+      !cluster.linearizable && createStalenessNotice(cluster),
     );
     patchChildren(clusterStatistics, createClusterStatistics(cluster));
     patchChildren(servers, createServerTable(cluster, repairs));

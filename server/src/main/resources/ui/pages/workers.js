@@ -136,6 +136,9 @@ export function createWorkerPage(context, name) {
     parameters: { namespace: ALL_NAMESPACES, worker: name, state: "stopped", newest_first: true },
     columns: taskColumns.map((column) => (column.title === "Started" ? endedColumn : column)),
     emptyText: "This server holds no record of a task that ended on the worker.",
+    retention:
+      "More tasks may have ended. A server keeps the first 100 that the worker lost until it is " +
+      "ready again, and others only while their events are retained or their slot has no newer task.",
     intervalMs: 5000,
   });
 

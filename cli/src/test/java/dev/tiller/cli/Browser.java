@@ -113,6 +113,49 @@ final class Browser implements AutoCloseable {
         """);
   }
 
+  /**
+   * Applies {@code script} to the JSON {@code body} of each response for {@code path}, until the
+   * next page load.
+   */
+  void rewriteResponses(String path, String script) {
+    driver.executeScript(
+        """
+        const [path, realFetch] = [arguments[0], window.fetch];
+        window.fetch = async (url, options) => {
+          const response = await realFetch(url, options);
+          if (url.split("?")[0] !== path) {
+            return response;
+          }
+          const body = await response.json();
+          %s
+          return Response.json(body, response);
+        };
+        """
+            .formatted(script),
+        path);
+  }
+
+  /** Delays each request with {@code method} until {@link #resumeRequests}, with no timeout. */
+  void suspendRequests(String method) {
+    driver.executeScript(
+        """
+        const [method, realFetch] = [arguments[0], window.fetch];
+        const { promise, resolve } = Promise.withResolvers();
+        window.resumeRequests = resolve;
+        window.fetch = async (url, options) => {
+          if (options.method === method) {
+            await promise;
+          }
+          return realFetch(url, options);
+        };
+        """,
+        method);
+  }
+
+  void resumeRequests() {
+    driver.executeScript("window.resumeRequests()");
+  }
+
   void signIn(String token) {
     findElement("#token").clear();
     findElement("#token").sendKeys(token, Keys.ENTER);

@@ -275,6 +275,142 @@ class WebUiTest {
   }
 
   @Test
+  void historyDoesNotEndALineAtALiteralBackslashN() throws Exception {
+    String job =
+        """
+        name: escaped
+        count: 0
+        command:
+          - sh
+          - -c
+          - |-
+            printf 'a\\nb\\n'
+            echo VALUE
+        files:
+          - path: run.sh
+            content: |-
+              printf 'a\\nb\\n'
+              echo VALUE
+        env: {LIST: '["a\\nVALUE"]'}
+        """;
+    submitJobs(job.replace("VALUE", "old"));
+    submitJobs(job.replace("VALUE", "new"));
+
+    browser.driver.get(address + "/ui/#/jobs/escaped");
+
+    browser.waitForText(".diff", "echo new");
+    assertThat(browser.readTexts(".diff .added"))
+        .containsExactlyInAnyOrder("2 + echo new", "2 + echo new\"]");
+    browser.waitForText("tbody", "[\"a\\nold\"] → [\"a\\nnew\"]");
+  }
+
+  @Test
+  void stopOfAFormerTemplateStopsItsChildren() throws Exception {
+    submitJobs(
+        "{name: former, type: batch, parameters: {}, command: ['true'], datacenters: [none]}");
+    cluster.cli.runSuccessfully("job", "dispatch", "-d", "former");
+    cluster.cli.runSuccessfully("job", "stop", "former");
+    submitJobs("{name: former, type: service, count: 0, command: ['true']}");
+    browser.driver.get(address + "/ui/#/jobs/former");
+    browser.clickButton("Stop");
+    browser.waitForText("dialog", "and of its children");
+
+    confirmDialog();
+
+    browser.clickLink("List children");
+    waitForAssertion(() ->
+        assertThat(browser.readTexts("tbody tr"))
+            .singleElement()
+            .asString()
+            .matches("former@\\d+ stopped .*"));
+  }
+
+  @Test
+  void serverThatIsCatchingUpDoesNotReportALostQuorum() {
+    browser.rewriteResponses(
+        "/v1/cluster",
+        """
+        const [self] = body.servers;
+        body.linearizable = false;
+        body.leader_id = 2;
+        body.servers = [
+          { ...self, role: "follower", serving: false, unavailable_reason: "catching up with the log" },
+          { ...self, id: 2, role: "leader", serving: true, unavailable_reason: null },
+          { ...self, id: 3, role: "follower", serving: true, unavailable_reason: null },
+        ];
+        """);
+
+    browser.waitForText("main", "Servers serving 2/3");
+
+    assertThat(browser.readTexts("main .notice"))
+        .singleElement()
+        .asString()
+        .startsWith("Server 1 is not up to date: catching up with the log.")
+        .contains("Servers that are serving: 2, 3.")
+        .doesNotContain("quorum");
+  }
+
+  @Test
+  void workerPageSaysThatItsEndedTasksAreOnlyThoseRetained() {
+    browser.rewriteResponses(
+        "/v1/tasks",
+        """
+        body.total = 104;
+        body.items = [{ id: 1, job: "moved", namespace: "default", slot: 0, job_version: 1,
+            state: "stopped", stop_reason: "lost", ports: {} }];
+        """);
+
+    browser.clickLink("Workers");
+    browser.clickLink("worker-1");
+
+    browser.waitForText("main", "of 104 retained", "More tasks may have ended", "first 100");
+  }
+
+  @Test
+  void revertOfAStoppedJobSaysThatItStartsTheJob() throws Exception {
+    submitJobs("{name: dormant, count: 0, command: [echo, '1']}");
+    submitJobs("{name: dormant, count: 0, command: [echo, '2']}");
+    browser.driver.get(address + "/ui/#/jobs/dormant");
+    browser.clickButton("Revert");
+    assertThat(browser.readTexts("dialog")).singleElement().asString().doesNotContain("starts");
+    browser.clickButton("Close");
+    confirmAction("Stop");
+    browser.waitForText(".heading", "dormant stopped");
+
+    browser.clickButton("Revert");
+
+    browser.waitForText("dialog", "The job is stopped, and a revert starts it again.");
+    browser.findElement("dialog option[value='1']").click();
+    confirmDialog();
+    browser.waitForText(".heading", "dormant running");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failureOfASaveIsShownAfterItsDialogWasClosed(boolean leavesPage) throws Exception {
+    String name = "closed-" + leavesPage;
+    submitJobs("{name: %s, count: 0, command: [echo, '1']}".formatted(name));
+    browser.driver.get(address + "/ui/#/jobs/" + name);
+    browser.clickButton("Stop");
+    submitJobs("{name: %s, count: 0, command: [echo, '2']}".formatted(name));
+    browser.suspendRequests("DELETE");
+    browser.findElement("dialog .primary").click();
+    if (leavesPage) {
+      browser.driver.navigate().back();
+    } else {
+      browser.clickButton("Close");
+    }
+    waitForAssertion(() -> assertThat(browser.readTexts("dialog")).isEmpty());
+
+    browser.resumeRequests();
+
+    // On a slow machine the write expires first, which is another failure.
+    browser.waitForText("dialog:modal:has(.notice.bad)", "Stop every task of " + name);
+    browser.clickButton("Close");
+    waitForAssertion(() -> assertThat(browser.readTexts("dialog")).isEmpty());
+  }
+
+  @Test
   void deployTokenOfANamespaceChangesItsJob() throws Exception {
     cluster.cli.runSuccessfully("namespace", "put", "team");
     submitJobs(
@@ -544,6 +680,10 @@ class WebUiTest {
 
   private static void confirmAction(String label) {
     browser.clickButton(label);
+    confirmDialog();
+  }
+
+  private static void confirmDialog() {
     browser.findElement("dialog .primary").click();
     waitForAssertion(() -> assertThat(browser.readTexts("dialog")).isEmpty());
   }
