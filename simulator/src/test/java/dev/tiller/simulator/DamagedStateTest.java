@@ -158,7 +158,11 @@ class DamagedStateTest extends DirectedTest {
   void badRecordsAreRejectedAlikeOnEveryReplicaAndInAReplay() {
     damage.commitUndecodableEntry(cluster.findLeader());
     assertJobScales("damaged");
-    damage.commitThrowingEntry(cluster.findLeader());
+    Server leader = cluster.findLeader();
+    // Behind an entry in flight, it would be skipped for its predecessor and not rejected.
+    cluster.runUntil(
+        "no entry is in flight", SECOND, () -> !leader.getLog().hasUncommittedProposal());
+    damage.commitThrowingEntry(leader);
     assertJobScales("other");
 
     awaitIncidents(Incident.Kind.ENTRY_REJECTED, 2);
