@@ -35,8 +35,7 @@ final class AssignmentSender {
   /**
    * An assignment lists the oldest pending tasks whose launches fit this size, and omits the rest
    * until the worker has reported on those. Every gateway omits the same, and a task that was
-   * listed stays listed. With the ids of a full worker, this is within the frame limit of every
-   * release.
+   * listed stays listed. With the ids of a full worker, this is within the frame limit.
    */
   private static final int LAUNCH_WINDOW_BYTES = 8 << 20;
 
@@ -55,7 +54,6 @@ final class AssignmentSender {
   private static final int MAX_COPIED_LAUNCH_BYTES = 1024;
 
   private final WorkerConnection connection;
-  private final boolean acceptsDeltas;
   private final LaunchVerifier verifier;
   private final ChunkIndex sentChunks = new ChunkIndex();
 
@@ -89,10 +87,9 @@ final class AssignmentSender {
   private long awaitedBytes;
   private long laterBytes;
 
-  AssignmentSender(WorkerConnection connection, boolean acceptsDeltas, LaunchVerifier verifier) {
+  AssignmentSender(WorkerConnection connection, LaunchVerifier verifier) {
     this.verifier = verifier;
     this.connection = connection;
-    this.acceptsDeltas = acceptsDeltas;
   }
 
   void recordRenewal(Renew renew) {
@@ -209,7 +206,7 @@ final class AssignmentSender {
         || hasLostLiveTask(state, worker)) {
       return;
     }
-    boolean isDelta = acceptsDeltas && granted && sentWorker != null && !launchesOmitted;
+    boolean isDelta = granted && sentWorker != null && !launchesOmitted;
     Assignment.Builder assignment = createAssignment(state, worker, isDelta ? sentWorker : null);
     HistoryPosition contained = findContainedPosition(state, assignment.getPosition());
     if (contained != null) {
@@ -418,9 +415,6 @@ final class AssignmentSender {
       return launch;
     }
     TaskLaunch.Builder builder = launch.toBuilder();
-    if (!acceptsDeltas) {
-      return builder.setTemplate(state.unpackTemplate(launch.getTemplate())).build();
-    }
     sentChunks.useChunks(
         ContentId.listIds(launch.getTemplate()),
         (id, _) -> builder.addContents(state.getContents().getData(id)));

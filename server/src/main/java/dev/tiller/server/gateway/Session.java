@@ -64,8 +64,7 @@ final class Session {
     this.volumes =
         new VolumeSync(
             connection.getWorkerName(), registration.getIncarnation(), connection::sendToWorker);
-    this.assignments =
-        new AssignmentSender(connection, registration.getProtocolLevel() >= 1, launchVerifier);
+    this.assignments = new AssignmentSender(connection, launchVerifier);
   }
 
   /** Returns the worker's record if this incarnation and key hold it. */

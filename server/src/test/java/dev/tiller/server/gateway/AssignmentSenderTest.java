@@ -63,8 +63,8 @@ class AssignmentSenderTest implements WorkerConnection {
     requestedLaunches.addAll(message.getLaunches().getLaunchesList());
   }
 
-  private AssignmentSender createSender(boolean acceptsDeltas) {
-    return new AssignmentSender(this, acceptsDeltas, new LaunchVerifier());
+  private AssignmentSender createSender() {
+    return new AssignmentSender(this, new LaunchVerifier());
   }
 
   private void writeJob(JobWrite.Builder write) {
@@ -122,11 +122,10 @@ class AssignmentSenderTest implements WorkerConnection {
     return sent.stream().mapToLong(Assignment::getSerializedSize).sum();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void launchesBeyondAFrameArriveInTurn(boolean acceptsDeltas) {
+  @Test
+  void launchesBeyondAFrameArriveInTurn() {
     placeTasks(90, 200 << 10);
-    var sender = createSender(acceptsDeltas);
+    var sender = createSender();
     Set<Long> startedIds = new HashSet<>();
     for (int round = 0; round < 3; round++) {
       confirmAndSend(sender);
@@ -136,11 +135,7 @@ class AssignmentSenderTest implements WorkerConnection {
     }
 
     assertThat(startedIds).hasSize(90);
-    if (acceptsDeltas) {
-      assertThat(getSentBytes()).isLessThan(300 << 10);
-    } else {
-      assertThat(sent.getLast().getLaunches(0).getTemplate()).isEqualTo(template);
-    }
+    assertThat(getSentBytes()).isLessThan(300 << 10);
   }
 
   /** W16: the first tasks stay in their init commands. */
@@ -148,7 +143,7 @@ class AssignmentSenderTest implements WorkerConnection {
   @ValueSource(booleans = {false, true})
   void preparingTasksHoldBackNoLaterTask(boolean requestsLaunches) {
     placeTasks(90, 200 << 10);
-    var sender = createSender(true);
+    var sender = createSender();
     Set<Long> listedIds = new HashSet<>();
     for (int round = 0; round < 3; round++) {
       sender.recordRenewal(
@@ -177,7 +172,7 @@ class AssignmentSenderTest implements WorkerConnection {
     assertThat(listedIds).hasSize(90);
   }
 
-  /** A worker of 0.2.0 does not report a task that waits for its predecessor. */
+  /** A worker does not report a waiting task whose namespace has used up its share of content. */
   @Test
   @ExpectedToFail("N166: a launch leaves the window only with its worker's first report")
   void unreportedSuccessorsHoldBackNoLaterTask() {
@@ -197,7 +192,7 @@ class AssignmentSenderTest implements WorkerConnection {
     writeJob(
         write.addPutSlots(Slot.newBuilder().setIndex(90).setTask(Task.newBuilder().setId(200))));
 
-    confirmAndSend(createSender(true));
+    confirmAndSend(createSender());
 
     assertThat(getLaunchedIds()).contains(200L);
   }
@@ -216,7 +211,7 @@ class AssignmentSenderTest implements WorkerConnection {
             .addPutVersions(JobVersion.newBuilder().setVersion(1).setSpec(spec))
             .addPutSlots(slot));
 
-    confirmAndSend(createSender(true));
+    confirmAndSend(createSender());
 
     assertThat(sent.getLast().getLaunches(0).getVolumeCreated()).isFalse();
   }
@@ -227,7 +222,7 @@ class AssignmentSenderTest implements WorkerConnection {
     placeTasks(1, 10);
     InlineFile file = state.findJob("job").getSpec().getTask().getFiles(0);
     FieldUtils.writeField(file, "content_", "x".repeat(10), /* forceAccess= */ true);
-    var sender = createSender(true);
+    var sender = createSender();
     WorkerState worker = state.findWorker(0);
 
     sender.recordRenewal(Renew.newBuilder().setRequestsLaunches(requestsLaunches).build());
@@ -248,11 +243,11 @@ class AssignmentSenderTest implements WorkerConnection {
   @Test
   void anotherGatewayListsEveryLaunchThatWasListed() {
     placeTasks(90, 200 << 10);
-    confirmAndSend(createSender(true));
+    confirmAndSend(createSender());
     List<Long> listedIds = getLaunchedIds();
     recordStarts(listedIds.subList(10, 20));
 
-    confirmAndSend(createSender(false));
+    confirmAndSend(createSender());
 
     assertThat(getLaunchedIds())
         .containsAll(listedIds.subList(0, 10))
@@ -261,12 +256,14 @@ class AssignmentSenderTest implements WorkerConnection {
 
   @Test
   void unconfirmedAssignmentsStayWithinTheSendQueue() {
-    placeTasks(200, 200 << 10);
-    var sender = createSender(false);
+    // Before the first grant, each assignment is whole.
+    placeTasks(20_000, 0);
+    var sender = createSender();
     for (long taskId = 0; taskId < 100; taskId++) {
       recordStarts(List.of(taskId));
       sender.sendIfUrgent(state, state.findWorker(0), null);
     }
+    assertThat(sent.size()).isLessThan(100);
     assertThat(getSentBytes()).isLessThan(Limits.WORKER.maxQueuedBytes());
 
     confirmAndSend(sender);
@@ -276,7 +273,7 @@ class AssignmentSenderTest implements WorkerConnection {
   @Test
   void changeOfOneAmongThousandsOfTasksIsSentAlone() {
     placeTasks(5_000, 0);
-    var sender = createSender(true);
+    var sender = createSender();
     confirmAndSend(sender);
     recordStarts(List.of(7L));
     writeJob(JobWrite.newBuilder().addDeletedSlotIndexes(8));
@@ -297,7 +294,7 @@ class AssignmentSenderTest implements WorkerConnection {
   @Test
   void standbySendsALargeLaunchOnlyOnRequest() {
     placeTasks(3, 2000);
-    var sender = createSender(true);
+    var sender = createSender();
     sender.recordStandby(Standby.newBuilder().setPosition(Histories.getPosition(state)).build());
 
     sender.sendIfUrgent(state, state.findWorker(0), null);
@@ -308,7 +305,7 @@ class AssignmentSenderTest implements WorkerConnection {
 
   @Test
   void standbyThatConfirmsOnlyOnRequestGetsEverySmallLaunch() {
-    var sender = createSender(true);
+    var sender = createSender();
     Standby.Builder standby = Standby.newBuilder().setPosition(Histories.getPosition(state));
     sender.recordStandby(standby.build());
     placeTasks(0, 100);
@@ -332,7 +329,7 @@ class AssignmentSenderTest implements WorkerConnection {
   @Test
   void standbyIsSentNothingFromAStateThatLacksItsPosition() {
     placeTasks(1, 0);
-    var sender = createSender(true);
+    var sender = createSender();
     sender.recordStandby(
         Standby.newBuilder().setPosition(HistoryPosition.newBuilder().setTermMarkId(7)).build());
 
@@ -352,7 +349,7 @@ class AssignmentSenderTest implements WorkerConnection {
         TransactionApplier.applyTransaction(
             state, Transaction.newBuilder().setClusterInfo(info).build(), sequence);
     placeTasks(1, 0);
-    var sender = createSender(true);
+    var sender = createSender();
     sender.recordStandby(Standby.newBuilder().setPosition(createPosition(2, 25)).build());
 
     sender.sendIfUrgent(state, state.findWorker(0), null);
