@@ -16,6 +16,10 @@ so each status called for the other. A leader now resumes a rollout at most once
 
 On real processes, a tester saw the slot stay empty without the fix, and run again after 8.6 s with its first form.
 
-**Open.** At `8ea7831e`, 7 of 80,000 new seeds still ended with such a slot, six of them of a system job. They were not examined. `RandomSeedsTest.lateCanaryOfASystemJobGivesItsSlotBack` replays one, and is expected to fail.
+**Open.** At `8ea7831e`, 7 of 80,000 new seeds still ended with such a slot, six of them of a system job.
+
+One of them (7000327 at `5d4f8d9b`) was traced later, and has no late canary. A service had become a system job, and its only canary failed while the rollout awaited promotion. During the canary's backoff an old task took its capacity.
+`BlockingTasks` stopped one old task for it, which used up `max_parallel` and was not enough. No old task may start on a worker that is reserved for the canary, and the status has no deadline, so both slots stay empty.
+`HeldRolloutTest.noSlotStaysEmptyForACanaryThatCannotStart` builds that state without a seed, and is expected to fail. The other six were not examined.
 
 **Cost.** Such a rollout can now fail, and be reverted, after it has awaited promotion. `job promote` is refused until the late canary is healthy.

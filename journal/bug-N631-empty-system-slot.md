@@ -6,6 +6,6 @@
 
 **Cause.** Unknown. It may be the checker's fault, and it is not known whether 0.2.0 has it.
 
-**Test.** `RandomSeedsTest.systemJobFillsASlotThatFits` replays it, and is expected to fail. A change of the scheduler can make a seed take another path.
+**Test.** None. The test of the seed passed once other messages had changed, and was removed.
 
 **Cost.** None, because nothing was changed.

@@ -1,11 +1,12 @@
 # N632: a blocked job is not placed promptly
 
-**Found by** the simulator at `8ea7831e`, in the seed 7001185. **Open; it was not examined, for lack of time, and not run on real processes.**
+**Found by** the simulator at `8ea7831e`, in the seed 7001185. **Open; it was not run on real processes.**
 
 **Symptom.** A blocked job fitted on a worker for more log entries than `FairnessChecker` allows, without being placed. The run ends there, so the length of the wait is unknown.
 
-**Cause.** Unknown. It may be the checker's fault, and it is not known whether 0.2.0 has it.
+**Cause.** A system job had one empty slot that had returned to the stable version, and one for the new version, which fitted. A job requests workers for one version at a time, and `CanarySlots` alternates them every 1 to 32 s,
+or not at all while the job awaits stopping tasks, as it did in this seed. Free capacity that fits only the other version wakes nothing. The checker is right. The fix is a request for each version.
 
-**Test.** `RandomSeedsTest.blockedJobStartsOnceItFits` replays it, and is expected to fail. A change of the scheduler can make a seed take another path.
+**Test.** `HeldRolloutTest.newVersionStartsAtOnce` is expected to fail, and its neighbour shows the start after one period. They replace a test of the seed, which passed once other messages had changed.
 
 **Cost.** None, because nothing was changed.

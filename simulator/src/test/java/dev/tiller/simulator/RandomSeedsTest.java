@@ -11,7 +11,6 @@ import java.util.Objects;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RandomSeedsTest {
   private static final int SEED_COUNT = 200;
@@ -33,30 +32,6 @@ class RandomSeedsTest {
   @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void lateCanaryOfASystemJobDoesNotLoopTheLeader() {
     assertThat(findFailure(6_039_447)).isNull();
-  }
-
-  @Test
-  @ExpectedToFail("N565: a late canary that fits nowhere can still keep its slot empty")
-  void lateCanaryOfASystemJobGivesItsSlotBack() {
-    assertThat(findFailure(7_000_327)).isNull();
-  }
-
-  @Test
-  @ExpectedToFail("N630: a failed rollout keeps more extra slots than the job lacks tasks")
-  void failedRolloutKeepsNoNeedlessExtraSlot() {
-    assertThat(findFailure(7_112_275)).isNull();
-  }
-
-  @Test
-  @ExpectedToFail("N631: an empty slot of a system job is not filled, although it fits")
-  void systemJobFillsASlotThatFits() {
-    assertThat(findFailure(7_406_810)).isNull();
-  }
-
-  @Test
-  @ExpectedToFail("N632: a blocked job is not placed promptly once it fits")
-  void blockedJobStartsOnceItFits() {
-    assertThat(findFailure(7_001_185)).isNull();
   }
 
   private static String findFailure(long seed) {
