@@ -20,25 +20,33 @@ The program in `worker.unpacker` reads each archive once, with Commons Compress,
 A volume has one manifest for each job. It maps a path in the volume to a hash and the artifact that owns it.
 
 1. **Stage.** A member for a volume goes to a directory beside the manifest, and is synced. An invalid archive therefore changes nothing, and no partial file ever has a real name.
-2. **Plan.** A file is replaced or deleted only if its content has a hash in the manifest. An identical file is adopted. Any other file is the task's: it stays, and
-   fails the start if the artifact is an added one.
+2. **Plan.** A file whose content has a hash in the manifest is replaced or deleted. An identical file is adopted. Any other file is the task's. If both versions of an updated artifact
+   contain it, it is replaced after a backup. Otherwise it stays, and fails the start if the artifact is an added one.
 3. **Apply.** Write an interim manifest with both hashes of each affected path, delete and rename, sync the directories, and write the final manifest.
 
-After a crash every file is complete and has a listed hash, so any version can follow, and there is nothing to undo. That removes the lists of pending, displaced and restored files, the backup directory
+After a crash every file is complete and has a listed hash, so any version can follow. Only the replacement of a task's file has to be undone. That removes the lists of pending and restored files
 and the lock on the download. On real processes, a SIGKILL after 110 of 20,000 renames was followed by a correct revert, and then by a correct update.
 
 Artifacts have no names, so `Succession` keeps the rule of [N270](bug-N270-two-predecessors.md) for telling an update from a removal and an addition. It decides only whether
-unchanged files are deleted, and whether a conflict fails the start.
+unchanged files are deleted, whether changed ones are replaced, and whether a conflict fails the start.
 
 ### A file that a task has changed, and that the update contains too
 
 | Option | Result |
 |---|---|
-| Replace it and keep a backup, as 0.3.0 did | The service silently continues on a fresh seed database, and the next update overwrites the only backup |
+| Replace it and keep its latest version, as 0.3.0 did | The service silently continues on a fresh seed database, and the next update overwrites the only backup |
 | Fail the start | A task that edits its configuration could never be updated, or even reverted, without an operator |
-| **Keep it, and name it in the task's standard error** | Chosen. Nothing is lost. A task that edits an artifact's file in place no longer gets the next version of that file |
+| Keep it, and name it in the task's standard error | Built first (6ac22cd4), and reversed. A task that edits its configuration in place never gets the deployed version, although the rollout succeeds |
+| **Replace it, keep every different version, and name the backup in the task's standard error** | Chosen. It is the rule that 0.3.0 documents, and loses nothing. Backups accumulate until an operator deletes them |
 
-The same applies to a task's file that an update newly contains. I first planned to fail there too. But version 1 may contain a file that version 2 drops and then creates itself, and the revert must start.
+The reversal has two reasons. Jobs depend on the documented rule, and the change gave them an outdated configuration with only a line in a log. And of the two objections to the rule,
+the loss of the backup can be removed without breaking it.
+
+`Backups` links each such file into `replaced`, syncs, and lists the future manifest entries in `.replacing` before the first rename. A start that finds this list without those entries
+in the manifest moves the backups back. I considered giving these files interim entries like the others, which needs no list. But a revert after a crash would then count as an update, and replace the task's file with the seed.
+The interim manifest is now the previous one plus the affected paths, so that a repeated update is still recognized as one, and no volume gets its final manifest before all have their files.
+
+A task's file that an update newly contains stays, as in 0.3.0, and the task's standard error names it. I first planned to fail there. But version 1 may contain a file that version 2 drops and then creates itself, and the revert must start.
 
 ### Java inside the sandbox
 
@@ -113,8 +121,8 @@ Each of these asserted a mechanism of the script, or the behaviour that N723 cal
 
 | Tests of `TaskFeaturesTest` | Now assert |
 |---|---|
-| `changedArtifactReplacesItsFilesInAVolumeAndNoOthers`, `changedArtifactLosesNoDataOfTheTask`, both `updateKeepsTheTasksFile…` | The task's file stays in place, not in the backup |
-| Both `artifactThatIsAdded…KeepsTheTasksData`; `copiedVolumeWithoutARecordKeepsItsFiles`, renamed `addedArtifactFailsTheStartForADifferentFile` | The start fails, and the file is intact |
+| `updateKeepsTheTasksFileInADirectoryThatItHasRenamed` | The task's file, which the new version lacks, stays in place as documented, not in the backup |
+| Both `artifactThatIsAdded…KeepsTheTasksData`; the added artifact of `changedArtifactLosesNoDataOfTheTask`; `copiedVolumeWithoutARecordKeepsItsFiles`, renamed `addedArtifactFailsTheStartForADifferentFile` | The start fails, and the file is intact |
 | `updateFailsIfTheTaskHasMovedAnUnchangedFileToAnotherVolume`, renamed | The file is updated (N621) |
 | Both `interrupted…LeavesNoTruncatedFile` | The partial file never has its name. `VolumeUpdateTest` interrupts the renames |
 | `taskWithoutArtifactsWaitsForAnUnpackingIntoASecondVolume` | The same, with a FIFO as the download in place of a blocked `cmp` |

@@ -310,7 +310,8 @@ record TaskFeaturesTest(User user) {
     runWithVolume(1837, "rm -r data/conf; mv data/saved data/conf", first);
     Artifact.Builder second = serveArchive(directory, "mkdir conf; echo second >conf/rows");
 
-    assertThat(runWithVolume(1837, "cat data/conf/rows", second)).isEqualTo("mine\n");
+    assertThat(runWithVolume(1837, "cat data/.tiller-artifacts/replaced/conf/rows", second))
+        .isEqualTo("mine\n");
   }
 
   /** N607. */
@@ -542,7 +543,7 @@ record TaskFeaturesTest(User user) {
             "app:1 edited 1:1 only 1:1 rows:seed",
             "app:1 edited 1:1 edited 1:x only 1:1 rows:seed rows:x",
             "app:2 edited 1:1 edited 1:xx edited 2:2 only 2:2 rows:seed rows:xx",
-            "app:1 edited 1:1 edited 1:xxx edited 2:2 edited 2:x only 1:1 rows:seed rows:xxx");
+            "app:1 edited 1:1 edited 2:2 edited 2:x only 1:1 rows:seed rows:xxx");
     Programs.runProgram(
         List.of(
             "find", "" + worker.tokenFile.resolveSibling("exposed"), "-mindepth", "1", "-delete"));
@@ -620,9 +621,10 @@ record TaskFeaturesTest(User user) {
 
     assertConflictLeavesRows(
         1996, second, server.serveArtifact("added", "seed\n".getBytes(UTF_8)).setPath("data/rows"));
-    assertThat(runWithVolume(1996, "cat data/app data/rows", second)).isEqualTo("edited\nmine\n");
+    assertThat(runWithVolume(1996, "cd data; cat app rows .tiller-artifacts/replaced/app", second))
+        .isEqualTo("2\nmine\nedited\n");
     assertThat(gateway.readLog(lastTaskId, true).getData().toStringUtf8())
-        .contains("a task has changed data/app");
+        .contains("has replaced data/app, ", "backup is data/.tiller-artifacts/replaced/app\n");
   }
 
   @Test

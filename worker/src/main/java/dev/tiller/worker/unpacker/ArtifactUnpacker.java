@@ -73,15 +73,14 @@ public final class ArtifactUnpacker {
   public static void main(String[] arguments) {
     Path taskDirectory = Path.of("").toAbsolutePath();
     try {
-      List<Path> keptFiles = new ArtifactUnpacker(taskDirectory, List.of(arguments)).unpackAll();
-      for (Path file : keptFiles.subList(0, Math.min(keptFiles.size(), MAX_NOTICE_COUNT))) {
-        System.err.printf(
-            "tiller: a task has changed %s, so it does not get the artifact's content. Delete it to have it replaced%n",
-            taskDirectory.relativize(file));
+      List<String> notices = new ArtifactUnpacker(taskDirectory, List.of(arguments)).unpackAll();
+      for (String notice : notices.subList(0, Math.min(notices.size(), MAX_NOTICE_COUNT))) {
+        System.err.println("tiller: " + notice.replace(taskDirectory + "/", ""));
       }
-      if (keptFiles.size() > MAX_NOTICE_COUNT) {
+      if (notices.size() > MAX_NOTICE_COUNT) {
         System.err.printf(
-            "tiller: the same applies to %s more files%n", keptFiles.size() - MAX_NOTICE_COUNT);
+            "tiller: tasks had changed %s more of the artifacts' files%n",
+            notices.size() - MAX_NOTICE_COUNT);
       }
     } catch (IOException | UncheckedIOException | OutOfMemoryError e) {
       System.err.println(describeError(e).replace(taskDirectory + "/", ""));
@@ -98,8 +97,8 @@ public final class ArtifactUnpacker {
         : error.getClass().getSimpleName() + ": " + error.getMessage();
   }
 
-  /** Returns the tasks' files that have stayed in place of a new artifact's. */
-  List<Path> unpackAll() throws IOException {
+  /** Returns a message for each file of a task that differed from a new artifact's. */
+  List<String> unpackAll() throws IOException {
     try (var locks = new VolumeLocks()) {
       locks.acquireLocks(listLockFiles());
       try {
@@ -112,15 +111,16 @@ public final class ArtifactUnpacker {
     }
   }
 
-  private List<Path> updateFiles() throws IOException {
+  private List<String> updateFiles() throws IOException {
+    var directories = new DirectoryWriter();
     Map<Volume, LegacyRecords> legacyRecords = new LinkedHashMap<>();
     for (Volume volume : volumes) {
       volume.readRecords();
+      new Backups(volume).undoUnfinishedReplacements(directories);
       var legacy = new LegacyRecords(volume, artifacts, legacyDownloads);
       legacy.importRecords();
       legacyRecords.put(volume, legacy);
     }
-    var directories = new DirectoryWriter();
     var router = new MemberRouter(volumes, directories);
     for (Artifact artifact : artifacts) {
       router.unpackArtifact(artifact);
@@ -134,12 +134,15 @@ public final class ArtifactUnpacker {
     for (Map.Entry<Volume, LegacyRecords> item : legacyRecords.entrySet()) {
       updates.add(VolumeUpdate.planUpdate(item.getKey(), item.getValue()));
     }
-    List<Path> keptFiles = new ArrayList<>();
     for (VolumeUpdate update : updates) {
       update.applyUpdate(directories);
-      keptFiles.addAll(update.listKeptFiles());
     }
     directories.applyAttributes();
+    List<String> notices = new ArrayList<>();
+    for (VolumeUpdate update : updates) {
+      update.commitUpdate();
+      notices.addAll(update.listNotices());
+    }
     for (Map.Entry<Volume, LegacyRecords> item : legacyRecords.entrySet()) {
       item.getValue().deleteObsoleteRecords();
       item.getKey().deleteStagingDirectory();
@@ -147,7 +150,7 @@ public final class ArtifactUnpacker {
         item.getKey().writeCompletionFile(completionKey);
       }
     }
-    return keptFiles;
+    return notices;
   }
 
   /** The records must exist to be locked, but a volume without any artifact's file gets none. */

@@ -18,6 +18,7 @@ final class ContentHashes {
   /** No member of an archive has this hash. */
   private static final String UNKNOWN = "unknown";
 
+  private static final String UNREADABLE = "unreadable";
   private static final String FIFO = "fifo";
   private static final byte[] BUFFER = new byte[1 << 16];
 
@@ -53,8 +54,13 @@ final class ContentHashes {
     try (InputStream input = Files.newInputStream(path)) {
       return hashStream(input);
     } catch (AccessDeniedException _) {
-      return "unreadable";
+      return UNREADABLE;
     }
+  }
+
+  static boolean haveSameContent(Path first, Path second) throws IOException {
+    String hash = hashFile(first);
+    return !hash.equals(UNREADABLE) && hash.equals(hashFile(second));
   }
 
   private static String hashLinkTarget(Path target) {

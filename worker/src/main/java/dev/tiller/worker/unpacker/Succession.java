@@ -16,6 +16,7 @@ final class Succession {
   private static final String UNFINISHED = "unfinished";
 
   private final Set<String> currentIds = new HashSet<>();
+  private final Set<String> newIds = new HashSet<>();
   private final Set<String> supersededIds = new HashSet<>();
   private final Set<String> overlappedIds = new HashSet<>();
   private final Set<String> addedIds = new HashSet<>();
@@ -32,7 +33,7 @@ final class Succession {
       }
     }
     overlappedIds.removeAll(currentIds);
-    Set<String> newIds = new HashSet<>(currentIds);
+    newIds.addAll(currentIds);
     Set<String> previousIds = new HashSet<>();
     Set<String> unfinishedIds = new HashSet<>();
     for (Manifest.Entry entry : entries.values()) {
@@ -86,6 +87,18 @@ final class Succession {
   /** Returns whether {@code id} is new in the volume, and is no update. */
   boolean isAdded(String id) {
     return addedIds.contains(id);
+  }
+
+  /**
+   * Returns whether the artifact {@code id} replaces the file of {@code entry} even if a task has
+   * changed it. The file must be of an artifact that the previous start had and this one lacks, or
+   * remain of an earlier version.
+   */
+  boolean replacesChangedFile(String id, Manifest.Entry entry) {
+    return newIds.contains(id)
+        && (entry.owner().equals(Manifest.NO_OWNER)
+            ? !isAdded(id)
+            : !entry.isRetired() && !isCurrent(entry.owner()));
   }
 
   private static List<String> filterByTarget(Set<String> ids, String id) {

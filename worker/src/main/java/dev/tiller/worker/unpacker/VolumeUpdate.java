@@ -18,13 +18,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Brings a volume from its manifest to its staged files. It replaces or deletes only a file whose
- * content has a hash in the manifest.
+ * Brings a volume from its manifest to its staged files. It replaces a file whose content has no
+ * hash in the manifest only after a backup, and never deletes one.
  */
 final class VolumeUpdate {
   private final Volume volume;
   private final LegacyRecords legacyRecords;
   private final Succession succession;
+  private final Backups backups;
 
   // All paths are relative to the volume.
   private final Set<Path> requiredDirectories = new HashSet<>();
@@ -33,14 +34,16 @@ final class VolumeUpdate {
   private final Map<Path, Path> identicalFiles = new HashMap<>();
   private final Map<Path, Boolean> usableDirectories = new HashMap<>();
   private final List<Path> keptFiles = new ArrayList<>();
+  private final Map<Path, Manifest.Entry> entriesWithBackup = new LinkedHashMap<>();
   private final Map<Path, Manifest.Entry> finalEntries = new HashMap<>();
 
-  /** Override {@link #finalEntries} during the update, when a file may have either content. */
+  /** Override the previous entries during the update, when a file may have either content. */
   private final Map<Path, Manifest.Entry> interimEntries = new HashMap<>();
 
   private VolumeUpdate(Volume volume, LegacyRecords legacyRecords) {
     this.volume = volume;
     this.legacyRecords = legacyRecords;
+    this.backups = new Backups(volume);
     this.succession = new Succession(volume.getEntries(), volume.getStagedFiles());
   }
 
@@ -64,15 +67,30 @@ final class VolumeUpdate {
     return update;
   }
 
-  /** Returns the absolute paths at which the task's own file differs from a new artifact's. */
-  List<Path> listKeptFiles() {
-    return keptFiles.stream().map(volume::resolvePath).toList();
+  /** Returns a message for each of the task's files that differs from a new artifact's. */
+  List<String> listNotices() {
+    List<String> notices = new ArrayList<>();
+    for (Path path : entriesWithBackup.keySet()) {
+      notices.add(
+          "the artifact has replaced %s, which a task had changed. Its backup is %s"
+              .formatted(volume.resolvePath(path), backups.locateBackup(path)));
+    }
+    for (Path path : keptFiles) {
+      notices.add(
+          "a task has changed %s, so it does not get the artifact's content. Delete it to have it replaced"
+              .formatted(volume.resolvePath(path)));
+    }
+    return notices;
   }
 
-  /** After a crash at any step, every file is complete and has its hash in the manifest. */
+  /**
+   * After a crash at any step, every file is complete. Each new one has its hash in the manifest,
+   * or {@link Backups} restores the task's file at the next start.
+   */
   void applyUpdate(DirectoryWriter directories) throws IOException {
+    backups.createBackups(entriesWithBackup);
     if (!interimEntries.isEmpty()) {
-      Map<Path, Manifest.Entry> entries = new HashMap<>(finalEntries);
+      Map<Path, Manifest.Entry> entries = new HashMap<>(volume.getEntries());
       entries.putAll(interimEntries);
       volume.writeManifest(entries);
     }
@@ -108,7 +126,11 @@ final class VolumeUpdate {
         FileOperations.syncFile(path);
       }
     }
+  }
+
+  void commitUpdate() throws IOException {
     volume.writeManifest(finalEntries);
+    backups.finishReplacements();
   }
 
   private void requireDirectory(@Nullable Path directory) {
@@ -146,7 +168,8 @@ final class VolumeUpdate {
       finalEntries.put(path, new Manifest.Entry(file.owner(), false, hashes));
       return;
     }
-    finalEntries.put(path, new Manifest.Entry(file.owner(), false, List.of(file.hash())));
+    var newEntry = new Manifest.Entry(file.owner(), false, List.of(file.hash()));
+    finalEntries.put(path, newEntry);
     List<String> oldHashes = entry == null ? List.of() : entry.hashes();
     Path obstacle = findObstacle(path);
     if (obstacle != null && obstacle.equals(path)) {
@@ -163,6 +186,14 @@ final class VolumeUpdate {
       List<String> hashes =
           Stream.concat(oldHashes.stream(), Stream.of(file.hash())).distinct().toList();
       interimEntries.put(path, createInterimEntry(entry, file.owner(), hashes));
+      return;
+    }
+    if (entry != null
+        && succession.replacesChangedFile(file.owner(), entry)
+        && obstacle.equals(path)
+        && isFileInVolume(path)) {
+      installations.put(path, content);
+      entriesWithBackup.put(path, newEntry);
       return;
     }
     if (entry == null
@@ -228,6 +259,15 @@ final class VolumeUpdate {
       usableDirectories.put(directory, isUsable);
     }
     return isUsable;
+  }
+
+  /** Returns false for a directory, and for a file to which a link leads out of the volume. */
+  private boolean isFileInVolume(Path path) throws IOException {
+    Path file = volume.resolvePath(path);
+    return !Files.isDirectory(file, NOFOLLOW_LINKS)
+        && FileOperations.getParent(file)
+            .toRealPath()
+            .startsWith(volume.resolvePath(Member.NO_PATH).toRealPath());
   }
 
   private boolean isBelowStagedFile(Path path) {

@@ -34,9 +34,9 @@ final class LegacyRecordsTest {
 
     fixture.unpackArtifacts(second);
 
-    assertThat(fixture.readVolume()).isEqualTo("app:2 rows:mine");
+    assertUpdateHasReplacedRows("app:2 rows:2");
     assertThat(fixture.runScript("cd data/.tiller-artifacts; find * -type f | sort"))
-        .isEqualTo("job/.manifest\njob/complete.list");
+        .isEqualTo("job/.manifest\njob/complete.list\nreplaced/rows");
   }
 
   @Test
@@ -46,7 +46,7 @@ final class LegacyRecordsTest {
 
     fixture.unpackArtifacts(second);
 
-    assertThat(fixture.readVolume()).isEqualTo("app:2 rows:mine");
+    assertUpdateHasReplacedRows("app:2 rows:2");
     assertThat(fixture.runScript("cat data/.tiller-artifacts/unverified/old")).isEqualTo("older");
   }
 
@@ -83,7 +83,7 @@ final class LegacyRecordsTest {
     fixture.unpackArtifacts(first);
     fixture.unpackArtifacts(second);
 
-    assertThat(fixture.readVolume()).isEqualTo("app:2 rows:mine");
+    assertUpdateHasReplacedRows("app:2 rows:2");
   }
 
   @Test
@@ -94,6 +94,11 @@ final class LegacyRecordsTest {
     fixture.unpackArtifacts(first);
 
     assertThat(fixture.readVolume()).isEqualTo("app:mine old:mine rows:mine");
+  }
+
+  private void assertUpdateHasReplacedRows(String expectedFiles) throws IOException {
+    assertThat(fixture.readVolume()).isEqualTo(expectedFiles);
+    assertThat(fixture.root().resolve("data/.tiller-artifacts/replaced/rows")).hasContent("mine");
   }
 
   /** The task then changes "rows". The kernel's file times advance in steps of up to 10 ms. */

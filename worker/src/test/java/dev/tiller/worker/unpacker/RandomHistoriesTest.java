@@ -8,9 +8,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
@@ -20,8 +22,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Adds, updates, removes and reverts artifacts while tasks write and delete files. No file of a
- * task may change, and each other file of a started task's artifacts must have their content.
+ * Adds, updates, removes and reverts artifacts while tasks write and delete files. A task's file
+ * must stay unless a change of the artifacts replaces it, and no content of a replaced one may be
+ * lost. Each other file of a started task's artifacts must have their content.
  */
 final class RandomHistoriesTest {
   private record Release(Artifact artifact, Map<String, String> contentsByName) {}
@@ -44,6 +47,9 @@ final class RandomHistoriesTest {
     var fixture = new UnpackerFixture(root);
     List<Release> releases = new ArrayList<>();
     Map<String, String> taskFiles = new HashMap<>();
+    Set<String> backupContents = new HashSet<>();
+    List<Release> previous = List.of();
+    boolean isInterrupted = false;
     for (int step = 0; step < STEP_COUNT; step++) {
       releases.add(createRelease(root, step, random));
       List<Release> current =
@@ -51,16 +57,36 @@ final class RandomHistoriesTest {
       Map<String, String> expectedFiles = new HashMap<>();
       String before = fixture.readVolume();
       try {
-        fixture.unpackArtifacts(current.stream().map(Release::artifact).toArray(Artifact[]::new));
+        List<String> notices =
+            fixture.unpackArtifacts(
+                current.stream().map(Release::artifact).toArray(Artifact[]::new));
         current.reversed().forEach(release -> expectedFiles.putAll(release.contentsByName()));
+        for (String name : List.copyOf(taskFiles.keySet())) {
+          Path backup = root.resolve("data/.tiller-artifacts/replaced/" + name);
+          if (notices.stream().anyMatch(notice -> notice.endsWith("backup is " + backup))) {
+            assertThat(current).isNotEqualTo(previous);
+            assertThat(backup).hasContent(taskFiles.get(name));
+            backupContents.add(taskFiles.remove(name));
+          }
+        }
+        previous = current;
       } catch (IOException e) {
         if (current.stream()
             .noneMatch(release -> release.contentsByName().containsKey(OVERLONG_NAME))) {
           assertThat(taskFiles.keySet())
               .anyMatch(name -> e.toString().contains(name + " that differs"));
-          assertThat(fixture.readVolume()).isEqualTo(before);
+          if (!isInterrupted) {
+            assertThat(fixture.readVolume()).isEqualTo(before);
+          }
+        } else if (!taskFiles.isEmpty()) {
+          // No task runs before the next start, which restores the replaced files.
+          isInterrupted = true;
+          continue;
         }
       }
+      isInterrupted = false;
+      assertThat(fixture.runScript("grep -rh ^task- data || :").lines())
+          .containsAll(backupContents);
       expectedFiles.putAll(taskFiles);
       expectedFiles.forEach(
           (name, content) -> assertThat(root.resolve("data/" + name)).hasContent(content));

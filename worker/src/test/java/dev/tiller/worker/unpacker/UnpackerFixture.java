@@ -32,11 +32,11 @@ record UnpackerFixture(Path root) {
     return new Artifact("0." + sha256, kind, file, Path.of("data"));
   }
 
-  List<Path> unpackArtifacts(Artifact... artifacts) throws IOException {
+  List<String> unpackArtifacts(Artifact... artifacts) throws IOException {
     return unpackWithOptions(List.of("--slot-volume", "0", "data"), artifacts);
   }
 
-  List<Path> unpackWithOptions(List<String> options, Artifact... artifacts) throws IOException {
+  List<String> unpackWithOptions(List<String> options, Artifact... artifacts) throws IOException {
     List<String> arguments = new ArrayList<>(List.of("job", "key"));
     arguments.addAll(options);
     for (Artifact artifact : artifacts) {

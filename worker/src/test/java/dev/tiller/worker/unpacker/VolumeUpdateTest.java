@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,7 +23,7 @@ final class VolumeUpdateTest {
   @ParameterizedTest
   @CsvSource({
     "1, a:1 only-1:1 rows:mine z:1",
-    "3, a:3 only-3:3 rows:mine z:3",
+    "3, a:3 only-3:3 rows:3 z:3",
     "0, a:2 b:2 rows:mine z:1"
   })
   void anyVersionCanFollowAnInterruptedUpdate(int nextRelease, String expectedFiles)
@@ -56,8 +57,85 @@ final class VolumeUpdateTest {
             + " touch touched; chmod 600 touched");
 
     assertThat(fixture.unpackArtifacts(fixture.createTar("echo 2 | tee edited copied >touched")))
-        .containsExactly(fixture.root().resolve("data/edited"));
-    assertThat(fixture.readVolume()).isEqualTo("copied:2 edited:9 touched:2");
+        .singleElement()
+        .asString()
+        .endsWith("data/.tiller-artifacts/replaced/edited");
+    assertThat(fixture.readVolume()).isEqualTo("copied:2 edited:2 touched:2");
+    assertThat(readBackups()).isEqualTo("replaced/edited:9");
+  }
+
+  /** The update fails after it has replaced "conf". */
+  @ParameterizedTest
+  @CsvSource({"0, conf:mine, ''", "1, conf:mine, ''", "3, conf:3, replaced/conf:mine"})
+  void failedUpdateReturnsTheTasksFile(
+      int nextRelease, String expectedFiles, String expectedBackups) throws IOException {
+    Artifact first = fixture.createTar("echo 1 >conf");
+    fixture.unpackArtifacts(first);
+    fixture.runScript("echo mine >data/conf");
+    Artifact interrupted =
+        fixture.createArtifact(
+            "tar",
+            "echo 2 | tee conf >long; tar cf ../result --transform s/long/%s/ *"
+                .formatted("n".repeat(300)));
+    assertThatIOException().isThrownBy(() -> fixture.unpackArtifacts(interrupted));
+    assertThat(fixture.readVolume()).isEqualTo("conf:2");
+
+    switch (nextRelease) {
+      case 0 -> fixture.unpackArtifacts();
+      case 1 -> fixture.unpackArtifacts(first);
+      default -> fixture.unpackArtifacts(fixture.createTar("echo 3 >conf"));
+    }
+
+    assertThat(fixture.readVolume()).isEqualTo(expectedFiles);
+    assertThat(readBackups()).isEqualTo(expectedBackups);
+  }
+
+  @Test
+  void laterUpdateKeepsEachBackupWithAnotherContent() throws IOException {
+    fixture.unpackArtifacts(fixture.createTar("echo 0 >conf"));
+    int release = 1;
+    for (String content : List.of("first", "second", "second")) {
+      fixture.runScript("echo %s >data/conf".formatted(content));
+      fixture.unpackArtifacts(fixture.createTar("echo %s >conf".formatted(release++)));
+    }
+    assertThat(readBackups()).isEqualTo("replaced-1/conf:first replaced/conf:second");
+
+    fixture.unpackArtifacts(fixture.createTar("mkdir conf; echo 4 >conf/a"));
+    fixture.runScript("echo third >data/conf/a");
+    fixture.unpackArtifacts(fixture.createTar("mkdir conf; echo 5 >conf/a"));
+
+    assertThat(fixture.readVolume()).isEqualTo("conf/a:5");
+    assertThat(readBackups())
+        .isEqualTo("replaced-1/conf:first replaced-2/conf:second replaced/conf/a:third");
+  }
+
+  @Test
+  void changedPathReplacesAChangedFileThatBothArtifactsContain() throws IOException {
+    Artifact first = fixture.createTar("mkdir app; echo 1 >app/conf");
+    fixture.unpackArtifacts(first);
+    fixture.runScript("echo mine >data/app/conf");
+    Path secondFile = fixture.createTar("echo 2 >conf").file();
+
+    fixture.unpackArtifacts(new Artifact("1.2", "tar", secondFile, Path.of("data/app")));
+
+    assertThat(fixture.readVolume()).isEqualTo("app/conf:2");
+    assertThat(readBackups()).isEqualTo("replaced/app/conf:mine");
+  }
+
+  @Test
+  void removalOfAnArtifactLeavesAChangedFileThatAnUnchangedOneContainsToo() throws IOException {
+    Artifact base = fixture.createTar("echo 1 | tee app >conf");
+    fixture.unpackArtifacts(fixture.createTar("echo 2 >conf"), base);
+    fixture.runScript("echo mine >data/conf");
+
+    fixture.unpackArtifacts(base);
+
+    assertThat(fixture.readVolume()).isEqualTo("app:1 conf:mine");
+  }
+
+  private String readBackups() throws IOException {
+    return fixture.runScript(
+        "cd data/.tiller-artifacts; grep -r --exclude-dir=job . | LC_ALL=C sort | paste -sd ' '");
   }
 
   @Test
@@ -67,7 +145,9 @@ final class VolumeUpdateTest {
     Artifact second = fixture.createTar("echo 2 | tee app >rows");
 
     assertThat(fixture.unpackArtifacts(second))
-        .containsExactly(fixture.root().resolve("data/rows"));
+        .singleElement()
+        .asString()
+        .contains("data/rows, so it does not get");
     assertThat(fixture.readVolume()).isEqualTo("app:2 rows:mine");
 
     fixture.runScript("rm data/rows");
