@@ -20,7 +20,6 @@ final class AvailabilityBudget {
   private final int surgeCount;
   private int stoppedCount;
   private int updatedCount;
-  private int restartedCount;
 
   private AvailabilityBudget(JobGoal goal, SlotTable table) {
     this.goal = goal;
@@ -98,15 +97,11 @@ final class AvailabilityBudget {
   }
 
   /**
-   * Returns whether one more task may be restarted for its failed health check. Such a task is
+   * Returns how many more tasks may be restarted for a failed health check. Such a task is
    * unavailable already, so only the other restarts count.
    */
-  boolean allowsRestart() {
-    return table.getCount(SlotFlag.RESTARTING) + restartedCount < spec.getMaxUnavailable();
-  }
-
-  void recordRestart() {
-    restartedCount++;
+  int countAllowedRestarts() {
+    return Math.max(0, spec.getMaxUnavailable() - table.getCount(SlotFlag.RESTARTING));
   }
 
   /** Records that an available task was told to stop. */

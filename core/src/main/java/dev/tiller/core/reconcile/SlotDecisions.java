@@ -1,6 +1,7 @@
 package dev.tiller.core.reconcile;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.tiller.core.decision.EquivalentRevisions;
@@ -18,6 +19,7 @@ import dev.tiller.core.placement.WorkerRequest;
 import dev.tiller.core.state.WorkerState;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -222,18 +224,28 @@ final class SlotDecisions {
     }
   }
 
-  /** Restarts the tasks whose health check keeps failing, within the budget. */
+  /**
+   * Restarts the tasks whose health check keeps failing, within the budget. The oldest go first, so
+   * that successors which fail again cannot delay another slot for ever.
+   */
   void restartUnhealthyTasks(AvailabilityBudget budget) {
-    forEachSlot(
-        SlotFlag.RESTART_DUE,
-        Integer.MAX_VALUE,
-        budget::allowsRestart,
-        slot -> {
-          budget.recordRestart();
-          edit.stopTask(
-              slot.toBuilder().setUnhealthyStopAtMs(tip.getWallMillis()).build(),
-              StopReason.UNHEALTHY);
-        });
+    int limit = Math.min(budget.countAllowedRestarts(), table.getCount(SlotFlag.RESTART_DUE));
+    if (limit == 0) {
+      return;
+    }
+    tip.addWork(table.getCount(SlotFlag.RESTART_DUE));
+    List<Slot> slots =
+        table
+            .streamIndexes(SlotFlag.RESTART_DUE)
+            .filter(index -> !edit.hasEdited(index))
+            .mapToObj(this::getSlot)
+            .collect(
+                Comparators.least(limit, Comparator.comparingLong(slot -> slot.getTask().getId())));
+    for (int position = 0; position < slots.size() && !edit.isFull(); position++) {
+      edit.stopTask(
+          slots.get(position).toBuilder().setUnhealthyStopAtMs(tip.getWallMillis()).build(),
+          StopReason.UNHEALTHY);
+    }
   }
 
   /** A draining worker refills no stopped slot, and no system slot whose task has failed. */

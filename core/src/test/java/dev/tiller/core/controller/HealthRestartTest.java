@@ -82,6 +82,20 @@ class HealthRestartTest {
     assertThat(listStoppingIndexes()).containsExactly(1);
   }
 
+  /** N910. */
+  @Test
+  void successorsThatFailAgainDoNotDelayAnOlderTask() {
+    failAllChecksOfNewJob();
+    startSuccessor(0);
+    job.fleet.reportHealth(job.getTask(0), true);
+    failChecks(List.of(job.getTask(0)));
+    startSuccessor(1);
+
+    job.fleet.reportHealth(job.getTask(1), true);
+
+    assertThat(listStoppingIndexes()).containsExactly(2);
+  }
+
   @Test
   void taskThatRecoversWhileItWaitsKeepsRunning() {
     failAllChecksOfNewJob();
