@@ -37,8 +37,16 @@ A name that does not resolve counts as transient, since curl does not tell a mis
 
 On real processes, a batch job with `attempts: 1` whose worker had a broken proxy completed on another worker after 327 s.
 
-**Open: N840.** With `restart.at_most_once`, every `WORKER_STOPPED` gives the slot up, so an outage of over 5 minutes fails such a job. No fix was tried: a report without `started` does not
-prove that no command ran, as an init command may have, and a wrong exemption would break that option's promise. It needs a field in the report.
+**N840.** With `restart.at_most_once`, every `WORKER_STOPPED` gave the slot up, so an outage of over 5 minutes failed such a job. The report now has `ran_no_command`, and such an end uses no attempt.
+
+| Option | Why not |
+|---|---|
+| Exempt a report without `started` | An init command or a sidecar may have run, and an agent sends the same report for a task that it does not know |
+| Report `START_FAILED` for such a job | That gives one further attempt, and none with init commands, sidecars or a volume |
+| Set the field whenever the supervisor has seen no start | It hears of no sidecar's start. A wrong exemption would repeat work, which is worse than a failed job |
+| Set it only when the task gives up a download | Chosen: all downloads precede the first command |
+
+So a task that is preempted or drained during its download still gives its slot up. `atMostOnceRepeatsATaskThatOnlyWaitedForADownload` failed with only the field added.
 
 A rollout still fails at its `progress_deadline`: the revert then restores the slots from a cached image.
 

@@ -34,10 +34,11 @@ public final class TaskEnds {
     return job.isVisible() && job.getSpec().getRestart().getAtMostOnce();
   }
 
-  private static boolean usesAttempt(JobState job, StopReason reason, JobType type) {
+  private static boolean usesAttempt(JobState job, TaskEnd end, JobType type) {
+    StopReason reason = end.getReason();
     return switch (reason) {
       case UPDATED, SCALED_DOWN, JOB_STOPPED, DUPLICATE, COMPLETED -> isFailure(reason, type);
-      default -> isFailure(reason, type) || isAtMostOnce(job);
+      default -> isFailure(reason, type) || (isAtMostOnce(job) && !end.getRanNoCommand());
     };
   }
 
@@ -216,7 +217,7 @@ public final class TaskEnds {
             && end.getEndedAtMs() - end.getStartedAtMs() >= FAILURE_RESET_MILLIS;
     // The extra attempt depends on lastEnd, so an end that is no failure would otherwise revoke it.
     boolean restoresAttempt =
-        !usesAttempt(job, end.getReason(), type) && hasExtraAttempt(job, slot);
+        !usesAttempt(job, end, type) && hasExtraAttempt(job, slot);
     if (previous.getRevision() != end.getRevision()
         || (ranLong && type != JobType.BATCH)
         || restoresAttempt) {
@@ -224,7 +225,7 @@ public final class TaskEnds {
     } else if (previous.getWorkerId() != end.getWorkerId()) {
       builder.clearWorkerFailureCount();
     }
-    if (usesAttempt(job, end.getReason(), type)) {
+    if (usesAttempt(job, end, type)) {
       builder.setFailureCount(builder.getFailureCount() + 1);
       builder.setWorkerFailureCount(builder.getWorkerFailureCount() + 1);
     }

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When the slot of a batch job runs again after its task has ended. */
 class BatchCompletionTest {
@@ -147,17 +146,31 @@ class BatchCompletionTest {
     assertFailedWithoutAnotherTask();
   }
 
+  /** N840. */
   @Test
-  @ExpectedToFail("N840: the report does not prove that the task ran no command")
   void atMostOnceRepeatsATaskThatOnlyWaitedForADownload() {
     spec.setCount(1).getRestartBuilder().setAtMostOnce(true);
     fixture.putJob(spec);
     fixture.runUntilSettled();
 
-    fleet.reportEnds(List.of(job.getTask(0)), StopReason.WORKER_STOPPED);
-    job.runSeconds(5);
+    for (int outageCount = 0; outageCount < 3; outageCount++) {
+      fleet.reportDownloadOutage(job.getTask(0));
+      assertThat(listLiveIndexes()).containsExactly(0);
+    }
 
-    assertThat(listLiveIndexes()).containsExactly(0);
+    fleet.reportEnds(List.of(job.getTask(0)), StopReason.LEASE_EXPIRED);
+    assertThat(job.getJob().job().getFailed()).isTrue();
+  }
+
+  @Test
+  void atMostOnceGivesUpTheSlotOfATaskWhoseStartWasNotReported() {
+    spec.setCount(1).getRestartBuilder().setAtMostOnce(true);
+    fixture.putJob(spec);
+    fixture.runUntilSettled();
+
+    fleet.reportEnds(List.of(job.getTask(0)), StopReason.WORKER_STOPPED);
+
+    assertFailedWithoutAnotherTask();
   }
 
   @Test
