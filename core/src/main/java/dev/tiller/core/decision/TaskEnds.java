@@ -216,8 +216,7 @@ public final class TaskEnds {
         end.getStartedAtMs() != 0
             && end.getEndedAtMs() - end.getStartedAtMs() >= FAILURE_RESET_MILLIS;
     // The extra attempt depends on lastEnd, so an end that is no failure would otherwise revoke it.
-    boolean restoresAttempt =
-        !usesAttempt(job, end, type) && hasExtraAttempt(job, slot);
+    boolean restoresAttempt = !usesAttempt(job, end, type) && hasExtraAttempt(job, slot);
     if (previous.getRevision() != end.getRevision()
         || (ranLong && type != JobType.BATCH)
         || restoresAttempt) {

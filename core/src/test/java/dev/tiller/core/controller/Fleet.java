@@ -136,7 +136,8 @@ final class Fleet {
   void reportDownloadOutage(Task task) {
     reportTasks(
         List.of(task),
-        _ -> TaskReport.newBuilder().setStopReason(StopReason.WORKER_STOPPED).setRanNoCommand(true));
+        _ ->
+            TaskReport.newBuilder().setStopReason(StopReason.WORKER_STOPPED).setRanNoCommand(true));
   }
 
   void reportEnds(List<Task> tasks, StopReason reason) {

@@ -214,7 +214,11 @@ final class TaskSupervisorTest {
 
   /** N840. */
   @ParameterizedTest
-  @CsvSource({"WORKER_STOPPED, false, true", "WORKER_STOPPED, true, false", "START_FAILED, false, false"})
+  @CsvSource({
+    "WORKER_STOPPED, false, true",
+    "WORKER_STOPPED, true, false",
+    "START_FAILED, false, false"
+  })
   void onlyAnAbandonedDownloadIsReportedAsHavingRunNoCommand(
       StopReason reason, boolean isStoppedFirst, boolean expectedRanNoCommand) {
     TaskRuntime.ProcessListener process = startTaskWithListener(JobType.BATCH);
