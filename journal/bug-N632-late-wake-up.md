@@ -10,3 +10,6 @@ or not at all while the job awaits stopping tasks, as it did in this seed. Free 
 **Test.** `HeldRolloutTest.newVersionStartsAtOnce` is expected to fail, and its neighbour shows the start after one period. They replace a test of the seed, which passed once other messages had changed.
 
 **Cost.** None, because nothing was changed.
+
+**The same cause in longer waits (N870).** In the seed 260 at `fe04cf0a`, a job with empty slots of two versions started a task only every 48 s, and missed the checker's 120 s. Its only worker was reserved for earlier jobs most of the time, as documented.
+When one reservation ended at 75.4 s, the job was requesting workers for its other version, and started only at 81.5 s, when the versions alternated. The reservations and the alternation are unchanged since 0.3.0, and the leader ordered each stop for a failed health check at once.

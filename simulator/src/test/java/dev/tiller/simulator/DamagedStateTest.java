@@ -2,19 +2,23 @@ package dev.tiller.simulator;
 
 import static dev.tiller.simulator.EventQueue.MILLISECOND;
 import static dev.tiller.simulator.EventQueue.SECOND;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.core.model.Command;
 import dev.tiller.core.model.CommandResult;
 import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.Incident;
+import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.Namespace;
+import dev.tiller.core.model.Slot;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.NamespaceUsage;
 import dev.tiller.simulator.TaskChecker.Run;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -138,6 +142,29 @@ class DamagedStateTest extends DirectedTest {
 
     runJob(Jobs.createService("damaged", 3));
     assertThat(getRunning("damaged")).hasSize(3);
+  }
+
+  /** N631. A launch of this size makes the gateway withhold the next one for the same worker. */
+  @Test
+  void taskWhoseSpecIsLostBeforeItsLaunchIsRequestedFreesItsCapacity() {
+    JobSpec.Builder spec = setCpu(Jobs.createService("large", 6), 1_500);
+    // Repeated chunks would be sent once.
+    String content = IntStream.range(0, 10_000).mapToObj(Integer::toString).collect(joining("\n"));
+    spec.getTaskBuilder().addFilesBuilder().setPath("data").setContent(content);
+    List<Runnable> resumes = cluster.machines.stream().map(Machine::pauseAgent).toList();
+    execute(Jobs.putJob(spec));
+    cluster.runFor(50 * MILLISECOND);
+    assertThat(getJob("large").slots().toList()).filteredOn(Slot::hasTask).hasSize(6);
+    damage.removeJobSpec(cluster.findLeader(), "large");
+    awaitIncidents(Incident.Kind.JOB_QUARANTINED, 1);
+    Faults.combineUndos(resumes).run();
+    cluster.runFor(SECOND);
+    assertThat(getRuns("large")).hasSize(3);
+
+    execute(Jobs.putJob(setCpu(Jobs.createService("next", 3), 1_500)));
+
+    awaitRunning("next", 3, 5 * SECOND);
+    assertThat(getRuns("large")).hasSize(3).allMatch(Run::isRunning);
   }
 
   @Test

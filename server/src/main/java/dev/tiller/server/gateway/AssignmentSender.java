@@ -332,26 +332,27 @@ final class AssignmentSender {
     TaskLaunches.Builder answer = TaskLaunches.newBuilder().setPosition(request.getPosition());
     int byteCount = 0;
     for (int index = 0; index < taskIds.size() && byteCount < LAUNCH_BURST_BYTES; index++) {
-      TaskLaunch launch = worker == null ? null : findLaunch(state, worker, taskIds.get(index));
-      if (launch != null && verifier.isIntact(state, launch)) {
+      long taskId = taskIds.get(index);
+      AssignedSlot assigned = worker == null ? null : worker.findSlotOfTask(taskId);
+      Task task = assigned == null ? null : Slots.findTask(assigned.slot(), taskId);
+      if (worker == null
+          || assigned == null
+          || task == null
+          || task.getIncarnation() != worker.incarnation()
+          || !isPending(state, task)) {
+        continue;
+      }
+      TaskLaunch launch = Launches.createLaunch(state, assigned.jobName(), assigned.slot(), task);
+      if (launch == null) {
+        // The damage has changed no slot, so no assignment lists the task again.
+        answer.addUnlaunchableTaskIds(taskId);
+      } else if (verifier.isIntact(state, launch)) {
         TaskLaunch complete = addContents(state, launch);
         byteCount += complete.getSerializedSize();
         answer.addLaunches(complete);
       }
     }
     connection.sendToWorker(GatewayMessage.newBuilder().setLaunches(answer).build());
-  }
-
-  private static @Nullable TaskLaunch findLaunch(
-      ClusterState state, WorkerState worker, long taskId) {
-    AssignedSlot assigned = worker.findSlotOfTask(taskId);
-    Task task = assigned == null ? null : Slots.findTask(assigned.slot(), taskId);
-    return assigned != null
-            && task != null
-            && task.getIncarnation() == worker.incarnation()
-            && isPending(state, task)
-        ? Launches.createLaunch(state, assigned.jobName(), assigned.slot(), task)
-        : null;
   }
 
   private static boolean isPending(ClusterState state, Task task) {

@@ -92,6 +92,7 @@ final class AssignmentReceiver {
       return;
     }
     fetcher.addLaunches(launches);
+    answer.getUnlaunchableTaskIdsList().forEach(tasks::endWithheldTask);
     if (!launches.isEmpty()) {
       links.recordFirstAnswer(link);
     }

@@ -223,6 +223,13 @@ final class TaskTable {
     }
   }
 
+  /** Ends the task if it is still waiting for its launch, which no gateway can build. */
+  void endWithheldTask(long taskId) {
+    if (isLaunchWithheld(taskId)) {
+      endUnstartedTask(requireNonNull(tasksById.get(taskId)), StopReason.WORKER_STOPPED, "");
+    }
+  }
+
   /**
    * Starts each waiting task whose slot is free and whose lease suffices.
    *
