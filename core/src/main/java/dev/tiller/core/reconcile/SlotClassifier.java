@@ -121,7 +121,8 @@ final class SlotClassifier {
       RestartPolicy restart,
       long progressDeadlineMillis,
       boolean surgesAfterSilence,
-      long rebalanceSequence) {}
+      long rebalanceSequence,
+      Moves moves) {}
 
   private final ClusterState state;
   private final JobGoal goal;
@@ -165,7 +166,8 @@ final class SlotClassifier {
             spec.getRestart(),
             spec.getUpdate().getProgressDeadlineMs(),
             spec.getSurgeAfterMs() > 0 && goal.allowsExtraSlots(),
-            moves == null ? 0 : job.job().getRebalanceSequence());
+            moves == null ? 0 : job.job().getRebalanceSequence(),
+            this.moves);
   }
 
   Inputs getInputs() {

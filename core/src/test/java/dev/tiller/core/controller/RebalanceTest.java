@@ -8,10 +8,12 @@ import dev.tiller.core.model.CommandResult.Code;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.JobType;
 import dev.tiller.core.model.RebalanceJob;
+import dev.tiller.core.model.StopReason;
 import dev.tiller.core.model.Task;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -66,6 +68,25 @@ class RebalanceTest {
 
     finishWithHealthyCount(minHealthyCount);
     assertThat(getDatacenters()).containsExactly("dc1", "dc1", "dc2", "dc2");
+  }
+
+  /** N801. The leader repeated the job's pass without end. */
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void rebalanceEndsIfAnotherTaskHasTakenItsLastDestination() {
+    fleet.runJob(spec.setCount(2));
+    fleet.addWorkers(1, 1000, "dc2");
+    Task unhealthy = fleet.getTask("job", 1);
+    Task healthy = fleet.getTask("job", 0);
+    fleet.reportHealth(unhealthy, false);
+    rebalanceJob("job");
+
+    fleet.reportEnds(List.of(unhealthy), StopReason.WORKER_STOPPED);
+    fleet.reportUntilSettled();
+
+    assertThat(fixture.getJob("job").job().getRebalanceSequence()).isZero();
+    assertThat(fleet.getTask("job", 0)).isEqualTo(healthy);
+    assertThat(getDatacenters()).containsExactly("dc1", "dc2");
   }
 
   @Test
