@@ -136,6 +136,28 @@ class LeaderReplacementTest extends DirectedTest {
     }
   }
 
+  /** The pause lengthens the timeouts, but passed barriers show that the cluster is fast again. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shortestLeaseOutlastsAFaultyLeaderJustAfterAPauseOfAMajority(boolean dropsBatches) {
+    startCluster(5, 40);
+    runJob(setLease(Jobs.createService("service", 40), 5_000));
+    requireAllLeases();
+    Runnable resume =
+        Faults.combineUndos(
+            cluster.servers.subList(0, 3).stream().map(faults::pauseServer).toList());
+    cluster.runFor(SECOND);
+    resume.run();
+    cluster.runFor(2 * SECOND);
+    Server leader = cluster.findLeader();
+
+    Runnable undo = dropsBatches ? faults.dropBatches(leader) : faults.ignoreRenewals(leader);
+
+    awaitOtherLeader(leader, 2 * SECOND);
+    cluster.runFor(10 * SECOND);
+    undo.run();
+  }
+
   @Test
   void stallTimeoutIsShortOnlyWhileATaskHasAShortLease() {
     startCluster(5, 40);

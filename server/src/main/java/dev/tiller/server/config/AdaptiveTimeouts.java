@@ -35,7 +35,11 @@ public record AdaptiveTimeouts(
 
   /** Returns for how long a leader may apply no request before it is replaced. */
   public long computeLeaderTimeoutNanos(long minNanos) {
-    return computeProgressTimeoutNanos(
-        haveReplacementsFailed ? Timeouts.MAX_STALL_NANOS : minNanos);
+    return computeProgressTimeoutNanos(applyReplacementBackoff(minNanos));
+  }
+
+  /** Returns the minimum of a leader's timeout, which is longer once replacements have failed. */
+  public long applyReplacementBackoff(long minNanos) {
+    return haveReplacementsFailed ? Timeouts.MAX_STALL_NANOS : minNanos;
   }
 }

@@ -119,12 +119,25 @@ public final class LeaderStallDetector {
             && batchNanos <= nowNanos - barriers.getPassedSentNanos();
     long baseNanos =
         hasShortLease && !isDelayedByTransfer ? SHORT_LEASE_STALL_NANOS : Timeouts.STALL_NANOS;
-    long progressNanos = timeouts.computeProgressTimeoutNanos(baseNanos);
+    long progressNanos = computeTimeoutNanos(timeouts, baseNanos, nowNanos);
     boolean isOverdue =
         term == ledTerm && chargedNanos >= progressNanos && replica.getReloadReason() == null;
-    boolean stalled = isOverdue && chargedNanos >= timeouts.computeLeaderTimeoutNanos(baseNanos);
+    boolean stalled =
+        isOverdue
+            && chargedNanos
+                >= computeTimeoutNanos(
+                    timeouts, timeouts.applyReplacementBackoff(baseNanos), nowNanos);
     overdueTerm = isOverdue || reportedByPeers ? term : 0;
     stalledTerm = stalled || reportedByPeers ? term : 0;
     renewalsStalled = stalled && barrierNanos < progressNanos / 2;
+  }
+
+  /**
+   * A slow cluster delays all requests in order. So it does not explain the wait of a renewal that
+   * is {@code minNanos} older than a barrier that has passed.
+   */
+  private long computeTimeoutNanos(AdaptiveTimeouts timeouts, long minNanos, long nowNanos) {
+    long barrierAgeNanos = nowNanos - barriers.getPassedSentNanos();
+    return Math.min(timeouts.computeProgressTimeoutNanos(minNanos), minNanos + barrierAgeNanos);
   }
 }
