@@ -80,6 +80,8 @@ sealed interface TaskIndex {
 
   boolean hasEntry(BiPredicate<String, Slot> test);
 
+  int countEntries();
+
   /**
    * Returns the cursor of the leaf after that of {@code cursor}, or 0 after the last. A cursor is
    * the path of child indexes to a leaf, so it stays valid when leaves split. The first is 0.
@@ -180,6 +182,11 @@ sealed interface TaskIndex {
         }
       }
       return false;
+    }
+
+    @Override
+    public int countEntries() {
+      return taskIds.length;
     }
 
     int loadArrayHeaders() {
@@ -385,6 +392,11 @@ sealed interface TaskIndex {
     @Override
     public boolean hasEntry(BiPredicate<String, Slot> test) {
       return Arrays.stream(children).anyMatch(child -> child.hasEntry(test));
+    }
+
+    @Override
+    public int countEntries() {
+      return Arrays.stream(children).mapToInt(TaskIndex::countEntries).sum();
     }
   }
 }

@@ -240,6 +240,11 @@ public final class WorkerState {
     return slotCount;
   }
 
+  /** Exceeds {@link #getSlotCount} while a slot has a stopping task beside its successor. */
+  public int countLiveTasks() {
+    return tasks.countEntries();
+  }
+
   /**
    * Visits the live tasks that differ from those of {@code before}, or all if that is null. Takes
    * time in proportion to the difference.

@@ -90,6 +90,8 @@ class WorkerStateTest {
       rebuilt.forEachChangedTask(worker, (taskId, _, _, _) -> fail("taskId=%d differs", taskId));
       assertThat(rebuilt.isUsageCurrent(null)).isTrue();
       assertThat(worker.slots()).hasSize(slots.size()).hasSize(worker.getSlotCount());
+      assertThat(worker.countLiveTasks())
+          .isEqualTo(slots.values().stream().mapToInt(Slots::countLiveTasks).sum());
       assertThat(worker.isUsageCurrent(null) && worker.isUsageCurrent(before)).isTrue();
     }
   }

@@ -8,7 +8,6 @@ import dev.tiller.core.planner.Fit;
 import dev.tiller.core.reconcile.CrashLoops;
 import dev.tiller.core.state.ClusterState;
 import dev.tiller.core.state.JobState;
-import dev.tiller.core.state.JobSummary;
 import dev.tiller.server.http.views.JobViews;
 
 /** Counts the records of one state. */
@@ -29,6 +28,7 @@ final class StateCounts {
           workersByStatus.add(worker.worker().getStatus());
           faultyWorkerCount += Fit.isFaulty(worker) ? 1 : 0;
           unresponsiveWorkerCount += worker.isUnresponsive() ? 1 : 0;
+          taskCount += worker.countLiveTasks();
         });
     for (JobState job : state.getJobs()) {
       jobCount += job.isVisible() ? 1 : 0;
@@ -40,8 +40,6 @@ final class StateCounts {
               : 0;
       quarantinedJobCount += job.job().getQuarantineReason().isEmpty() ? 0 : 1;
       crashLoopingJobCount += CrashLoops.isCrashLooping(job) ? 1 : 0;
-      JobSummary summary = job.getSummary();
-      taskCount += summary.pendingCount() + summary.runningCount() + summary.stoppingCount();
     }
   }
 }

@@ -177,7 +177,7 @@ public final class WorkerEndpoints {
           case CPU -> formatLoadKey(computeParts(worker.usage().cpuMillis(), info.getCpuMillis()));
           case MEMORY ->
               formatLoadKey(computeParts(worker.usage().memoryMib(), info.getMemoryMib()));
-          case TASKS -> formatLoadKey(worker.getSlotCount());
+          case TASKS -> formatLoadKey(worker.countLiveTasks());
         }
         + info.getName();
   }

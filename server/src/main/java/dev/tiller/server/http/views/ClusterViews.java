@@ -47,7 +47,7 @@ public final class ClusterViews {
             .map(server -> renderServer(server, node.leaderId(), maxAppliedIndex))
             .toList(),
         known ? state.getJobCount() : null,
-        known ? workers.stream().mapToLong(WorkerState::getSlotCount).sum() : null,
+        known ? workers.stream().mapToLong(WorkerState::countLiveTasks).sum() : null,
         known ? workers.size() : null,
         known
             ? (int)

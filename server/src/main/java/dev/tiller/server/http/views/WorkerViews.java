@@ -51,7 +51,7 @@ public final class WorkerViews {
         info.getMemoryMib(),
         worker.usage().cpuMillis(),
         worker.usage().memoryMib(),
-        worker.getSlotCount(),
+        worker.countLiveTasks(),
         worker.hasDiskPressure(),
         worker.isRevoked());
   }
