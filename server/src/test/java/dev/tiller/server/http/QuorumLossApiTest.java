@@ -47,6 +47,24 @@ class QuorumLossApiTest {
     }
   }
 
+  /** HAProxy's {@code option httpchk} sends OPTIONS unless it is given a method. */
+  @Test
+  void healthChecksAnswerOptionsLikeGet(@TempDir Path directory) throws Exception {
+    try (var api = new ApiFixture(directory, 2)) {
+      awaitValue(
+          () -> api.sendRequest("OPTIONS", "/health/ready", null).statusCode(),
+          status -> status == 200);
+      assertThat(api.sendRequest("OPTIONS", "/v1/jobs", null).statusCode()).isEqualTo(405);
+
+      api.cluster.stopServer(2);
+
+      awaitValue(
+          () -> api.sendRequest("OPTIONS", "/health/ready", null).statusCode(),
+          status -> status == 503);
+      assertThat(api.sendRequest("OPTIONS", "/health/live", null).statusCode()).isEqualTo(200);
+    }
+  }
+
   @Test
   void serverWithoutAQuorumRefusesRequestsButStillDescribesItself(@TempDir Path directory)
       throws Exception {

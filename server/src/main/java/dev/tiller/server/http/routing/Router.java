@@ -17,6 +17,7 @@ import io.vertx.core.Handler;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpVersion;
 import java.lang.management.ManagementFactory;
@@ -176,7 +177,10 @@ public final class Router implements Handler<HttpServerRequest> {
         throw ProblemException.createPaused();
       }
       String path = request.path() == null ? "" : request.path();
-      String method = responder.isHead() ? "GET" : request.method().name();
+      // HAProxy checks a server's health with OPTIONS by default.
+      boolean isHealthCheck =
+          HttpMethod.OPTIONS.equals(request.method()) && path.startsWith("/health/");
+      String method = responder.isHead() || isHealthCheck ? "GET" : request.method().name();
       List<String> segments = decodePath(path);
       List<String> allowedMethods = new ArrayList<>();
       for (Route route : routes) {
