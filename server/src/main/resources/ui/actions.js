@@ -5,8 +5,15 @@ import { createNotice } from "./components.js";
 import { createElement, patchChildren } from "./dom.js";
 import { formatMessage } from "./format.js";
 
+const PRECONDITION_FAILED_STATUS = 412;
+
 /** The server did not respond, or failed after it may have accepted the request. */
 const isOutcomeUnknown = (error) => error.status === 0 || error.status >= 500;
+
+const describeFailure = (error) =>
+  error.status === PRECONDITION_FAILED_STATUS
+    ? "This has changed since the dialog opened. Close the dialog to see its current state."
+    : formatMessage(error.message);
 
 function createDialog(label, { question, fields = {}, send }, onSuccess) {
   const failure = createElement("div", { class: "contents" });
@@ -37,7 +44,7 @@ function createDialog(label, { question, fields = {}, send }, onSuccess) {
       onSuccess();
     } catch (error) {
       const title = isOutcomeUnknown(error) ? "The change is not confirmed:" : "Refused:";
-      patchChildren(failure, createNotice("bad", title, formatMessage(error.message)));
+      patchChildren(failure, createNotice("bad", title, describeFailure(error)));
       confirmButton.disabled = false;
       reopenDialog();
     }

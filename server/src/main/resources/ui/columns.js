@@ -86,6 +86,7 @@ export const JOB_COLUMNS = [
   { title: "Priority", style: "number", render: (job) => job.priority },
   { title: "Version", style: "number", render: (job) => job.version },
   { title: "Tasks", render: createTaskProgress },
+  { title: "Submitted", render: (job) => formatDateTime(job.updated_at) },
   { title: "Detail", style: "wide", render: (job) => createMutedText(describeJobCondition(job)) },
 ];
 

@@ -30,19 +30,16 @@ export function createBadge(status) {
 
 export const getWorkerHash = (name) => encodePath`#/workers/${name}`;
 export const createLink = (href, text) => createElement("a", { href }, text);
-export const createWorkerLink = (name) => createNameLink(getWorkerHash(name), name);
+export const createWorkerLink = (name) => createLink(getWorkerHash(name), name);
 export const createTaskLink = (id) => createLink(encodePath`#/tasks/${id}`, id);
 export const createMutedText = (...text) => createElement("span", { class: "muted" }, text);
-
-/** A table truncates a long name, so its tooltip has all of it. */
-const createNameLink = (href, name) => createElement("a", { href, title: name }, name);
 
 export const formatJobName = (name, namespace) =>
   namespace === DEFAULT_NAMESPACE ? name : `${namespace}/${name}`;
 
 export function createJobLink(name, namespace) {
   const query = formatQuery({ namespace: namespace === DEFAULT_NAMESPACE ? null : namespace });
-  return createNameLink(encodePath`#/jobs/${name}` + query, formatJobName(name, namespace));
+  return createLink(encodePath`#/jobs/${name}` + query, formatJobName(name, namespace));
 }
 
 export function createHeading(title, ...extras) {

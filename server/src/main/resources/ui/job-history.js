@@ -23,6 +23,31 @@ function createFieldChange({ field, old_value: oldValue, new_value: newValue }, 
   );
 }
 
+/** The API marks no stop, which keeps the definition, as a repeated submission does. */
+function describeSameDefinition({ definitions, isStop }) {
+  if (isStop) {
+    return "Stops the job";
+  }
+  return definitions[1] && "A stop, or a submission of the same definition";
+}
+
+function createChanges(revision) {
+  const changes = [
+    revision.restart && createElement("div", {}, "Restarts the tasks"),
+    revision.reverted_to_version &&
+      createElement("div", {}, `Restores version ${revision.reverted_to_version}`),
+    revision.deleted_version_count > 0 &&
+      createElement(
+        "div",
+        {},
+        `${revision.deleted_version_count} earlier versions are no longer kept; ` +
+          "these changes include theirs, by any token",
+      ),
+    ...revision.changes.map((change) => createFieldChange(change, revision.definitions)),
+  ].filter(Boolean);
+  return changes.length > 0 ? changes : describeSameDefinition(revision);
+}
+
 const VERSION_COLUMNS = [
   {
     title: "Version",
@@ -30,30 +55,15 @@ const VERSION_COLUMNS = [
   },
   { title: "Submitted", render: (revision) => formatDateTime(revision.created_at) },
   { title: "Token", render: (revision) => revision.token ?? createMutedText("none") },
-  {
-    title: "Changes",
-    style: "wide",
-    render: (revision) => [
-      revision.restart && createElement("div", {}, "Restarts the tasks"),
-      revision.reverted_to_version &&
-        createElement("div", {}, `Restores version ${revision.reverted_to_version}`),
-      revision.deleted_version_count > 0 &&
-        createElement(
-          "div",
-          {},
-          `${revision.deleted_version_count} earlier versions are no longer kept; ` +
-            "these changes include theirs, by any token",
-        ),
-      revision.changes.map((change) => createFieldChange(change, revision.definitions)),
-    ],
-  },
+  { title: "Changes", style: "wide", render: createChanges },
 ];
 
-/** `revisions` are ordered newest first. */
-export function createHistoryTable(revisions) {
+/** `revisions` are ordered newest first. `stopVersion` is null unless the job is stopped. */
+export function createHistoryTable(revisions, stopVersion) {
   const rows = revisions.map((revision, index) => ({
     ...revision,
     definitions: [revision.definition, revisions[index + 1]?.definition],
+    isStop: revision.version === stopVersion,
   }));
   return createTable(VERSION_COLUMNS, rows);
 }

@@ -91,7 +91,12 @@ export function createPagedList(
       }),
       loadOptions(),
     ]);
-    if (requestNumber !== latestRequestNumber) {
+    // After a navigation, `showPage` would replace the URL of the new page.
+    if (requestNumber !== latestRequestNumber || !element.isConnected) {
+      return;
+    }
+    if (page.items.length === 0 && pageTokens.length > 1) {
+      showPage(pageTokens.slice(0, -1));
       return;
     }
     nextPageToken = page.next_page_token;

@@ -8,6 +8,9 @@ import { formatCount, formatMessage } from "./format.js";
 const TAIL_BYTES = 64 * 1024;
 const MAX_CHARACTERS = 256 * 1024;
 const MAX_READS_PER_REFRESH = 3;
+/** A control sequence of ECMA-48, such as a color code. */
+const CONTROL_SEQUENCE = /\x1b\[[0-?]*[ -/]*[@-~]/g;
+const UNFINISHED_CONTROL_SEQUENCE = /\x1b(\[[0-?]{0,64})?$/;
 
 /** Returns `{element, poller}`. `stream` is "stdout" or "stderr". */
 export function createLogView(taskId, stream) {
@@ -48,21 +51,29 @@ export function createLogView(taskId, stream) {
     await readChunk(-TAIL_BYTES);
   }
 
+  const isAtEnd = () => output.scrollHeight - output.scrollTop - output.clientHeight < 8;
+
   function showText() {
-    const isAtEnd = output.scrollHeight - output.scrollTop - output.clientHeight < 8;
+    const wasAtEnd = isAtEnd();
+    const text = isComplete ? unshownText : unshownText.replace(UNFINISHED_CONTROL_SEQUENCE, "");
+    unshownText = unshownText.slice(text.length);
     output.hidden = false;
-    output.append(unshownText);
-    unshownText = "";
-    if (output.textContent.length > MAX_CHARACTERS) {
-      output.textContent = output.textContent.slice(-MAX_CHARACTERS / 2);
-    }
-    if (isAtEnd) {
+    output.append(text.replace(CONTROL_SEQUENCE, ""));
+    if (wasAtEnd) {
+      if (output.textContent.length > MAX_CHARACTERS) {
+        output.textContent = output.textContent.slice(-MAX_CHARACTERS / 2);
+      }
       output.scrollTop = output.scrollHeight;
     }
   }
 
   async function refresh() {
     if (isComplete) {
+      return;
+    }
+    // More output would displace the lines that the user is reading.
+    if (!isAtEnd()) {
+      status.textContent = "paused; scroll to the end to follow";
       return;
     }
     try {

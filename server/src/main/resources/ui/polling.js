@@ -13,12 +13,14 @@ const AGE_UPDATE_INTERVAL_MS = 1000;
 export function createPolling(banner, onUnauthorized) {
   const statesByRefresh = new Map();
   const ageTimer = setInterval(showStaleness, AGE_UPDATE_INTERVAL_MS);
+  const createdAtMs = Date.now();
   let isStopped = false;
 
   function showStaleness() {
     const nowMs = Date.now();
     const isStale = ({ error, updatedAtMs, intervalMs }) =>
-      Boolean(error) || nowMs - updatedAtMs > intervalMs + MAX_RESPONSE_DELAY_MS;
+      Boolean(error) ||
+      nowMs > (updatedAtMs ? updatedAtMs + intervalMs : createdAtMs) + MAX_RESPONSE_DELAY_MS;
     const states = [...statesByRefresh.values()];
     for (const state of states) {
       state.elements.forEach((element) => element.classList.toggle("stale", isStale(state)));

@@ -171,9 +171,12 @@ function defineJobActions(path, title) {
     },
     {
       label: "Restart",
-      isAvailable: ({ job }) => job.type !== "batch" && !isStopped(job),
+      isAvailable: ({ job }) => job.status !== "template" && !isStopped(job),
       prepare: ({ job }) => ({
-        question: `Replace every task of ${title} by a rollout?`,
+        question:
+          job.type === "batch"
+            ? `Run every task of ${title} again, including those that have completed?`
+            : `Replace every task of ${title} by a rollout?`,
         send: () => sendChange(job, "POST", "/restart"),
       }),
     },
@@ -243,10 +246,14 @@ export function createJobPage(context, name) {
     actions.showSubject({ job, revisions, hasChildren: Boolean(detail.last_child) });
     patchChildren(definition, JSON.stringify(detail.definition, null, 2));
     // Comparing long files is slow, so only a changed history is rendered.
-    const historyKey = revisions.map((item) => [item.version, item.created_at, item.stable]).join();
+    const stopVersion = isStopped(job) ? job.version : null;
+    const historyKey = [
+      stopVersion,
+      revisions.map((item) => [item.version, item.created_at, item.stable]),
+    ].join();
     if (historyKey !== shownHistory) {
       shownHistory = historyKey;
-      patchChildren(versions, createHistoryTable(revisions));
+      patchChildren(versions, createHistoryTable(revisions, stopVersion));
     }
   }
 

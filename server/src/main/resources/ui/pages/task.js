@@ -25,7 +25,7 @@ export function createTaskPage(_context, taskId) {
       Started: formatDateTime(task.started_at),
       "Lease ends": formatDateTime(task.lease_ends_at),
       Ended: formatDateTime(task.ended_at),
-      "Stop reason": describeTaskEnd(task),
+      [task.stop_reason ? "Stop reason" : "Detail"]: describeTaskEnd(task),
       "Consecutive failures": task.failure_count || null,
     });
     patchChildren(

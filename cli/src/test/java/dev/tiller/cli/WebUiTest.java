@@ -221,6 +221,141 @@ class WebUiTest {
   }
 
   @Test
+  void logHasNoColorCodesAndStaysStillWhileItIsScrolledUp() throws Exception {
+    submitJobs(
+        """
+        name: colored
+        command: [sh, -c, 'trap "seq 300000; exit" TERM; seq 500; printf "\\033[1;31mred\\033[0m\\n"; sleep 1000 & wait']
+        resources: {cpu: 100m, memory: 128MiB}
+        """);
+    browser.driver.get(address + "/ui/#/jobs/colored");
+    browser.findElement("a[href^='#/tasks/']").click();
+    browser.waitForText("#stdout", "red");
+    String text = browser.readTexts("#stdout").getFirst();
+    assertThat(text).endsWith(" 500 red");
+
+    browser.driver.executeScript("document.getElementById('stdout').scrollTop = 100");
+    browser.waitForText(".card header", "stdout paused");
+    cluster.cli.runSuccessfully("job", "stop", "colored");
+    browser.waitForText(".card header", "stderr empty, end of output");
+
+    assertThat(browser.readTexts("#stdout")).containsExactly(text);
+    assertThat(browser.findElement("#stdout").getDomProperty("scrollTop")).isEqualTo("100");
+    browser.driver.executeScript("document.getElementById('stdout').scrollTop = 1e6");
+    browser.waitForText(".card header", "stdout end of output");
+    assertThat(browser.readTexts("#stdout").getFirst()).endsWith(" 299999 300000");
+  }
+
+  @Test
+  void colorCodeThatSpansTwoChunksIsRemoved() {
+    Object text =
+        browser.driver.executeScript(
+            """
+            const { createLogView } = await import("/ui/log-view.js");
+            const [chunks, realFetch] = [["a\\x1b[1;", "31mb\\x1b", "[0mc"], window.fetch];
+            let offset = 0;
+            window.fetch = async (url, options) =>
+              url.includes("/logs")
+                ? new Response(chunks[0], {
+                    headers: { "tiller-next-offset": (offset += chunks.shift().length) },
+                  })
+                : realFetch(url, options);
+            const view = createLogView(1, "stdout");
+            while (chunks.length > 0) {
+              await view.poller.refresh();
+            }
+            return view.element.querySelector("pre").textContent;
+            """);
+
+    assertThat(text).isEqualTo("abc");
+  }
+
+  @Test
+  void detailOfAStartingTaskIsNoStopReason() throws Exception {
+    submitJobs("{name: fetching, type: batch, command: ['true'], resources: {cpu: 10m, memory: 16MiB}}");
+    browser.driver.get(address + "/ui/#/jobs/fetching");
+    browser.waitForText(".heading", "completed");
+    String taskId = browser.findElement("a[href^='#/tasks/']").getText();
+    browser.rewriteResponses(
+        "/v1/tasks/" + taskId,
+        "Object.assign(body, { state: 'starting', stop_reason: null, detail: 'downloading' });");
+
+    browser.clickLink(taskId);
+
+    browser.waitForText(".properties", "Detail downloading");
+    assertThat(browser.readTexts("dt")).doesNotContain("Stop reason");
+  }
+
+  @Test
+  void finishedBatchJobIsRestartedAndItsStopIsInTheHistory() throws Exception {
+    submitJobs("{name: rerun, type: batch, command: ['true'], resources: {cpu: 10m, memory: 16MiB}}");
+    browser.driver.get(address + "/ui/#/jobs/rerun");
+    browser.waitForText(".heading", "rerun completed");
+
+    browser.clickButton("Restart");
+    browser.waitForText("dialog", "again, including those that have completed");
+    confirmDialog();
+
+    browser.waitForText("main", "Version 2", "rerun completed");
+    waitForAssertion(() -> assertThat(browser.readTexts("tbody a[href^='#/tasks/']")).hasSize(2));
+    confirmAction("Stop");
+    browser.waitForText("tbody", "Stops the job");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {390, 1400})
+  void longNameIsShownWholeBesideItsSubmissionTime(int width) throws Exception {
+    String name = "nightly-import-of-customer-orders-from-the-warehouse-" + width;
+    submitJobs("{name: %s, count: 0, command: ['true']}".formatted(name));
+    browser.driver.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", width, "height", 800, "deviceScaleFactor", 1, "mobile", false));
+    try {
+      browser.driver.get(address + "/ui/#/jobs?search=" + name);
+      browser.waitForText("tbody", name);
+
+      assertThat(
+              browser.driver.executeScript(
+                  """
+                  const link = document.querySelector("tbody a");
+                  const { right, width } = link.getBoundingClientRect();
+                  return link.scrollWidth <= link.clientWidth && width > 150 && right < innerWidth;
+                  """))
+          .isEqualTo(true);
+      assertThat(browser.readTexts("th")).contains("Submitted");
+    } finally {
+      browser.driver.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
+    }
+  }
+
+  @Test
+  void pageBeyondTheLastReturnsToTheLast() throws Exception {
+    submitJobs(
+        IntStream.range(0, 51)
+            .mapToObj("{name: shrinking-%02d, count: 0, command: ['true']}"::formatted)
+            .collect(joining("\n---\n")));
+    browser.driver.get(address + "/ui/#/jobs?search=shrinking-");
+    browser.clickButton("Next");
+    browser.waitForText(".card header", "51–51 of 51");
+
+    cluster.cli.runSuccessfully("job", "delete", "shrinking-50");
+
+    browser.waitForText(".card header", "1–50 of 50");
+  }
+
+  @Test
+  void pageSaysThatItWaitsForItsFirstResponse() {
+    browser.suspendRequests("GET");
+
+    browser.clickLink("Jobs");
+
+    browser.waitForText("#request-error", "Waiting for the server.");
+    assertThat(browser.readTexts("#loading")).containsExactly("Loading…");
+    browser.resumeRequests();
+    waitForAssertion(() -> assertThat(browser.readTexts("#request-error, #loading")).isEmpty());
+  }
+
+  @Test
   void revertedJobLinksToItsFailedTask() throws Exception {
     String job =
         "{name: reverting, command: [sh, -c, '%s'], resources: {cpu: 10m, memory: 16MiB}, restart: {delay: 100ms}, update: {min_healthy: 1s, auto_revert: true}}";
@@ -385,6 +520,47 @@ class WebUiTest {
     browser.waitForText(".heading", "dormant running");
   }
 
+  @Test
+  void taskTotalsIncludeAStoppingTaskBesideItsSuccessor() throws Exception {
+    String job =
+        """
+        name: overlap
+        type: batch
+        command: [sh, -c, 'trap "" TERM; echo ready; exec sleep %d']
+        stop_timeout: 10m
+        resources: {cpu: 10m, memory: 16MiB}
+        """;
+    submitJobs(job.formatted(1000));
+    try {
+      browser.driver.get(address + "/ui/#/jobs/overlap");
+      browser.findElement("a[href^='#/tasks/']").click();
+      browser.waitForText("#stdout", "ready");
+      submitJobs(job.formatted(2000));
+      browser.driver.get(address + "/ui/#/jobs/overlap");
+      browser.waitForText("tbody", "stopping", "starting");
+
+      browser.driver.get(address + "/ui/#/workers");
+      waitForAssertion(() ->
+          assertThat(browser.readTexts("tbody td:last-child"))
+              .containsExactly(String.valueOf(countLiveTasks())));
+      browser.clickLink("Overview");
+      waitForAssertion(() ->
+          assertThat(browser.readTexts(".statistic"))
+              .contains("Tasks %d live".formatted(countLiveTasks())));
+      waitForAssertion(() ->
+          assertThat(
+                  browser.driver.executeScript(
+                      """
+                      const { sendRequest } = await import("/ui/api.js");
+                      return (await sendRequest("GET", "/metrics")).text();
+                      """))
+              .asString()
+              .contains("tiller_tasks %d.0".formatted(countLiveTasks())));
+    } finally {
+      cluster.cli.runSuccessfully("job", "stop", "--detach", "--force", "overlap");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void failureOfASaveIsShownAfterItsDialogWasClosed(boolean leavesPage) throws Exception {
@@ -504,7 +680,8 @@ class WebUiTest {
 
     browser.findElement("dialog .primary").click();
 
-    browser.waitForText("dialog", "If-Match failed");
+    browser.waitForText("dialog", "Refused: This has changed since the dialog opened.");
+    assertThat(browser.readTexts("dialog").getFirst()).doesNotContain("If-Match");
     browser.clickButton("Close");
     browser.waitForText(".heading", "import template");
     confirmAction("Stop");
@@ -686,6 +863,15 @@ class WebUiTest {
   private static void confirmDialog() {
     browser.findElement("dialog .primary").click();
     waitForAssertion(() -> assertThat(browser.readTexts("dialog")).isEmpty());
+  }
+
+  private static long countLiveTasks() {
+    return (Long)
+        browser.driver.executeScript(
+            """
+            const { fetchJson } = await import("/ui/api.js");
+            return (await fetchJson("/v1/workers/worker-1")).tasks.length;
+            """);
   }
 
   private static void switchToken(String name, String... options) throws Exception {
