@@ -272,7 +272,8 @@ class WebUiTest {
 
   @Test
   void detailOfAStartingTaskIsNoStopReason() throws Exception {
-    submitJobs("{name: fetching, type: batch, command: ['true'], resources: {cpu: 10m, memory: 16MiB}}");
+    submitJobs(
+        "{name: fetching, type: batch, command: ['true'], resources: {cpu: 10m, memory: 16MiB}}");
     browser.driver.get(address + "/ui/#/jobs/fetching");
     browser.waitForText(".heading", "completed");
     String taskId = browser.findElement("a[href^='#/tasks/']").getText();
@@ -288,7 +289,8 @@ class WebUiTest {
 
   @Test
   void finishedBatchJobIsRestartedAndItsStopIsInTheHistory() throws Exception {
-    submitJobs("{name: rerun, type: batch, command: ['true'], resources: {cpu: 10m, memory: 16MiB}}");
+    submitJobs(
+        "{name: rerun, type: batch, command: ['true'], resources: {cpu: 10m, memory: 16MiB}}");
     browser.driver.get(address + "/ui/#/jobs/rerun");
     browser.waitForText(".heading", "rerun completed");
 
