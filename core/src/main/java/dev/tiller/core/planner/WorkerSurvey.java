@@ -43,6 +43,7 @@ final class WorkerSurvey {
   private final IntArrayList contendedIds = new IntArrayList();
   private boolean hasLargeEnoughWorker;
   private boolean hasFailedHost;
+  private boolean hasOccupiedFailedHost;
   private boolean fitsFailedWorker;
   private boolean hasFaultyHost;
   private long disconnectedFitCount;
@@ -94,6 +95,8 @@ final class WorkerSurvey {
       hasFaultyHost |= (obstacles & FAULTY) != 0;
       hasFailedHost |= (obstacles & FAULTY) == 0;
       fitsFailedWorker |= obstacles == FAILED && Fit.coversDemand(free, candidates.demand);
+    } else if ((obstacles & ~(HELD | CONFLICTING | OCCUPIED | PORT_IN_USE)) == FAILED) {
+      hasOccupiedFailedHost = true;
     } else if (obstacles == (UNPLACEABLE | DISCONNECTED)) {
       int fitCount = Fit.countFits(free, candidates.demand);
       disconnectedFitCount += candidates.isOnePerWorker ? Math.min(1, fitCount) : fitCount;
@@ -146,10 +149,11 @@ final class WorkerSurvey {
   }
 
   /**
-   * Returns whether a worker would be a host but for earlier failures, and no other is in sight.
+   * Returns whether a worker would be a host but for earlier failures, now or once a task has left
+   * it, and no other is in sight.
    */
   boolean needsFailedWorkers() {
-    return hasFailedHost
+    return (hasFailedHost || hasOccupiedFailedHost)
         && !ReservationSearch.expectsCapacity(candidates, contendedIds)
         && !ReservationSearch.expectsCapacity(candidates, hostIds);
   }
