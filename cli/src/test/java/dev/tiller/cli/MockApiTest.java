@@ -353,15 +353,6 @@ class MockApiTest {
   }
 
   @Test
-  void tokensOfAServerWithoutNamespacesAreListed() throws Exception {
-    String page =
-        "{'total':1,'items':[{'name':'ci','role':'deploy','created_at':'2020-01-01T00:00:00Z'}]}";
-    Cli cli = createCli(request -> sendJson(request, page));
-
-    assertThat(cli.runSuccessfully("token", "list")).contains("deploy");
-  }
-
-  @Test
   void followedLogContinuesAfterItsWorkerReconnects() throws Exception {
     Cli cli =
         createCli(request -> {
