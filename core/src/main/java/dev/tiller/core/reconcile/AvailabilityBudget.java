@@ -1,9 +1,14 @@
 package dev.tiller.core.reconcile;
 
+import dev.tiller.core.decision.Tip;
 import dev.tiller.core.model.JobSpec;
 import dev.tiller.core.model.Rollout;
 import dev.tiller.core.model.Slot;
 import dev.tiller.core.model.Slots;
+import dev.tiller.core.model.Task;
+import dev.tiller.core.state.IntTrie;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,8 +105,38 @@ final class AvailabilityBudget {
    * Returns how many more tasks may be restarted for a failed health check. Such a task is
    * unavailable already, so only the other restarts count.
    */
-  int countAllowedRestarts() {
-    return Math.max(0, spec.getMaxUnavailable() - table.getCount(SlotFlag.RESTARTING));
+  int countAllowedRestarts(Tip tip) {
+    int restartCount = table.getCount(SlotFlag.RESTARTING) - countDisplacedRestarts(tip);
+    return Math.max(0, spec.getMaxUnavailable() - restartCount);
+  }
+
+  /**
+   * Counts the restarted slots that wait for a worker while a task that started after their stop is
+   * healthy. That task may have taken their capacity, and it shows that a restart can succeed.
+   */
+  private int countDisplacedRestarts(Tip tip) {
+    IntTrie<Slot> slots = goal.job().slots();
+    List<Slot> vacantSlots =
+        table
+            .streamIndexes(SlotFlag.RESTARTING)
+            .filter(index ->
+                table.hasFlag(index, SlotFlag.TARGET_VACANCY)
+                    || table.hasFlag(index, SlotFlag.STABLE_VACANCY))
+            .mapToObj(index -> Objects.requireNonNull(slots.get(index)))
+            .toList();
+    if (vacantSlots.isEmpty()) {
+      return 0;
+    }
+    tip.addWork(slots.size() / 4);
+    long lastStartMillis =
+        slots.toList().stream()
+            .map(Slot::getTask)
+            .filter(Task::getHealthy)
+            .mapToLong(Task::getStartedAtMs)
+            .max()
+            .orElse(0);
+    return (int)
+        vacantSlots.stream().filter(slot -> slot.getUnhealthyStopAtMs() < lastStartMillis).count();
   }
 
   /** Records that an available task was told to stop. */

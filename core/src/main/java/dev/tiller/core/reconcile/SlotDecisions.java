@@ -229,11 +229,12 @@ final class SlotDecisions {
    * that successors which fail again cannot delay another slot for ever.
    */
   void restartUnhealthyTasks(AvailabilityBudget budget) {
-    int limit = Math.min(budget.countAllowedRestarts(), table.getCount(SlotFlag.RESTART_DUE));
+    int dueCount = table.getCount(SlotFlag.RESTART_DUE);
+    int limit = dueCount == 0 ? 0 : Math.min(dueCount, budget.countAllowedRestarts(tip));
     if (limit == 0) {
       return;
     }
-    tip.addWork(table.getCount(SlotFlag.RESTART_DUE));
+    tip.addWork(dueCount);
     List<Slot> slots =
         table
             .streamIndexes(SlotFlag.RESTART_DUE)

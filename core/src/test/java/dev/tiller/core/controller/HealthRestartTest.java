@@ -139,6 +139,28 @@ class HealthRestartTest {
     assertThat(listStoppingIndexes()).containsExactly(1);
   }
 
+  /** N911. */
+  @Test
+  void restartEndsOnceTheSlotThatTookItsCapacityIsHealthy() {
+    job.spec.setCount(4).getTaskBuilder().getResourcesBuilder().setCpuMillis(1_000);
+    failAllChecksOfNewJob();
+    job.fixture.advanceBy(1);
+
+    for (int index = 0; index < 2; index++) {
+      int blockedIndex = index == 0 ? 3 : index - 1;
+      job.advanceTask(job.getTask(index));
+      job.fleet.reportHealth(job.getTask(blockedIndex), false);
+      job.fixture.advanceBy(5_000);
+      assertThat(job.fleet.getSlot(NAME, index).hasTask()).isFalse();
+      assertThat(listStoppingIndexes()).isEmpty();
+
+      job.fleet.reportHealth(job.getTask(blockedIndex), true);
+
+      assertThat(listStoppingIndexes()).containsExactly(index + 1);
+      job.fixture.advanceBy(1);
+    }
+  }
+
   @Test
   void taskOnADisconnectedWorkerIsRestartedOnlyAfterItsReturn() {
     failAllChecksOfNewJob();
