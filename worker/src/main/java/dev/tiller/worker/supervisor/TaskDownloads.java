@@ -8,7 +8,6 @@ import dev.tiller.core.model.Artifact;
 import dev.tiller.core.model.ImageReference;
 import dev.tiller.core.model.Namespaces;
 import dev.tiller.protocol.registry.RegistryCredentials;
-import dev.tiller.worker.supervisor.TransferRetrier.SourceUnavailableException;
 import dev.tiller.worker.supervisor.TransferRetrier.Timeouts;
 import java.io.IOException;
 import java.net.URI;
@@ -55,11 +54,7 @@ final class TaskDownloads implements AutoCloseable {
             task.launch().getRegistryAuth());
   }
 
-  /**
-   * Downloads everything at once, and tells {@code progress} what it waits for.
-   *
-   * @throws SourceUnavailableException if this worker has stopped retrying an item
-   */
+  /** Downloads everything at once, and tells {@code progress} what it waits for. */
   void waitForDownloads(
       List<TaskCommand> commands, Consumer<String> progress, CompletableFuture<?> cancellation)
       throws IOException {
@@ -96,9 +91,6 @@ final class TaskDownloads implements AutoCloseable {
     for (Item item : itemsByKey.values()) {
       if (item.use().whenAvailable().isCompletedExceptionally()) {
         Throwable cause = item.use().whenAvailable().exceptionNow();
-        if (cause instanceof SourceUnavailableException) {
-          throw new SourceUnavailableException(item.activity() + ": " + cause.getMessage());
-        }
         throw new IOException(
             item.activity() + " failed: " + TaskExecution.describeError(cause), cause);
       }

@@ -186,9 +186,6 @@ final class TaskExecution implements TaskProcess {
       return runSteps(prepared, new TaskSidecars(main, classifier, failure::complete));
     } catch (CancellationException e) {
       return new TaskExit(StopReason.NONE, 0, "");
-    } catch (TransferRetrier.SourceUnavailableException e) {
-      // This reason uses no attempt, and the slot's next task prefers another worker.
-      return new TaskExit(StopReason.WORKER_STOPPED, 0, String.valueOf(e.getMessage()));
     } catch (IOException | RuntimeException e) {
       return new TaskExit(StopReason.START_FAILED, 0, describeMaskedError(e));
     }

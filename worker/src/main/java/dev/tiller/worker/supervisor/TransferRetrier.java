@@ -41,14 +41,8 @@ final class TransferRetrier {
    * @param outage for which attempts may fail without getting further than an earlier one
    */
   record Timeouts(Duration stall, Duration outage) {
-    static final Timeouts DEFAULT = new Timeouts(Duration.ofMinutes(1), Duration.ofMinutes(5));
-  }
-
-  /** This worker could not reach the source for {@link Timeouts#outage}. Another worker may. */
-  static final class SourceUnavailableException extends IOException {
-    SourceUnavailableException(String message) {
-      super(message);
-    }
+    /** The three failed tasks that fail a rollout fit into its default progress deadline. */
+    static final Timeouts DEFAULT = new Timeouts(Duration.ofMinutes(1), Duration.ofSeconds(150));
   }
 
   private static final long MIN_PROGRESS_BYTES = 16 << 10;
@@ -83,7 +77,7 @@ final class TransferRetrier {
         outageStartNanos = System.nanoTime();
         delay = FIRST_DELAY;
       } else if (System.nanoTime() - outageStartNanos >= timeouts.outage().toNanos()) {
-        throw new SourceUnavailableException(
+        throw new IOException(
             "the source was unavailable for %d s, most recently with %s"
                 .formatted(timeouts.outage().toSeconds(), cause.get()));
       }

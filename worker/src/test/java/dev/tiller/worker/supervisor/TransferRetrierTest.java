@@ -9,7 +9,6 @@ import dev.tiller.protocol.registry.RegistryCredentials;
 import dev.tiller.worker.FaultyProxy;
 import dev.tiller.worker.TestGateway;
 import dev.tiller.worker.TestRegistry;
-import dev.tiller.worker.supervisor.TransferRetrier.SourceUnavailableException;
 import dev.tiller.worker.supervisor.TransferRetrier.Timeouts;
 import dev.tiller.worker.supervisor.TransferRetrier.Transfer;
 import dev.tiller.worker.wire.ExecSettings;
@@ -107,6 +106,7 @@ final class TransferRetrierTest {
     assertThat(directory.resolve(TaskDownloads.ARTIFACT_FILE)).isNotEmptyFile();
   }
 
+  /** N930: like any other failure of a download, it uses one of the job's attempts. */
   @Test
   void lastingOutageEndsTheTransfer() {
     proxy.fault = FaultyProxy.respondWith(503);
@@ -114,7 +114,7 @@ final class TransferRetrierTest {
     assertThatThrownBy(() ->
             runTransfer(
                 new Timeouts(LONG, Duration.ofSeconds(1)), createImageTransfer(), causes::add))
-        .isInstanceOf(SourceUnavailableException.class)
+        .isExactlyInstanceOf(IOException.class)
         .hasMessage("the source was unavailable for 1 s, most recently with HTTP status 503");
   }
 
