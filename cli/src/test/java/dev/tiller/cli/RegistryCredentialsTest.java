@@ -120,7 +120,8 @@ class RegistryCredentialsTest {
     assertThat(runJob("audit", taggedImage, "registry_secret: login").stderr())
         .contains("unauthorized");
     assertThat(runJob("audit", pinnedImage, "registry_secret: login").exitCode()).isEqualTo(1);
-    assertThat(readTasks("audit")).contains("unauthorized");
+    // N932: the registry's name is part of the secret, but no credential.
+    assertThat(readTasks("audit")).contains("unauthorized", "pulling image " + taggedImage);
   }
 
   @Test

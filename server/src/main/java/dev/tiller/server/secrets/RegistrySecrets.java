@@ -44,6 +44,16 @@ public final class RegistrySecrets {
     return authFile;
   }
 
+  /** Returns the encoded passwords and the tokens in a result of {@link #parseAuthFile}. */
+  public static List<String> listCredentials(String authFile) {
+    return parseJson(authFile)
+        .path("auths")
+        .valueStream()
+        .flatMap(JsonNode::valueStream)
+        .map(JsonNode::asString)
+        .toList();
+  }
+
   private static JsonNode parseJson(String value) {
     try {
       return ApiJson.MAPPER.readTree(value);

@@ -20,6 +20,16 @@ class RegistrySecretsTest {
         .isEqualTo("{\"auths\":{\"a\":{\"auth\":\"YTpi\",\"identitytoken\":\"T\"}}}");
   }
 
+  @Test
+  void credentialsExcludeTheNamesOfRegistries() {
+    String authFile =
+        """
+        {"auths": {"a": {"auth": "YTpi", "identitytoken": "T"}, "b": {"auth": "Yjpj"}}}
+        """;
+
+    assertThat(RegistrySecrets.listCredentials(authFile)).containsExactly("YTpi", "T", "Yjpj");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {"", "null", "PASSWORD", "[\"PASSWORD\"]", "{\"auths\": {\"a\": \"PASSWORD\"}}"})
