@@ -187,7 +187,6 @@ public final class TaskReports {
       TaskEnd.Builder end =
           TaskEnds.createEnd(tip, task, getEndReason(changes.job, task, report))
               .setExitCode(report.getExitCode())
-              .setRanNoCommand(report.getRanNoCommand() && TaskEnds.isAtMostOnce(changes.job))
               .setDetail(detail);
       if (hasRun(report) && !Slots.isStarted(task)) {
         end.setStartedAtMs(end.getEndedAtMs());

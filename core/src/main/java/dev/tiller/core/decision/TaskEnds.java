@@ -34,11 +34,10 @@ public final class TaskEnds {
     return job.isVisible() && job.getSpec().getRestart().getAtMostOnce();
   }
 
-  private static boolean usesAttempt(JobState job, TaskEnd end, JobType type) {
-    StopReason reason = end.getReason();
+  private static boolean usesAttempt(JobState job, StopReason reason, JobType type) {
     return switch (reason) {
       case UPDATED, SCALED_DOWN, JOB_STOPPED, DUPLICATE, COMPLETED -> isFailure(reason, type);
-      default -> isFailure(reason, type) || (isAtMostOnce(job) && !end.getRanNoCommand());
+      default -> isFailure(reason, type) || isAtMostOnce(job);
     };
   }
 
@@ -216,7 +215,8 @@ public final class TaskEnds {
         end.getStartedAtMs() != 0
             && end.getEndedAtMs() - end.getStartedAtMs() >= FAILURE_RESET_MILLIS;
     // The extra attempt depends on lastEnd, so an end that is no failure would otherwise revoke it.
-    boolean restoresAttempt = !usesAttempt(job, end, type) && hasExtraAttempt(job, slot);
+    boolean restoresAttempt =
+        !usesAttempt(job, end.getReason(), type) && hasExtraAttempt(job, slot);
     if (previous.getRevision() != end.getRevision()
         || (ranLong && type != JobType.BATCH)
         || restoresAttempt) {
@@ -224,7 +224,7 @@ public final class TaskEnds {
     } else if (previous.getWorkerId() != end.getWorkerId()) {
       builder.clearWorkerFailureCount();
     }
-    if (usesAttempt(job, end, type)) {
+    if (usesAttempt(job, end.getReason(), type)) {
       builder.setFailureCount(builder.getFailureCount() + 1);
       builder.setWorkerFailureCount(builder.getWorkerFailureCount() + 1);
     }

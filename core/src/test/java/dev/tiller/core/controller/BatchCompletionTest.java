@@ -146,19 +146,19 @@ class BatchCompletionTest {
     assertFailedWithoutAnotherTask();
   }
 
-  /** N840. */
+  /** N840, N930. */
   @Test
-  void atMostOnceRepeatsATaskThatOnlyWaitedForADownload() {
+  void atMostOnceRepeatsAFailedDownloadOnce() {
     spec.setCount(1).getRestartBuilder().setAtMostOnce(true);
     fixture.putJob(spec);
     fixture.runUntilSettled();
 
-    for (int outageCount = 0; outageCount < 3; outageCount++) {
-      fleet.reportDownloadOutage(job.getTask(0));
-      assertThat(listLiveIndexes()).containsExactly(0);
-    }
+    fleet.reportEnds(List.of(job.getTask(0)), StopReason.START_FAILED);
+    job.runSeconds(5);
+    assertThat(listLiveIndexes()).containsExactly(0);
 
-    fleet.reportEnds(List.of(job.getTask(0)), StopReason.LEASE_EXPIRED);
+    fleet.reportEnds(List.of(job.getTask(0)), StopReason.START_FAILED);
+    job.runSeconds(5);
     assertThat(job.getJob().job().getFailed()).isTrue();
   }
 

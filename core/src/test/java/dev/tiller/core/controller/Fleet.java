@@ -133,13 +133,6 @@ final class Fleet {
     reportTasks(tasks, _ -> TaskReport.newBuilder().setCheckFailure(failure));
   }
 
-  void reportDownloadOutage(Task task) {
-    reportTasks(
-        List.of(task),
-        _ ->
-            TaskReport.newBuilder().setStopReason(StopReason.WORKER_STOPPED).setRanNoCommand(true));
-  }
-
   void reportEnds(List<Task> tasks, StopReason reason) {
     reportTasks(tasks, _ -> TaskReport.newBuilder().setStopReason(reason));
   }

@@ -53,7 +53,7 @@ public interface TaskRuntime {
      * Called once, when every process of the task is gone or the start has failed.
      *
      * @param reason the cause of the exit if the supervisor did not stop the task; it may be NONE
-     *     otherwise. As such a cause, WORKER_STOPPED guarantees that no command has run.
+     *     otherwise
      */
     void onExited(StopReason reason, int exitCode, String detail);
   }

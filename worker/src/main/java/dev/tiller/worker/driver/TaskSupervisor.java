@@ -400,7 +400,6 @@ public final class TaskSupervisor implements Driver {
           .setTaskId(launch.getTaskId())
           .setStopReason(stopped ? stopReason : reason)
           .setStarted(started)
-          .setRanNoCommand(stopReason == StopReason.NONE && reason == StopReason.WORKER_STOPPED)
           .setExitCode(exitCode)
           .setDetail(stopped ? stopDetail : detail);
     }

@@ -212,27 +212,6 @@ final class TaskSupervisorTest {
         .containsExactly(StopReason.NONE, StopReason.COMPLETED);
   }
 
-  /** N840. */
-  @ParameterizedTest
-  @CsvSource({
-    "WORKER_STOPPED, false, true",
-    "WORKER_STOPPED, true, false",
-    "START_FAILED, false, false"
-  })
-  void onlyAnAbandonedDownloadIsReportedAsHavingRunNoCommand(
-      StopReason reason, boolean isStoppedFirst, boolean expectedRanNoCommand) {
-    TaskRuntime.ProcessListener process = startTaskWithListener(JobType.BATCH);
-    if (isStoppedFirst) {
-      supervisor.stopTask(1, StopReason.WORKER_STOPPED);
-    }
-
-    process.onExited(reason, 0, "");
-
-    assertThat(reports.getLast())
-        .returns(reason, TaskReport::getStopReason)
-        .returns(expectedRanNoCommand, TaskReport::getRanNoCommand);
-  }
-
   private TaskRuntime.ProcessListener startTaskWithListener(JobType type) {
     supervisor.startTask(ignoreStopSignal(createLaunch(1)).setJobType(type).build());
     return runtime.listeners.getFirst();
