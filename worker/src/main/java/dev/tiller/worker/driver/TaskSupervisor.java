@@ -327,9 +327,11 @@ public final class TaskSupervisor implements Driver {
         return;
       }
       stopReason = reason;
-      boolean isRestart =
-          reason == StopReason.JOB_STOPPED && report.getCheckFailure() == CheckFailure.AT_THRESHOLD;
-      stopDetail = isRestart ? report.getDetail() : detail;
+      // The servers may have ordered the stop for the failed checks, or for a start that is overdue.
+      boolean keepsDetail =
+          reason == StopReason.JOB_STOPPED
+              && (report.getCheckFailure() == CheckFailure.AT_THRESHOLD || report.getPreparing());
+      stopDetail = keepsDetail ? report.getDetail() : detail;
       keepsResult = process.hasResult();
       cancelTimers();
       process.sendStopSignal(reason);

@@ -199,6 +199,21 @@ final class TaskSupervisorTest {
     assertThat(reports).map(TaskReport::getStopReason).containsOnly(StopReason.NONE);
   }
 
+  /** N931. */
+  @Test
+  void taskThatIsStoppedBeforeItsStartReportsItsActivity() {
+    String activity = "downloading artifact app; retrying after a failed DNS lookup";
+    TaskRuntime.ProcessListener process = startTaskWithListener(JobType.SERVICE);
+    process.onPreparing(activity);
+
+    supervisor.stopTask(1, StopReason.JOB_STOPPED);
+    process.onExited(StopReason.NONE, 0, "");
+
+    assertThat(reports.getLast())
+        .returns(StopReason.JOB_STOPPED, TaskReport::getStopReason)
+        .returns(activity, TaskReport::getDetail);
+  }
+
   @Test
   void reportOfACompletionDoesNotReplaceThatOfTheExit() {
     TaskRuntime.ProcessListener process = startTaskWithListener(JobType.BATCH);
