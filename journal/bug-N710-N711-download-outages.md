@@ -33,11 +33,11 @@ A name that does not resolve counts as transient, since curl does not tell a mis
 | Wait for ever | The first design. One worker with a broken proxy would then hold a slot for ever, where the old failure had moved it to another worker |
 | Fail the start after some minutes | A long outage would again use up attempts |
 | A new stop reason | Needs a feature level and new rules in the controller |
-| End the task as `WORKER_STOPPED` after 5 minutes without getting further | Chosen. That reason already uses no attempt and prefers another worker, also on servers of 0.3.0 |
+| End the task as `WORKER_STOPPED` after 5 minutes without getting further | Chosen at first, and replaced for [N930](bug-N930-endless-download-retries.md). That reason already uses no attempt and prefers another worker, also on servers of 0.3.0 |
 
 On real processes, a batch job with `attempts: 1` whose worker had a broken proxy completed on another worker after 327 s.
 
-**N840.** With `restart.at_most_once`, every `WORKER_STOPPED` gave the slot up, so an outage of over 5 minutes failed such a job. The report now has `ran_no_command`, and such an end uses no attempt.
+**N840.** With `restart.at_most_once`, every `WORKER_STOPPED` gave the slot up, so an outage of over 5 minutes failed such a job. The report got `ran_no_command`, and such an end used no attempt. N930 removed that field again.
 
 | Option | Why not |
 |---|---|

@@ -29,6 +29,9 @@ while skopeo reads the file for each source. A killed supervisor or server leave
 
 **It travels with the task's inputs,** in a field of its own. As one more secret variable it would have needed less code, but one missed filter would have put it into the container.
 
+**Only its passwords and tokens are masked in a task's messages (N932).** At first the whole file was, and any 8 bytes of a value count as the value. So a test with a TLS registry
+showed `pulling image <redacted>/test/app failed`. Leaving the file unmasked would have been simpler, but a registry's error may quote a request's header.
+
 **The cache.** Namespaces already shared no entry. But an entry that a namespace had pulled with the machine's credentials would have outlived the offer, and the upgrade. Pulls with other credentials
 therefore have their own key. Within a namespace, jobs share entries: each could name the other's secret anyway. A running download is shared only with equal credentials, so one job's
 wrong password fails no other. The same holds for a server's running lookups.

@@ -14,10 +14,13 @@
 Later versions always send it. N850: later versions reduce an index into the table of reverse translations modulo 65,536, which matches the
 failure of a translation to a lower port. I read those versions, not this one.
 
+Release 0.3.0 has N851 too. With a real worker and a client in another network namespace, 3 of 3 connections timed out on each version, and 3 of 3 were answered if the client wrote first.
+
 **Open.** Both are pasta's, and fixed there. Considered, and not built:
 
 - N850: let pasta keep the port's number, and translate it with nftables in the task's namespace. That adds a table to every such task, for clients of a worker whose address is loopback.
 - N851: the missing ACK needs the SYN-ACK's sequence number plus one, and nftables has no arithmetic.
+- N851: with TCP Fast Open, the task could write before that ACK. But the SYN would need that option, which nftables could only write over its MSS or window scale.
 - Withholding `port_mapping` with this pasta would stop the web servers and PostgreSQL that work with it. It also prints "unknown version".
 
 **Tests.** `MappedPortAddressTest.loopbackClientGetsAUdpReplyFromALowerPort` and `clientThatSendsNothingGetsTheServersGreeting` are expected to fail with that package.

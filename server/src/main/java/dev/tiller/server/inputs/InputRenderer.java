@@ -210,7 +210,9 @@ final class InputRenderer {
       String value = readSecret(secretName, outputBudget).toStringUtf8();
       String authFile = RegistrySecrets.parseAuthFile(secretName, value);
       digest.putUnencodedChars(authFile);
-      inputs.setRegistryAuth(authFile).addAllSecretValues(RegistrySecrets.listCredentials(authFile));
+      inputs
+          .setRegistryAuth(authFile)
+          .addAllSecretValues(RegistrySecrets.listCredentials(authFile));
     }
 
     Rendering buildRendering() {

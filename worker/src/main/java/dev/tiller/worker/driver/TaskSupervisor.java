@@ -327,7 +327,8 @@ public final class TaskSupervisor implements Driver {
         return;
       }
       stopReason = reason;
-      // The servers may have ordered the stop for the failed checks, or for a start that is overdue.
+      // The servers may have ordered the stop for the failed checks, or for a start that is
+      // overdue.
       boolean keepsDetail =
           reason == StopReason.JOB_STOPPED
               && (report.getCheckFailure() == CheckFailure.AT_THRESHOLD || report.getPreparing());
