@@ -176,6 +176,26 @@ class DelayedMessageTest extends DirectedTest {
     assertThat(getJob("job").getSpec().getCount()).isEqualTo(3);
   }
 
+  /** Syncs of 1.5 s raise the age limit of renewals to 9 s, and that of commands must stay. */
+  @Test
+  void writeThatTimedOutOnSlowDisksHasNoEffect() {
+    startCluster(3, 1);
+    runJob(Jobs.createService("job", 1));
+    cluster.servers.forEach(server -> server.disk.syncNanos = 1500 * MILLISECOND);
+    cluster.runFor(30 * SECOND);
+    Server follower = getFollower();
+    Runnable deliver = faults.delayCommands(follower);
+    var result = follower.getNode().submitCommand(Jobs.scaleJob("job", 2).build());
+    cluster.runUntil("the write times out", 6 * SECOND, result::isDone);
+    assertThat(result.join().getCode()).isEqualTo(Code.OUTCOME_UNKNOWN);
+
+    deliver.run();
+    cluster.runFor(10 * SECOND);
+
+    assertThat(getJob("job").getSpec().getCount()).isEqualTo(1);
+    cluster.servers.forEach(server -> server.disk.syncNanos = 0);
+  }
+
   @Test
   void delayedMembershipCommandOfACrashedServerChangesNothing() {
     startCluster(3, 1);
