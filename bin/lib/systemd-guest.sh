@@ -13,13 +13,19 @@ wait_until() {
   done
 }
 
-# Under emulation the server can stall, and answers 503 meanwhile.
+# Under emulation the server can stall, and answers 503 or 504 meanwhile. curl's --retry would also hide a 500.
 call_api() {
-  curl --silent --show-error --fail --retry 10 -H "Authorization: Bearer $(</root/prod/admin-token)" \
-    -H 'Content-Type: application/json' "http://127.0.0.1:7400/v1/$1" "${@:2}"
+  local attempt response
+  for ((attempt = 0; attempt <= 10; attempt++)); do
+    response=$(curl --silent --write-out '\n%{http_code}' -H "Authorization: Bearer $(</root/prod/admin-token)" \
+      -H 'Content-Type: application/json' "http://127.0.0.1:7400/v1/$1" "${@:2}") || return
+    [[ ${response##*$'\n'} == 50[34] ]] || break
+    sleep $((attempt * 5 + 1))
+  done
+  echo "${response%$'\n'*}"
+  [[ ${response##*$'\n'} == 2?? ]]
 }
 
-# Succeeds if the response to the path $1 satisfies the jq expression $2.
 matches_response() { call_api "$1" | jq --exit-status "$2"; }
 
 # Arguments: NAME SCRIPT FIELDS. Emulation is slow, so the lease is the longest.

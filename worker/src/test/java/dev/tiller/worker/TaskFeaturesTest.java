@@ -687,6 +687,9 @@ record TaskFeaturesTest(User user) {
     assertConflictLeavesRows(
         1989, serveArchive(directory, "echo 2 >app"), serveArchive(directory, "echo seed >rows"));
     assertThat(worker.dataDirectory.resolve("volumes/job.1989/d/app")).hasContent("1");
+
+    assertThat(runWithVolume(1989, "cat data/*", serveArchive(directory, "echo 2 >app")))
+        .isEqualTo("2\nmine\n");
   }
 
   @Test
@@ -902,6 +905,22 @@ record TaskFeaturesTest(User user) {
 
       assertThat(runWithVolume(1988, "cat data/lib/a", artifact.setPath("data")))
           .isEqualTo(version + "\n");
+    }
+  }
+
+  /** N902: the root file system of Fedora has such an /etc/shadow. */
+  @Test
+  void fileWithoutReadPermissionIsUnpackedAndUpdated(@TempDir Path directory) throws Exception {
+    for (int version = 1; version <= 2; version++) {
+      byte[] archive =
+          createFile(
+              directory,
+              "truncate -s %1$d shadow; tar cf result --mode=0 --mtime=@%1$d shadow"
+                  .formatted(version));
+      Artifact.Builder artifact = server.serveArtifact(lastTaskId + "-unreadable.tar", archive);
+
+      assertThat(runWithVolume(1830, "stat -c '%a %s %Y' data/shadow", artifact.setPath("data")))
+          .isEqualTo("0 %1$d %1$d\n".formatted(version));
     }
   }
 

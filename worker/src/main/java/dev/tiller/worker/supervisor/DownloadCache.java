@@ -1,6 +1,8 @@
 package dev.tiller.worker.supervisor;
 
 import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Table;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,6 +18,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,6 +52,31 @@ final class DownloadCache {
     void close();
   }
 
+  /** Existing entries, which are not deleted until it is closed. Unlike a use, it keeps their age. */
+  final class Pin implements AutoCloseable {
+    private final List<Path> entries = new ArrayList<>();
+
+    /** Returns the directories of the entries that it has added. */
+    List<Path> addEntries(Pattern keyPattern) throws IOException {
+      synchronized (DownloadCache.this) {
+        try (Stream<Path> paths = Files.list(directory)) {
+          List<Path> matches =
+              paths.filter(path -> keyPattern.matcher("" + path.getFileName()).matches()).toList();
+          entries.addAll(matches);
+          pinnedEntries.addAll(matches);
+          return matches;
+        }
+      }
+    }
+
+    @Override
+    public void close() {
+      synchronized (DownloadCache.this) {
+        entries.forEach(pinnedEntries::remove);
+      }
+    }
+  }
+
   private static final class Entry {
     final CompletableFuture<Path> content = new CompletableFuture<>();
     final CompletableFuture<Boolean> unused = new CompletableFuture<>();
@@ -72,6 +100,7 @@ final class DownloadCache {
 
   // Guarded by this.
   private final Table<String, String, Entry> entriesByKeyAndSource = HashBasedTable.create();
+  private final Multiset<Path> pinnedEntries = HashMultiset.create();
 
   DownloadCache(Path directory, Executor executor) {
     this.directory = directory;
@@ -103,6 +132,10 @@ final class DownloadCache {
         closeEntry(key, source, entry);
       }
     };
+  }
+
+  Pin createPin() {
+    return new Pin();
   }
 
   /**
@@ -143,7 +176,7 @@ final class DownloadCache {
   }
 
   private synchronized void renameIfUnused(Path source, Path target) throws IOException {
-    if (!isUsed(source.getFileName().toString())) {
+    if (!isUsed(source.getFileName().toString()) && !pinnedEntries.contains(source)) {
       Files.move(source, target);
     }
   }

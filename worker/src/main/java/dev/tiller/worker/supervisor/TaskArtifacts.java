@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +38,7 @@ final class TaskArtifacts {
 
   /** Returns null if the task has neither artifacts nor a volume with records of earlier ones. */
   static @Nullable Unpacking prepareUnpacking(
-      TaskContext task, TaskDownloads downloads, UnpackerRuntime runtime) throws IOException {
+      TaskContext task, TaskDownloads downloads, DownloadCache.Pin pin, UnpackerRuntime runtime) throws IOException {
     List<Artifact> artifacts = task.getTemplate().getArtifactsList();
     List<Volume> volumes = listAffectedVolumes(task);
     if (artifacts.isEmpty() && volumes.isEmpty()) {
@@ -62,7 +61,7 @@ final class TaskArtifacts {
       Collections.addAll(layout, id, getKind(artifact));
       inputFiles.add(file);
     }
-    for (Path file : volumes.isEmpty() ? List.<Path>of() : listLegacyDownloads(task)) {
+    for (Path file : volumes.isEmpty() ? List.<Path>of() : pinLegacyDownloads(pin)) {
       Collections.addAll(options, "--legacy-download", file.toString());
       inputFiles.add(file);
     }
@@ -120,13 +119,8 @@ final class TaskArtifacts {
   }
 
   /** Returns the downloads of release 0.2.0, which kept no record of what it unpacked. */
-  private static List<Path> listLegacyDownloads(TaskContext task) throws IOException {
-    try (Stream<Path> entries = Files.list(task.directory().getCacheDirectory())) {
-      return entries
-          .filter(entry -> LEGACY_CACHE_KEY.matcher("" + entry.getFileName()).matches())
-          .map(entry -> entry.resolve(TaskDownloads.ARTIFACT_FILE))
-          .toList();
-    }
+  static List<Path> pinLegacyDownloads(DownloadCache.Pin pin) throws IOException {
+    return pin.addEntries(LEGACY_CACHE_KEY).stream().map(entry -> entry.resolve(TaskDownloads.ARTIFACT_FILE)).toList();
   }
 
   /** Its lock excludes the job's other tasks on this worker, even if a volume has no locks. */

@@ -39,7 +39,7 @@ final class TaskProcesses {
 
   /** Blocks on the disk and on the task's volumes. */
   Prepared createProcesses(
-      List<TaskCommand> commands, TaskDownloads downloads, UnpackerRuntime unpacker)
+      List<TaskCommand> commands, TaskDownloads downloads, DownloadCache cache, UnpackerRuntime unpacker)
       throws IOException {
     Map<TaskCommand, Sandbox> sandboxes = new LinkedHashMap<>();
     for (TaskCommand command : commands) {
@@ -56,11 +56,14 @@ final class TaskProcesses {
     CommandProcess network = task.hasOwnNetwork() ? startNetwork() : null;
 
     List<Step> steps = new ArrayList<>();
-    var unpacking = TaskArtifacts.prepareUnpacking(task, downloads, unpacker);
+    // Once the step exists, its mounts keep the pinned files.
+    try (DownloadCache.Pin pin = cache.createPin()) {
+    var unpacking = TaskArtifacts.prepareUnpacking(task, downloads, pin, unpacker);
     if (unpacking != null) {
       var sandbox =
           new HostSandbox(task, unpacking.command(), files.owner(), unpacking.inputFiles());
       steps.add(createStep(unpacking.command(), sandbox, null));
+    }
     }
     for (Map.Entry<TaskCommand, Sandbox> entry : sandboxes.entrySet()) {
       steps.add(createStep(entry.getKey(), entry.getValue(), network));

@@ -63,9 +63,10 @@ final class ContentHashes {
     return !hash.equals(UNREADABLE) && hash.equals(hashFile(second));
   }
 
+  /** Ignores trailing and repeated slashes, which a member's {@link Path} has lost. */
   private static String hashLinkTarget(Path target) {
     MessageDigest digest = createDigest();
-    digest.update(FileNames.encodePath(target));
+    digest.update(FileNames.encodePath(FileNames.decodePath(FileNames.encodePath(target))));
     return "link-" + formatDigest(digest);
   }
 

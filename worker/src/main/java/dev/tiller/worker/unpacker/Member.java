@@ -80,11 +80,14 @@ record Member(
   }
 
   private void writeContent(Path path) throws IOException {
+    // Java opens the file for reading to set its time.
+    Set<PosixFilePermission> permissions = getPermissions();
+    boolean isUnreadable = permissions.add(PosixFilePermission.OWNER_READ);
     try (FileChannel output =
         FileChannel.open(
             path,
             Set.of(CREATE_NEW, WRITE),
-            PosixFilePermissions.asFileAttribute(getPermissions()))) {
+            PosixFilePermissions.asFileAttribute(permissions))) {
       long position = 0;
       int count;
       while ((count = content.readNBytes(BUFFER, 0, BUFFER.length)) > 0) {
@@ -99,5 +102,8 @@ record Member(
       }
     }
     Files.setLastModifiedTime(path, modificationTime);
+    if (isUnreadable) {
+      Files.setPosixFilePermissions(path, getPermissions());
+    }
   }
 }

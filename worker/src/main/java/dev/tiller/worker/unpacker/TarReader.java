@@ -1,8 +1,10 @@
 package dev.tiller.worker.unpacker;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -35,8 +37,11 @@ final class TarReader extends TarArchiveInputStream {
   /** The type of a GNU volume label, which is no file. */
   private static final byte LF_LABEL = 'V';
 
-  /** Whether the current entry has a PAX header, whose names the library decodes as UTF-8. */
-  private boolean hasPaxHeader;
+  /** The type of a directory of GNU's incremental format, whose content is a listing. */
+  private static final byte LF_DUMP_DIRECTORY = 'D';
+
+  /** The current entry's PAX header, whose names the library decodes as UTF-8. */
+  private final ByteArrayOutputStream paxHeader = new ByteArrayOutputStream();
 
   /** With ISO 8859-1, the names of other headers keep their bytes. */
   private TarReader(InputStream input) {
@@ -81,16 +86,24 @@ final class TarReader extends TarArchiveInputStream {
   @Override
   protected byte @Nullable [] readRecord() throws IOException {
     byte[] header = super.readRecord();
-    if (header != null) {
-      hasPaxHeader |= header[TarConstants.LF_OFFSET] == TarConstants.LF_PAX_EXTENDED_HEADER_LC;
-    } else if (!isAtEOF() && (getBytesRead() == 0 || getBytesRead() % getRecordSize() != 0)) {
+    if (header == null && !isAtEOF() && (getBytesRead() == 0 || getBytesRead() % getRecordSize() != 0)) {
       throw new IOException("the file is truncated, or is not a tar archive");
     }
     return header;
   }
 
+  /** The library does not say which names of an entry come from its PAX header. */
+  @Override
+  public int read(byte[] buffer, int offset, int length) throws IOException {
+    int count = super.read(buffer, offset, length);
+    if (count > 0 && getCurrentEntry().isPaxHeader()) {
+      paxHeader.write(buffer, offset, count);
+    }
+    return count;
+  }
+
   private void visitMembers(Member.Visitor visitor) throws IOException {
-    for (TarArchiveEntry entry; (entry = getNextEntry()) != null; hasPaxHeader = false) {
+    for (TarArchiveEntry entry; (entry = getNextEntry()) != null; paxHeader.reset()) {
       if (!entry.isCheckSumOK()) {
         throw new IOException("a header of the tar archive has a wrong checksum");
       }
@@ -104,6 +117,10 @@ final class TarReader extends TarArchiveInputStream {
                 convertName(entry.getLinkName()),
                 this));
       }
+      if (entry.getLinkFlag() == LF_DUMP_DIRECTORY) {
+        // The library skips no content of an entry whose name ends with a slash.
+        entry.setName("listing");
+      }
     }
   }
 
@@ -111,7 +128,9 @@ final class TarReader extends TarArchiveInputStream {
     if (!FileNames.isLossless(name)) {
       throw new IOException("the name %s in a PAX header is not UTF-8".formatted(name));
     }
-    return hasPaxHeader ? Path.of(name) : FileNames.decodePath(name.getBytes(ISO_8859_1));
+    // The library may append a slash to the name of a directory.
+    boolean isInPaxHeader = paxHeader.toString(UTF_8).contains(name.replaceFirst("/$", ""));
+    return isInPaxHeader ? Path.of(name) : FileNames.decodePath(name.getBytes(ISO_8859_1));
   }
 
   private static Member.Type getType(TarArchiveEntry entry) throws IOException {

@@ -49,6 +49,26 @@ final class DownloadCacheTest {
     assertThat(directory.toFile().list()).containsExactly("entry-0");
   }
 
+  /** N900. */
+  @Test
+  void downloadOfRelease020IsKeptOnlyWhileAnUnpackingIsPrepared() throws IOException {
+    Path entry = Files.createDirectory(directory.resolve("artifact-" + "0".repeat(64)));
+    Files.setLastModifiedTime(entry, FileTime.from(Instant.EPOCH));
+    var cache = new DownloadCache(directory, Runnable::run);
+
+    try (DownloadCache.Pin pin = cache.createPin()) {
+      assertThat(TaskArtifacts.pinLegacyDownloads(pin)).containsExactly(entry.resolve("file"));
+      try (DownloadCache.Pin otherPin = cache.createPin()) {
+        assertThat(TaskArtifacts.pinLegacyDownloads(otherPin)).hasSize(1);
+      }
+      cache.deleteOldEntries(Instant.now(), () -> EMPTY_DISK);
+      assertThat(entry).exists();
+    }
+
+    cache.deleteOldEntries(Instant.now(), () -> EMPTY_DISK);
+    assertThat(entry).doesNotExist();
+  }
+
   @Test
   void entryThatWasInUseSurvivesAKilledSupervisor() throws IOException {
     Path entry = Files.createDirectory(directory.resolve("entry"));

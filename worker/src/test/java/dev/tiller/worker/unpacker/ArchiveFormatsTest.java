@@ -1,5 +1,6 @@
 package dev.tiller.worker.unpacker;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -7,6 +8,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
+import org.apache.commons.compress.archivers.tar.TarArchiveOutputStream;
+import org.apache.commons.compress.archivers.tar.TarConstants;
 import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
 import org.apache.commons.compress.archivers.zip.ZipArchiveOutputStream;
 import org.junit.jupiter.api.Test;
@@ -73,6 +77,40 @@ final class ArchiveFormatsTest {
 
     assertThat(fixture.runScript("cd data; grep -ra . d* | sort | cat -v"))
         .isEqualTo("dM-^?/aM-|:2\ndM-^?/only-2:2");
+  }
+
+  /** N901: "git archive", for example, puts only overlong names in a PAX header. */
+  @Test
+  void nameBesideAPaxHeaderKeepsItsEncoding() throws IOException {
+    String longName = "lång".repeat(30);
+    Path file = fixture.root().resolve("app.tar");
+    try (var tar = new TarArchiveOutputStream(Files.newOutputStream(file), UTF_8.name())) {
+      tar.setLongFileMode(TarArchiveOutputStream.LONGFILE_POSIX);
+      for (List<String> names : List.of(List.of("Zürich", longName), List.of(longName, "東京"))) {
+        var entry = new TarArchiveEntry(names.getFirst(), TarConstants.LF_SYMLINK);
+        entry.setLinkName(names.getLast());
+        tar.putArchiveEntry(entry);
+        tar.closeArchiveEntry();
+      }
+    }
+
+    fixture.unpackArtifacts(new Artifact("0.1", "tar", file, Path.of("data")));
+
+    assertThat(fixture.runScript("cd data; echo Z* $(readlink Z*) l* $(readlink l*)"))
+        .isEqualTo("Zürich %1$s %1$s 東京".formatted(longName));
+  }
+
+  /** N903: such an archive has a listing as the content of each directory. */
+  @ParameterizedTest
+  @ValueSource(strings = {"gnu", "posix"})
+  void incrementalArchiveIsUnpacked(String format) throws IOException {
+    fixture.unpackArtifacts(
+        fixture.createArtifact(
+            "tar",
+            "mkdir lib; echo 1 | tee app >lib/a; tar cf ../result -g ../snapshot --format=%s ."
+                .formatted(format)));
+
+    assertThat(fixture.readVolume()).isEqualTo("app:1 lib/a:1");
   }
 
   @Test

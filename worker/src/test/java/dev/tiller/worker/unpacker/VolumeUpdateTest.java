@@ -183,6 +183,18 @@ final class VolumeUpdateTest {
     assertThat(fixture.readVolume()).isEqualTo(files);
   }
 
+  /** N904: GNU tar, and so release 0.3.0, wrote the slash that Java omits. */
+  @Test
+  void linkWithATrailingSlashEqualsItsMember() throws IOException {
+    Artifact first = fixture.createTar("mkdir r1; ln -s r1/ current");
+    fixture.runScript("cd data; mkdir r1; ln -s r1/ current");
+
+    assertThat(fixture.unpackArtifacts(first)).isEmpty();
+    fixture.unpackArtifacts(fixture.createTar("touch app"));
+
+    assertThat(fixture.runScript("ls data")).doesNotContain("current");
+  }
+
   @Test
   void linkAndDirectoryReplaceEachOther() throws IOException {
     Artifact withLink = fixture.createTar("mkdir lib64; echo 1 >lib64/a; ln -s lib64 lib");
