@@ -115,6 +115,22 @@ I had expected CDS to halve the start, but 977 of about 1,150 classes already co
 - If the records in a host volume belong to another user than the job's, the first start after the upgrade fails, even for an unchanged artifact (by reading).
 - A zip member's mode is now limited to 0755, like a tar member's.
 
+## What an independent tester found
+
+The tester (a model) compared the volume with what GNU tar or `unzip` gives, through an update and a revert, on real processes that ran from the `bin/dist` archive. The archives came from GNU tar (seven formats),
+bsdtar, BusyBox, Python, `git archive` and Info-ZIP. A worker that is not root got four of them. Containers and a volume without space for an update worked.
+
+| Bug | Cause | Fix |
+|---|---|---|
+| N900: a start failed in `mount` | See [T7](bug-T7-empty-output-after-unpacking.md) | |
+| N901: `git archive`'s link `lïnk` became `lÃ¯nk` | Every name of an entry with a PAX header counted as decoded, but that header had only the long target | `TarReader` records the header, and looks for the name in it |
+| N902: a member with mode 000 failed the start | Java opens a file for reading to set its time | The mode is set last. Such a file cannot be hashed, so an update treats it as changed |
+| N903: `tar --listed-incremental` counted as corrupted | The library does not skip the content of a directory | The reader makes it skip that |
+| N904: a link to `dir/` differed from its own member | `Path` drops the slash, which release 0.3.0 had written | The hash ignores it. New links still lack the slash, since only an `ln` process for each could keep it |
+| N905: the first start after the upgrade needed space for a second copy (by reading) | An unchanged artifact of 0.3.0 was staged only to be hashed | It is hashed without a copy |
+
+Times after the year 2262 are clamped to it, which I left.
+
 ## Tests that changed
 
 Each of these asserted a mechanism of the script, or the behaviour that N723 calls wrong.

@@ -52,7 +52,9 @@ final class DownloadCache {
     void close();
   }
 
-  /** Existing entries, which are not deleted until it is closed. Unlike a use, it keeps their age. */
+  /**
+   * Existing entries, which are not deleted until it is closed. Unlike a use, it keeps their age.
+   */
   final class Pin implements AutoCloseable {
     private final List<Path> entries = new ArrayList<>();
 

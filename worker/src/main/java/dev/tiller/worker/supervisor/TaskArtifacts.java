@@ -38,7 +38,8 @@ final class TaskArtifacts {
 
   /** Returns null if the task has neither artifacts nor a volume with records of earlier ones. */
   static @Nullable Unpacking prepareUnpacking(
-      TaskContext task, TaskDownloads downloads, DownloadCache.Pin pin, UnpackerRuntime runtime) throws IOException {
+      TaskContext task, TaskDownloads downloads, DownloadCache.Pin pin, UnpackerRuntime runtime)
+      throws IOException {
     List<Artifact> artifacts = task.getTemplate().getArtifactsList();
     List<Volume> volumes = listAffectedVolumes(task);
     if (artifacts.isEmpty() && volumes.isEmpty()) {
@@ -120,7 +121,9 @@ final class TaskArtifacts {
 
   /** Returns the downloads of release 0.2.0, which kept no record of what it unpacked. */
   static List<Path> pinLegacyDownloads(DownloadCache.Pin pin) throws IOException {
-    return pin.addEntries(LEGACY_CACHE_KEY).stream().map(entry -> entry.resolve(TaskDownloads.ARTIFACT_FILE)).toList();
+    return pin.addEntries(LEGACY_CACHE_KEY).stream()
+        .map(entry -> entry.resolve(TaskDownloads.ARTIFACT_FILE))
+        .toList();
   }
 
   /** Its lock excludes the job's other tasks on this worker, even if a volume has no locks. */

@@ -242,7 +242,8 @@ final class TaskExecution implements TaskProcess {
                 new ImageConfiguration(downloads.getImageDirectory(task.getTemplate().getImage()))
                     .findStopSignal();
           }
-          return processes.createProcesses(commands, downloads, services.downloadCache(), services.unpackerRuntime());
+          return processes.createProcesses(
+              commands, downloads, services.downloadCache(), services.unpackerRuntime());
         };
     CompletableFuture<Prepared> result = services.startQueue().submitStart(start, cancellation);
     setup = result;

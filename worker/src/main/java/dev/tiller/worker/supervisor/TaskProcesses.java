@@ -39,7 +39,10 @@ final class TaskProcesses {
 
   /** Blocks on the disk and on the task's volumes. */
   Prepared createProcesses(
-      List<TaskCommand> commands, TaskDownloads downloads, DownloadCache cache, UnpackerRuntime unpacker)
+      List<TaskCommand> commands,
+      TaskDownloads downloads,
+      DownloadCache cache,
+      UnpackerRuntime unpacker)
       throws IOException {
     Map<TaskCommand, Sandbox> sandboxes = new LinkedHashMap<>();
     for (TaskCommand command : commands) {
@@ -58,12 +61,12 @@ final class TaskProcesses {
     List<Step> steps = new ArrayList<>();
     // Once the step exists, its mounts keep the pinned files.
     try (DownloadCache.Pin pin = cache.createPin()) {
-    var unpacking = TaskArtifacts.prepareUnpacking(task, downloads, pin, unpacker);
-    if (unpacking != null) {
-      var sandbox =
-          new HostSandbox(task, unpacking.command(), files.owner(), unpacking.inputFiles());
-      steps.add(createStep(unpacking.command(), sandbox, null));
-    }
+      var unpacking = TaskArtifacts.prepareUnpacking(task, downloads, pin, unpacker);
+      if (unpacking != null) {
+        var sandbox =
+            new HostSandbox(task, unpacking.command(), files.owner(), unpacking.inputFiles());
+        steps.add(createStep(unpacking.command(), sandbox, null));
+      }
     }
     for (Map.Entry<TaskCommand, Sandbox> entry : sandboxes.entrySet()) {
       steps.add(createStep(entry.getKey(), entry.getValue(), network));

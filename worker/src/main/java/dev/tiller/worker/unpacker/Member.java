@@ -85,9 +85,7 @@ record Member(
     boolean isUnreadable = permissions.add(PosixFilePermission.OWNER_READ);
     try (FileChannel output =
         FileChannel.open(
-            path,
-            Set.of(CREATE_NEW, WRITE),
-            PosixFilePermissions.asFileAttribute(permissions))) {
+            path, Set.of(CREATE_NEW, WRITE), PosixFilePermissions.asFileAttribute(permissions))) {
       long position = 0;
       int count;
       while ((count = content.readNBytes(BUFFER, 0, BUFFER.length)) > 0) {

@@ -86,7 +86,9 @@ final class TarReader extends TarArchiveInputStream {
   @Override
   protected byte @Nullable [] readRecord() throws IOException {
     byte[] header = super.readRecord();
-    if (header == null && !isAtEOF() && (getBytesRead() == 0 || getBytesRead() % getRecordSize() != 0)) {
+    if (header == null
+        && !isAtEOF()
+        && (getBytesRead() == 0 || getBytesRead() % getRecordSize() != 0)) {
       throw new IOException("the file is truncated, or is not a tar archive");
     }
     return header;

@@ -110,9 +110,12 @@ final class Volume {
     Manifest.Entry entry = entries.get(path);
     if (entry != null
         && entry.owner().equals(owner)
-        && !entry.hashes().isEmpty()
+        && (!entry.hashes().isEmpty() || linkSource == null)
         && Files.exists(resolvePath(path), NOFOLLOW_LINKS)) {
-      stagedFiles.put(path, new StagedFile(owner, entry.hashes().getLast(), null));
+      // The records of release 0.3.0 have no hashes.
+      String hash =
+          entry.hashes().isEmpty() ? ContentHashes.hashMember(member) : entry.hashes().getLast();
+      stagedFiles.put(path, new StagedFile(owner, hash, null));
       return;
     }
     if (stagingCount == 0) {

@@ -164,7 +164,8 @@ final class VolumeUpdate {
     Manifest.Entry entry = volume.getEntries().get(path);
     Path content = file.content();
     if (content == null) {
-      List<String> hashes = entry == null ? List.of(file.hash()) : entry.hashes();
+      List<String> hashes =
+          entry == null || entry.hashes().isEmpty() ? List.of(file.hash()) : entry.hashes();
       finalEntries.put(path, new Manifest.Entry(file.owner(), false, hashes));
       return;
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +38,20 @@ final class LegacyRecordsTest {
     assertUpdateHasReplacedRows("app:2 rows:2");
     assertThat(fixture.runScript("cd data/.tiller-artifacts; find * -type f | sort"))
         .isEqualTo("job/.manifest\njob/complete.list\nreplaced/rows");
+  }
+
+  /** N905: the volume may have no space for a second copy. */
+  @Test
+  void unchangedArtifactOfRelease030IsNotStaged() throws IOException {
+    unpackAsRelease030();
+    var volume = new Volume(fixture.root().resolve("data"), "job", /* isShared= */ false);
+    var artifact = new Artifact(first.id(), "tar", first.file(), fixture.root().resolve("data"));
+    new LegacyRecords(volume, List.of(artifact), List.of()).importRecords();
+
+    new MemberRouter(List.of(volume), new DirectoryWriter()).unpackArtifact(artifact);
+
+    assertThat(volume.getStagedFiles()).hasSize(3);
+    assertThat(fixture.root().resolve(RECORDS + "/.staging")).doesNotExist();
   }
 
   @Test
