@@ -241,6 +241,8 @@ the upgrade from 0.2.0, the Java client, preemption, schedules, secrets, volumes
 | 19 | Reviewing `7904df19` | A new namespace still saw the deletion of its predecessor's job. The test for that compared a run id with a sequence, but a run id also includes the last task id, so it held only in a cluster with few tasks | `ab21b50c`. A job that is created in the same entry as the new namespace still counts as its own |
 | 20 | Reviewing `55adf945` | A worker stayed [reserved for a job that could no longer use it](simulator.md) | `aa55aaba` |
 
+Version 0.4.0 has [a file of its own](independent-check-0.4.0.md).
+
 ## The review of `0b6f009`
 
 A model that did not write the commit read it, and ran its two directed tests with the checks that they guard removed.
